@@ -1,4 +1,4 @@
-"""Builds the native module. Everything else about the package is in pyproject.toml."""
+"""Builds the native modules. Everything else about the package is in pyproject.toml."""
 
 from pathlib import Path
 
@@ -7,6 +7,18 @@ from setuptools import setup
 
 NATIVE = "src/skyfacet/transform/native"
 
+# No -march: a module holds a version of each loop for each instruction set.
+FLAGS = [
+    "-O3",
+    "-fopenmp-simd",
+    "-fno-math-errno",
+    "-fno-trapping-math",
+    "-fno-strict-aliasing",
+    "-fno-wrapv",  # Python's own flag would keep loops over int indices scalar
+    "-fno-tree-loop-distribute-patterns",  # short stretches are cleared faster inline
+    "-Wno-psabi",
+]
+
 setup(
     ext_modules=[
         Pybind11Extension(
@@ -14,17 +26,13 @@ setup(
             [f"{NATIVE}/module.cpp"],
             depends=sorted(map(str, Path(NATIVE).glob("*.hpp"))),
             cxx_std=17,
-            # No -march: the module holds a version of each loop for each instruction set.
-            extra_compile_args=[
-                "-O3",
-                "-fopenmp-simd",
-                "-fno-math-errno",
-                "-fno-trapping-math",
-                "-fno-strict-aliasing",
-                "-fno-wrapv",  # Python's own flag would keep loops over int indices scalar
-                "-fno-tree-loop-distribute-patterns",  # short stretches are cleared faster inline
-                "-Wno-psabi",
-            ],
-        )
+            extra_compile_args=[*FLAGS],
+        ),
+        Pybind11Extension(
+            "skyfacet.science.calibration._loops",
+            [f"{NATIVE}/gain_loops.cpp"],
+            cxx_std=17,
+            extra_compile_args=[*FLAGS],
+        ),
     ]
 )

@@ -9,6 +9,7 @@ for each antenna and bin, over all times. Nothing here grows with the number of 
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
@@ -19,7 +20,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -30,7 +31,7 @@ from skyfacet.science.calibration.chain import (
     fast_basis,
 )
 from skyfacet.science.calibration.gain_sums import IntervalLocator
-from skyfacet.science.calibration.gain_table import ChainTable
+from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.subtraction import ResidualRows
 
 BLOCK_SOLUTIONS = 2**16
@@ -53,6 +54,7 @@ ROWS, PLACE, WEIGHT, LOG_POWER, SHARED_COLUMNS = -5, slice(-4, -2), -2, -1, 5
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
+_MAX_SPECTRUM_RUNS = 64  # of channels in one chunk, that are summed for the spectrum of a source
 _BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
 
 
@@ -142,7 +144,7 @@ class _OpenRows:
 
     sampling: Sampling
     good: NDArray[np.bool_]  # [row, 2]
-    parts: NDArray[np.float32]  # [row, part, column], without the squares
+    parts: NDArray[np.float32]  # [part, row, column], without the squares
     shared: Floats  # [row, (W, W |M|^2)]
 
 
@@ -173,22 +175,17 @@ class UnitAntennaSums:
         """Add one block of a chunk. Rows that go on from the chunk before keep their sums."""
         block, sampling, residuals, weights, model, corrected = rows
         earlier = self._open.get(block)
-        if earlier and not _same_rows(earlier.sampling, sampling):
+        if earlier and not same_rows(earlier.sampling, sampling):
             self._close_rows(self._open.pop(block))
         if least := self._solving.calibration.min_uv:
             lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies)
             weights = weights * (lengths >= least * SPEED_OF_LIGHT)
-        rest, whole = model, model
-        for direction, source, seen in zip(
-            self._table.directions, corrected.sources, corrected.seen, strict=True
-        ):
-            rest = rest - source if direction.inside else rest
-            whole = whole + (seen - source if direction.inside else seen)
-        shared = np.column_stack([weights.sum(axis=1), np.vecdot(_squared(rest), weights)])
-        weighted = residuals * weights
-        basis = fast_basis(self._solving.intervals.bands[0], sampling.frequencies)
+        rest = model if corrected.patches is None else model - corrected.patches
+        whole = model if corrected.added is None else model + corrected.added
+        basis = fast_basis(self._table.band, sampling.frequencies).astype(np.float32)
         skies = [rest, *corrected.seen, whole] if corrected.seen else [rest]
-        parts = np.stack([_along_rows(weighted, weights, each, basis) for each in skies], axis=1)
+        parts = np.array([_loops.sum_along_rows(residuals, weights, sky, basis) for sky in skies])
+        shared = np.column_stack([weights @ basis[0], parts[0, :, POWER.start]])
         if block in self._open:
             self._open[block].parts += parts
             self._open[block].shared += shared
@@ -196,8 +193,8 @@ class UnitAntennaSums:
             self._open[block] = _OpenRows(sampling, corrected.good, parts, shared.astype(float))
         used = np.asarray(corrected.good.all(axis=1), np.float32)
         if len(self._bins):
-            self._add_bandpass(sampling, weighted, weights, whole, used * self._balance(shared))
-        self._add_spectra(sampling, weighted, weights, corrected.seen, used)
+            self._add_bandpass(sampling, residuals, weights, whole, used * self._balance(shared))
+        self._add_spectra(sampling, residuals, weights, corrected.seen, used)
 
     def fast_terms(self) -> FastTerms:
         """Return the sums of everything that has been added."""
@@ -214,45 +211,54 @@ class UnitAntennaSums:
     def _add_bandpass(
         self,
         sampling: Sampling,
-        weighted: Visibilities,
+        residuals: Visibilities,
         weights: NDArray[np.float32],
         model: Visibilities,
         factors: NDArray[np.float32],
     ) -> None:
         assert sampling.antennas is not None
-        cross, power = weighted * model.conj(), _squared(model) * weights
         bins = self._bins.of(sampling.frequencies)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
-        if len(starts) < len(bins):
-            cross, power = (np.add.reduceat(each, starts, axis=1) for each in (cross, power))
-        sizes = np.linalg.norm(cross.astype(complex), axis=1) * factors
-        self.slow.scatter += sizes @ sizes, float(power.sum(axis=1) @ factors)
-        for side, antennas in enumerate(sampling.antennas.T):
-            distinct, adding = _summing_matrix(antennas, factors)
-            sums = (adding @ cross.view(np.float32)).view(np.complex64)
-            cells = np.ix_(distinct, bins[starts])
-            np.add.at(self.slow.cross, cells, sums.astype(complex).conj() if side else sums + 0j)
-            np.add.at(self.slow.power, cells, (adding @ power).astype(float))
+        sums = _loops.sum_in_bins(residuals, weights, model, starts)
+        sums *= factors[:, None, None]
+        power = float(sums[:, 2].sum())
+        cross = sums[:, :2] * np.float32(
+            1 / math.sqrt(power or 1)
+        )  # so that squares cannot overflow
+        self.slow.scatter += float(np.vdot(cross, cross)) * power, power
+        for sign, antennas in zip((1j, -1j), sampling.antennas.T, strict=True):
+            distinct, adding = _summing_matrix(antennas, np.ones_like(factors))
+            totals = (
+                (adding @ sums.reshape(len(sums), -1)).reshape(-1, 3, len(starts)).astype(float)
+            )
+            cells = (distinct.astype(np.intp)[:, None] * len(self._bins) + bins[starts]).ravel()
+            np.add.at(self.slow.cross.ravel(), cells, (totals[:, 0] + sign * totals[:, 1]).ravel())
+            np.add.at(self.slow.power.ravel(), cells, totals[:, 2].ravel())
 
     def _add_spectra(
         self,
         sampling: Sampling,
-        weighted: Visibilities,
+        residuals: Visibilities,
         weights: NDArray[np.float32],
-        seen: list[Visibilities],
+        seen: Sequence[Visibilities],
         used: NDArray[np.float32],
     ) -> None:
         band, frequencies = self._table.band, sampling.frequencies
-        powers = np.vander(band_position(band, frequencies), 2 * SPECTRUM_TERMS - 1, True)
+        starts = np.arange(0, len(frequencies), math.ceil(len(frequencies) / _MAX_SPECTRUM_RUNS))
+        middles = np.add.reduceat(frequencies, starts) / np.diff(starts, append=len(frequencies))
+        powers = np.vander(band_position(band, middles), 2 * SPECTRUM_TERMS - 1, True)
         for sums, direction, sky in zip(
             self.slow.spectra, self._table.directions, seen, strict=True
         ):
             if not direction.inside:
-                flux = direction.flux(band, frequencies)
+                flux, runs = (
+                    direction.flux(band, middles),
+                    _loops.sum_in_bins(residuals, weights, sky, starts),
+                )
                 inverse = np.divide(1, flux, out=np.zeros_like(flux), where=flux != 0)
-                cross = (used @ (weighted * sky.conj())).real * inverse
-                sums[:SPECTRUM_TERMS] += cross @ powers[:, :SPECTRUM_TERMS]
-                sums[SPECTRUM_TERMS:] += (used @ (_squared(sky) * weights) * inverse**2) @ powers
+                cross, _, power = np.tensordot(used, runs, 1)
+                sums[:SPECTRUM_TERMS] += (cross * inverse) @ powers[:, :SPECTRUM_TERMS]
+                sums[SPECTRUM_TERMS:] += (power * inverse**2) @ powers
 
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""
@@ -262,7 +268,7 @@ class UnitAntennaSums:
         wanted = (times >= 0) & (weight > 0) & np.not_equal(*sampling.antennas.T)
         sums = np.zeros((len(times), columns_for(len(self._table.directions))))
         parts = parts_of(sums)
-        parts[..., :SCATTER] = each.parts
+        parts[..., :SCATTER] = each.parts.swapaxes(0, 1)
         parts *= _robust_factors(parts, wanted & each.good.all(axis=1))[..., None]
         parts[:, 0] *= self._balance(each.shared)[:, None]
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
@@ -294,26 +300,6 @@ def _robust_factors(parts: Floats, usual: NDArray[np.bool_]) -> Floats:
         return np.ones_like(misfits)
     most = _MAX_MISFIT * np.median(misfits[usual], axis=0)
     return np.divide(most, misfits, out=np.ones_like(misfits), where=(misfits > most) & (most > 0))
-
-
-def _same_rows(one: Sampling, other: Sampling) -> bool:
-    names = "times", "antennas", "uvw"
-    return all(np.array_equal(getattr(one, name), getattr(other, name)) for name in names)
-
-
-def _along_rows(
-    weighted: Visibilities, weights: NDArray[np.float32], sky: Visibilities, basis: Floats
-) -> NDArray[np.float32]:
-    """Sum one part of the sky over the channels, as [row, column]."""
-    products = (basis[PAIRS[0]] * basis[PAIRS[1]]).T.astype(np.float32)
-    interleaved = np.zeros((basis.shape[1], 2, 2, FAST_TERMS), np.float32)
-    interleaved[:, 0, 0] = interleaved[:, 1, 1] = basis.T
-    cross = (weighted * sky.conj()).view(np.float32) @ interleaved.reshape(-1, 2 * FAST_TERMS)
-    return np.hstack([cross, (_squared(sky) * weights) @ products])
-
-
-def _squared(values: Visibilities) -> NDArray[np.float32]:
-    return np.square(np.abs(values))
 
 
 def _summing_matrix(keys: NDArray, factors: NDArray) -> tuple[NDArray, "scipy.sparse.csc_array"]:

@@ -15,8 +15,6 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling
-from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import Span
 
 AUTOMATIC_PREFIX = "source-"
@@ -60,18 +58,17 @@ class Direction:
 
     def flux(self, band: Span, frequencies: Floats) -> Floats:
         """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""
-        x = band_position(band, frequencies)
-        return np.sum([0 * x, *(np.polyval(point.spectrum[::-1], x) for point in self.points)], 0)
+        return self.spectra(band, frequencies).sum(axis=0)
 
-    def visibilities(self, band: Span, sampling: Sampling) -> Visibilities:
-        """Predict the points' visibilities by direct sum, as [row, channel] in Jy."""
-        total, x = np.zeros(sampling.shape, np.complex64), band_position(band, sampling.frequencies)
-        for point in self.points:
-            paths = sampling.uvw @ towards(point.l, point.m)
-            values = phasors(np.outer(paths, sampling.frequencies / SPEED_OF_LIGHT))
-            values *= np.polyval(point.spectrum[::-1], x).astype(np.float32)
-            total += values
-        return total
+    def spectra(self, band: Span, frequencies: Floats) -> Floats:
+        """Return each point's flux in Jy, as [point, channel]."""
+        x = band_position(band, frequencies)
+        fluxes = [np.polyval(point.spectrum[::-1], x) for point in self.points]
+        return np.reshape(fluxes, (-1, len(x)))
+
+    def paths(self, uvw: Floats) -> Floats:
+        """Return each point's path difference in metres, as [row, point]."""
+        return uvw @ np.reshape([towards(point.l, point.m) for point in self.points], (-1, 3)).T
 
 
 @dataclass(frozen=True)
@@ -108,27 +105,6 @@ def towards(l: float, m: float) -> Floats:
     return np.array([l, m, -squared / (1 + math.sqrt(max(1 - squared, 0)))])
 
 
-def phasors(turns: Floats) -> Visibilities:
-    """Return exp(2 pi i turns). Whole turns are dropped first, so single precision is enough."""
-    return _from_polar(((turns - np.rint(turns)) * math.tau).astype(np.float32))
-
-
-def fast_gains(logarithms: NDArray[np.complex64], basis: Floats) -> Visibilities:
-    """Evaluate fast terms from their [..., term] coefficients, as [..., channel]."""
-    single = basis.astype(np.float32)
-    gains = _from_polar(np.ascontiguousarray(logarithms.imag) @ single)
-    if logarithms.real.any():
-        gains *= np.exp(np.ascontiguousarray(logarithms.real) @ single)
-    return gains
-
-
-def _from_polar(angles: NDArray[np.float32]) -> Visibilities:
-    """Return exp(i angles), ten times as fast as NumPy's complex exponential."""
-    out = np.empty(angles.shape, np.complex64)
-    out.real, out.imag = np.cos(angles), np.sin(angles)
-    return out
-
-
 class BandpassBins:
     """The bins of channels in which a bandpass is solved, numbered across all spectral windows."""
 
@@ -147,16 +123,16 @@ class BandpassBins:
         """Return the bin that holds each frequency, or else the nearest."""
         return np.searchsorted((self._spans[:-1, 1] + self._spans[1:, 0]) / 2, frequencies)
 
-    def evaluate(self, logarithms: NDArray[np.complex64], frequencies: Floats) -> Visibilities:
-        """Evaluate a bandpass from its [antenna, bin] logarithms, as [antenna, channel].
-
-        Within a bin it follows the slope between the neighbouring bins of the same window.
-        """
+    def offsets(self, frequencies: Floats) -> Floats:
+        """Return each frequency's distance from the middle of its bin, in Hz."""
         bins = self.of(frequencies)
-        values, below, above = logarithms[:, bins], self._below[bins], self._above[bins]
-        offsets = frequencies.clip(*self._spans[bins].T) - self.middles[bins]
-        if offsets.any():
-            shares = offsets / np.maximum(self.middles[above] - self.middles[below], 1e-30)
-            shares = np.where(above > below, shares, 0).astype(np.float32)
-            values += (logarithms[:, above] - logarithms[:, below]) * shares
-        return _from_polar(values.imag) * np.exp(values.real)
+        return frequencies.clip(*self._spans[bins].T) - self.middles[bins]
+
+    def with_slopes(self, logarithms: NDArray[np.complex64]) -> NDArray[np.complex64]:
+        """Give a bandpass's [antenna, bin] logarithms a last axis, of value and slope per hertz.
+
+        The slope is that between the neighbouring bins of the same window.
+        """
+        widths = (self.middles[self._above] - self.middles[self._below]).clip(1)
+        slopes = (logarithms[:, self._above] - logarithms[:, self._below]) / widths
+        return np.stack([logarithms, slopes], axis=-1, dtype=np.complex64)

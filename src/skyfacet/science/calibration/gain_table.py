@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.science.calibration import Flag, SolutionIntervals
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import Flag, SolutionIntervals, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
@@ -17,7 +18,6 @@ from skyfacet.science.calibration.chain import (
     Floats,
     Visibilities,
     fast_basis,
-    fast_gains,
 )
 from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans
 
@@ -72,13 +72,19 @@ def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
     return (slice(rows * index // count, rows * (index + 1) // count) for index in range(count))
 
 
+def same_rows(one: Sampling, other: Sampling) -> bool:
+    names = "times", "antennas", "uvw"
+    return all(np.array_equal(getattr(one, name), getattr(other, name)) for name in names)
+
+
 class CorrectedRows(NamedTuple):
     """Some rows after correction by a chain of gains, with what was subtracted from them."""
 
     visibilities: Visibilities  # [row, channel]; a flagged gain is taken to be 1
     good: NDArray[np.bool_]  # [row, 2], whether each antenna's gain is unflagged
-    sources: list[Visibilities]  # S for each direction
-    seen: list[Visibilities]  # E_p conj(E_q) S
+    seen: Sequence[Visibilities] = ()  # E_p conj(E_q) S, for each direction
+    patches: Visibilities | None = None  # the sum of S, for the directions inside the image
+    added: Visibilities | None = None  # to the model by all the directions, and so subtracted
 
 
 class GainTable:
@@ -209,6 +215,10 @@ class ChainTable(GainTable):
         [self.band] = intervals.bands
         self.bins, self.directions = bins, directions
         self.bandpass = bandpass if bandpass is not None and bandpass.any() else None
+        self._last_rows: tuple[Sampling, NDArray[np.bool_], NDArray[np.complex64]] | None = None
+        self._sloped = np.zeros((0, 0, 2), np.complex64)
+        if self.bandpass is not None:
+            self._sloped = bins.with_slopes(self.bandpass)
 
     @property
     def frequencies(self) -> Floats:
@@ -231,10 +241,16 @@ class ChainTable(GainTable):
     ) -> NDArray[np.complex64]:
         logarithms = logarithms_of(solutions, len(self.directions))
         own = 0 if direction is None else logarithms[:, 1 + direction]
-        gains = fast_gains(logarithms[:, 0] + own, fast_basis(self.band, frequencies))
+        total = (logarithms[:, 0] + own) @ fast_basis(self.band, frequencies)
         if self.bandpass is not None:
-            gains *= self.bins.evaluate(self.bandpass, frequencies)
-        return gains
+            bins, offsets = self._places_in_bandpass(frequencies)
+            total += self._sloped[:, bins, 0] + self._sloped[:, bins, 1] * offsets
+        return np.exp(total).astype(np.complex64)
+
+    def _places_in_bandpass(self, frequencies: Floats) -> tuple[NDArray[np.intp], Floats]:
+        if self.bandpass is None:
+            return np.zeros(len(frequencies), np.intp), np.zeros(len(frequencies))
+        return self.bins.of(frequencies), self.bins.offsets(frequencies)
 
     def flag(self, chunk: Chunk) -> Chunk:
         blocks = (chunk.sampling.take(rows) for rows in row_blocks(chunk.sampling.shape))
@@ -252,26 +268,34 @@ class ChainTable(GainTable):
 
     def correct_rows(self, block: Chunk) -> CorrectedRows:
         """Correct one of a chunk's `row_blocks`."""
-        sampling, basis = block.sampling, fast_basis(self.band, block.sampling.frequencies)
+        sampling, frequencies = block.sampling, block.sampling.frequencies
         assert sampling.antennas is not None
-        solutions = self._solutions(sampling)
-        logarithms = logarithms_of(solutions, len(self.directions))
-        products = logarithms[:, 0] + logarithms[:, 1].conj()
-        values = fast_gains(-products[:, 0], basis)
-        if self.bandpass is not None:
-            antennas, places = np.unique(sampling.antennas, return_inverse=True)
-            inverses = self.bins.evaluate(-self.bandpass[antennas], sampling.frequencies)
-            values *= inverses[places[:, 0]]
-            values *= inverses.conj()[places[:, 1]]
-        with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
-            values *= block.visibilities
-        sources, seen = [each.visibilities(self.band, sampling) for each in self.directions], []
-        for place, (direction, source) in enumerate(zip(self.directions, sources, strict=True), 1):
-            own = products[:, place]
-            seen.append(source * fast_gains(own, basis) if own.any() else source)
-            if own.any() or not direction.inside:
-                values -= seen[-1] - source if direction.inside else seen[-1]
-        return CorrectedRows(values, solutions["flag"] == Flag.GOOD, sources, seen)
+        good, products = self._gains_of_rows(sampling)
+        basis = fast_basis(self.band, frequencies).astype(np.float32)
+        bandpass = sampling.antennas, self._sloped, *self._places_in_bandpass(frequencies)
+        values = _loops.divide_by_gains(block.visibilities, products[0], basis, *bandpass)
+        if not self.directions:
+            return CorrectedRows(values, good)
+        totals, waves = np.zeros((2, *sampling.shape), np.complex64), frequencies / SPEED_OF_LIGHT
+        seen = []
+        for each, own in zip(self.directions, products[1:], strict=True):
+            points = each.paths(sampling.uvw), waves, each.spectra(self.band, frequencies)
+            seen.append(_loops.predict_direction(*points, own, basis, totals, each.inside))
+        added, patches = totals
+        added -= patches
+        values -= added
+        return CorrectedRows(values, good, seen, patches, added)
+
+    def _gains_of_rows(self, sampling: Sampling) -> tuple[NDArray[np.bool_], NDArray[np.complex64]]:
+        """Return which antennas are good, as [row, 2], and the fast coefficients of g_p conj(g_q),
+        as [1 + direction, row, term]. Successive chunks often have the same rows."""
+        last = self._last_rows
+        if not (last and same_rows(last[0], sampling)):
+            solutions = self._solutions(sampling)
+            logarithms = logarithms_of(solutions, len(self.directions))
+            products = (logarithms[:, 0] + logarithms[:, 1].conj()).swapaxes(0, 1).copy()
+            last = self._last_rows = sampling, solutions["flag"] == Flag.GOOD, products
+        return last[1], last[2]
 
     def _solutions(self, sampling: Sampling) -> NDArray[np.void]:
         """Look up the solutions of each row's two antennas, as [row, 2]."""

@@ -75,7 +75,7 @@ class Subtraction:
         for number, rows in enumerate(row_blocks(shape)):
             block, residuals = chunk.take(rows), out[rows]
             sky = None if model is None else model[rows]
-            corrected = CorrectedRows(block.visibilities, good[rows], [], [])
+            corrected = CorrectedRows(block.visibilities, good[rows])
             corrected = chain.correct_rows(block) if chain else corrected
             good[rows], weights = corrected.good, self._weights_on_grid(block)
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
