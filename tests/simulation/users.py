@@ -11,6 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import count
 from typing import TypeVar
 
@@ -28,7 +29,9 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import ConflictError, UnavailableError
-from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
+from skyfacet.science.calibration.gain_table import ChainTable
+from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
 from skyfacet.science.calibration.selfcal import Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
@@ -36,11 +39,12 @@ from skyfacet.service import admission, views
 from skyfacet.service.context import Context
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.gains import gains_of, read_gain_tile
+from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
 from skyfacet.state.images import read_region
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import checksum
 from tests.faults.data import POINTING
+from tests.simulation.chains import errors_of_pass
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import ANTENNAS, CONTENTS, DUMPS, REFERENCE, SHAPE, Observation
 from tests.simulation.judge import Judge, require
@@ -58,6 +62,7 @@ KINDS = {
     "residual": 2,
     "spectral-residual": 1,
     "solve": 2,
+    "refine": 1,
     "clean": 2,
     "spectral-clean": 1,
     "selfcal": 1,
@@ -66,6 +71,14 @@ KINDS = {
 
 CLEANING = Cleaning(niter=200, nmiter=2, mgain=0.2, spectral_terms=1)
 SPECTRAL_CLEANING = replace(CLEANING, spectral_terms=2, sub_bands=3)
+REFINING = {
+    "calibration": Calibration("amplitude", min_snr=0),
+    "refinements": (Refinement(directions=2, search=True),) * 2,
+    "outliers": USUAL_THRESHOLD,
+    "residual": True,
+}
+CHAIN_TOLERANCE = 1e-4
+"""Sums are sent in single precision, and a fit to 5% of bandwidth magnifies their rounding."""
 
 
 class User:
@@ -178,6 +191,8 @@ class User:
             return NewPredict(model=self._spectral_model, **common)
         if kind == "solve":
             return NewSolve(model=self._model, calibration=Calibration(min_snr=0), **common)
+        if kind == "refine":
+            return NewSolve(model=self._model, **REFINING, **common)
         if kind == "selfcal":
             return NewSelfcal(image=SHAPE.image, cycles=self._cycles(), cleaning=CLEANING, **common)
         extras = {
@@ -224,7 +239,8 @@ class User:
             whole = len(seen) == len(self._chunks) or status.state != "complete"
             require(whole, 3, f"Run {id} is complete, but lacks some chunks.")
         elif status.state == "complete":
-            (self._check_gains if kind == "solve" else self._check_image)(status, kind)
+            checks = {"solve": self._check_gains, "refine": self._check_chain}
+            checks.get(kind, self._check_image)(status, kind)
         if status.state == "complete":
             self._counts[f"runs checked: {kind}"] += 1
             problems = self._ask(lambda api: api.runs.verify(api.runs.get(id)))
@@ -273,6 +289,25 @@ class User:
     def _check_gains(self, run: RunStatus, _: str) -> None:
         error = reference.error(self._read_gains(run.id), self._data.phases)
         require(error <= TOLERANCE, 1, f"The gains of run {run.id} are wrong by {error:.1e}.")
+
+    def _check_chain(self, run: RunStatus, _: str) -> None:
+        """Judge the last pass of a refinement, given the chain that the pass before it made."""
+
+        def read(api: Context, product: str) -> tuple[GainSolveSetup, ChainTable]:
+            stored = gains_of(api.runs, api.runs.get(run.id), product)[1]
+            table = open_gains(api.store, stored)
+            rows = [table.row(time) for time in range(len(DUMPS))]
+            parts = table.bins, table.bandpass, table.directions
+            return stored.solving, ChainTable(table.intervals, rows.__getitem__, *parts)
+
+        (solving, old), (_, new) = (
+            self._ask(partial(read, product=p)) for p in ("gains-2", "image")
+        )
+        errors = errors_of_pass(self._data, solving, old, new, self._read_image(run.id, "image"))
+        for name, error in errors.items():
+            limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
+            require(error <= limit, 1, f"In run {run.id}, the error of the {name} is {error:.1e}.")
+        self._counts["directions checked"] += len(old.directions)
 
     def _stored(self, id: str, product: str) -> StoredImage:
         return self._ask(lambda api: api.runs.manifest(api.runs.get(id), product).image)

@@ -6,7 +6,9 @@ from typing import Annotated
 import typer
 
 from skyfacet.client import Client
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import SkyCircle
 
 Applied = Annotated[
     str | None,
@@ -21,6 +23,34 @@ Table = Annotated[
     ),
 ]
 Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
+Passes = Annotated[
+    int,
+    typer.Option(
+        "--refine", min=0, max=16, help="Further passes, for delays, a bandpass and directions."
+    ),
+]
+Directions = Annotated[
+    int, typer.Option(min=0, help="This many of the brightest sources get gains of their own.")
+]
+Regions = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE.reg", help="The sources in each DS9 region get gains of their own."),
+]
+Search = Annotated[bool, typer.Option(help="Find and subtract bright sources outside the image.")]
+Outliers = Annotated[
+    float, typer.Option(min=0, help="Reject residuals above this many medians, such as 3.6.")
+]
+
+
+def regions_in(
+    path: Path | None, client: Client, name: str, selection: Selection
+) -> tuple[SkyCircle, ...]:
+    """Read a DS9 region file, if there is one, relative to the centre of a run's image."""
+    if path is None:
+        return ()
+    from skyfacet.formats.regions import read_regions
+
+    return read_regions(path, selection.centre or client.observation(name).pointing.direction)
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:
@@ -48,7 +78,7 @@ def write_outputs(
 
 
 def report(client: Client, run: str) -> None:
-    summary = client.gains_info(run).summary
+    summary = (info := client.gains_info(run)).summary
     if summary.flagged == summary.solutions:
         raise BadInputError(
             f"Every gain of run {run} is flagged: solve with longer intervals or a better model."
@@ -58,3 +88,5 @@ def report(client: Client, run: str) -> None:
         f"{summary.phase_rms:.1f} degrees and {summary.amplitude_rms:.1%} rms. "
         f"The misfit goes from {summary.misfit_before:.3g} to {summary.misfit_after:.3g}."
     )
+    if info.chain and (names := [each.name for each in info.chain.directions]):
+        print(f"Directions with gains of their own: {', '.join(names)}.")

@@ -14,6 +14,7 @@ from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import display
 from skyfacet.client.options import AnyCleaning, Centred, Running, Selecting, Solving, Weights
 from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import Refinement
 
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel
@@ -173,6 +174,11 @@ def solve(
     field: files.Field = None,
     selection: Selecting,
     calibration: Solving,
+    passes: gains.Passes = 0,
+    directions: gains.Directions = 0,
+    regions: gains.Regions = None,
+    search: gains.Search = False,
+    outliers: gains.Outliers = 0.0,
     table: Annotated[
         Path | None, typer.Option("--output", "-o", help="Write the gains: GAINS.zarr or GAINS.h5.")
     ] = None,
@@ -184,15 +190,26 @@ def solve(
     """Find the antennas' gains, taking a model for the true sky."""
     if table or plot:
         require_waiting(detach, "the gains")
+    if (directions or regions or search) and passes < 2:
+        raise BadInputError("Directions take several passes to find and solve: give --refine 6.")
     gains.check_outputs(table, plot)
     sky = model_named(model)
     [name] = files.observation_names([name], column, field)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
+        circles = gains.regions_in(regions, client, name, selection)
+        refinements = [Refinement(directions=directions, regions=circles, search=search)] * passes
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
             run = client.solve(
-                name, sky, calibration, options, selection=selection, progress=update
+                name,
+                sky,
+                calibration,
+                options,
+                selection=selection,
+                refinements=refinements,
+                outliers=outliers,
+                progress=update,
             ).id
         if detach:
             leave(run)

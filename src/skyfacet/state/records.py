@@ -320,10 +320,10 @@ class Run:
     def resolve_product(self, name: str) -> str:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
-        A predict or a solve has only one.
+        In a predict or a solve, any name but that of an earlier step means the latest.
         """
         if self.kind in ("predict", "solve"):
-            return self.step.name
+            return name if any(each.name == name for each in self.steps) else self.step.name
         step, colon, plane = name.partition(":")
         return self.agenda.aliases.get(step, step) + colon + plane
 

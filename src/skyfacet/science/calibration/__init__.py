@@ -24,6 +24,7 @@ MAX_INTERVALS = 2**17
 MAX_BANDPASS_BINS = 256
 MAX_DIRECTIONS = 32
 MAX_OUTSIDE = 12  # sources that a search may add to those
+BRIGHT_PREFIX, OUTSIDE_PREFIX = "source-", "outside-"  # of the directions that no user has named
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next
 _GAPS = 1e-1, 1e-2, 1e-3, 1e-4  # seconds between times that might part one dump from the next
 _WIDEST_DUMP = 0.5  # seconds, from its first time to its last
@@ -74,6 +75,15 @@ class SkyCircle:
     l: float
     m: float
     radius: float
+
+    def __post_init__(self) -> None:
+        if not (math.hypot(self.l, self.m) < 1 and 0 <= self.radius < 2):
+            raise BadInputError("Give each region a place and a size on the visible sky.")
+        if not 0 < len(self.name) <= 64 or self.name.startswith((BRIGHT_PREFIX, OUTSIDE_PREFIX)):
+            raise BadInputError(
+                f"Name each region in 1 to 64 characters, not beginning with {BRIGHT_PREFIX} or "
+                f"{OUTSIDE_PREFIX}."
+            )
 
 
 @dataclass(frozen=True)

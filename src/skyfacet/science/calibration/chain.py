@@ -15,9 +15,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration import Span
+from skyfacet.science.calibration import BRIGHT_PREFIX, Span
 
-AUTOMATIC_PREFIX = "source-"
 FAST_TERMS = 3
 SPECTRUM_TERMS = 6
 """The terms in the spectrum of a source outside the image, which the primary beam bends sharply."""
@@ -54,7 +53,7 @@ class Direction:
     @property
     def is_automatic(self) -> bool:
         """Whether it was chosen for its brightness in the model, and not by a user's region."""
-        return self.name.startswith(AUTOMATIC_PREFIX)
+        return self.name.startswith(BRIGHT_PREFIX)
 
     def flux(self, band: Span, frequencies: Floats) -> Floats:
         """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""

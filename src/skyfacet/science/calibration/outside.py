@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.science.calibration import MAX_OUTSIDE, SkyCircle, Span
+from skyfacet.science.calibration import MAX_OUTSIDE, OUTSIDE_PREFIX, SkyCircle, Span
 from skyfacet.science.calibration.chain import (
     SPECTRUM_TERMS,
     Direction,
@@ -169,7 +169,9 @@ def find_outside_sources(
                 continue
             point = _fit_and_subtract(samples, l, m, search, band)
             if point:
-                found.append(Direction(name or f"outside-{count + 1}", point.l, point.m, (point,)))
+                found.append(
+                    Direction(name or f"{OUTSIDE_PREFIX}{count + 1}", point.l, point.m, (point,))
+                )
         # Only a bright source can have hidden others among its sidelobes.
         if len(found) == before or brightest < 4 * _MIN_SIGMAS * noise:
             break

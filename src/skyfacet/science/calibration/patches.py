@@ -13,8 +13,8 @@ from numpy.polynomial import Polynomial
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.calibration import SkyCircle, Span
-from skyfacet.science.calibration.chain import AUTOMATIC_PREFIX, Direction, Floats, PointSource
+from skyfacet.science.calibration import BRIGHT_PREFIX, SkyCircle, Span
+from skyfacet.science.calibration.chain import Direction, Floats, PointSource
 
 REACH = 6
 """A patch is this many pixels to each side of its middle."""
@@ -131,7 +131,7 @@ def new_directions(
             fits = count < wanted and patch.flux > faintest
         if fits and not _overlaps(patch.place, taken):
             count += not patch.region
-            regions.setdefault(patch.region or f"{AUTOMATIC_PREFIX}{count}", []).append(patch)
+            regions.setdefault(patch.region or f"{BRIGHT_PREFIX}{count}", []).append(patch)
             taken.append(patch.place)
     return [
         Direction(

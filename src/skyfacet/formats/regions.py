@@ -1,0 +1,55 @@
+"""DS9 region files, which name the directions that get gains of their own."""
+
+import math
+import warnings
+from pathlib import Path
+from typing import Any
+
+from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import SkyCircle
+
+
+def read_regions(path: str | Path, centre: tuple[float, float]) -> tuple[SkyCircle, ...]:
+    """Read a DS9 region file, as the circle that encloses each region.
+
+    A region is named by its text, or else by its place in the file.
+
+    Args:
+        path: The file. Its coordinates must be on the sky, and not pixels.
+        centre: The image's right ascension and declination, J2000, in radians.
+    """
+    from astropy.coordinates import SkyCoord  # these are slow to import
+    from regions import Regions, SkyRegion
+
+    try:
+        with warnings.catch_warnings(action="error"):  # it would skip a line that it cannot read
+            found = Regions.parse(Path(path).read_text(), format="ds9")
+    except (OSError, ValueError, TypeError, IndexError, Warning) as error:
+        raise BadInputError(f"Give a DS9 region file: {path} cannot be read ({error}).") from None
+    if not (len(found) and all(isinstance(each, SkyRegion) for each in found)):
+        raise BadInputError(f"Save at least one region in {path}, all in fk5 or icrs coordinates.")
+    frame = SkyCoord(*centre, unit="rad", frame="fk5").skyoffset_frame()
+    circles: dict[str, SkyCircle] = {}
+    for number, region in enumerate(found, 1):
+        points, radius = _outline(region, path)
+        towards, l, m = points.transform_to(frame).cartesian.xyz.value.reshape(3, -1)
+        if towards.min() <= 0:
+            raise BadInputError(f"Region {number} of {path} is over 90 degrees away: remove it.")
+        radius += max(map(math.hypot, l - l.mean(), m - m.mean()))
+        name = region.meta.get("text") or getattr(region, "text", "") or f"region-{number}"
+        name = f"{name}-{number}" if name in circles else name
+        circles[name] = SkyCircle(name, float(l.mean()), float(m.mean()), radius)
+    return tuple(circles.values())
+
+
+def _outline(region: Any, path: str | Path) -> tuple[Any, float]:
+    """Return a region's corners or centre, and how far it reaches beyond them in radians."""
+    if hasattr(region, "vertices"):
+        return region.vertices, 0.0
+    if not hasattr(region, "center") or any(name.startswith("inner") for name in vars(region)):
+        raise BadInputError(f"Use only points, circles, ellipses, boxes and polygons in {path}.")
+    if hasattr(region, "width"):
+        return region.center, math.hypot(
+            *(x.to_value("rad") for x in (region.width, region.height))
+        ) / 2
+    return region.center, float(region.radius.to_value("rad")) if hasattr(region, "radius") else 0.0

@@ -1,0 +1,67 @@
+"""What one pass that refines a chain of gains must give, worked out with no cluster and no faults.
+
+The model's visibilities and the image are the reference's. The arithmetic of the chain is the
+product's own, so this judges how the work is shared, summed and recovered. The arithmetic itself is
+judged against known errors in tests/operations/test_refine.py.
+"""
+
+import numpy as np
+
+from skyfacet import reference
+from skyfacet.science.calibration import GainSolveSetup
+from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
+from skyfacet.science.calibration.chain import Direction
+from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
+from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
+from skyfacet.science.calibration.refinement import (
+    refine_bandpass,
+    refine_fast_terms,
+    refine_spectrum,
+)
+from skyfacet.science.calibration.subtraction import Subtraction
+from tests.simulation.data import ANTENNAS, DUMPS, Observation
+
+
+def errors_of_pass(
+    data: Observation, solving: GainSolveSetup, old: ChainTable, new: ChainTable, image: np.ndarray
+) -> dict[str, float]:
+    """Return the relative errors of a pass's residual image and of its new table, by name."""
+    sums = UnitAntennaSums(solving, old, old.bins, 0)
+    subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
+    for chunk, model in zip(data.chunks, data.predicted, strict=True):
+        own = subtraction.residuals(chunk, model.astype(np.complex64), sums.add).chunk
+        blocks.append((own.sampling.uvw, own.sampling.frequencies, own.visibilities, own.weights))
+    terms, count = sums.fast_terms(), len(old.directions)
+    fast = np.zeros((len(DUMPS) * ANTENNAS, columns_for(count)))
+    fast[terms.solutions] = terms.in_full()
+    before, after = (
+        np.stack([each.row(time) for time in range(len(DUMPS))]) for each in (old, new)
+    )
+    inside = [each.inside for each in old.directions]
+    right, statistics = refine_fast_terms(
+        fast.reshape(len(DUMPS), ANTENNAS, -1), before, old.band, inside, True, True
+    )
+    expected = logarithms_of(right, count)
+    expected[right["flag"] == 0] -= statistics.offsets
+    ones = np.zeros((ANTENNAS, len(old.bins)), np.complex64)
+    was, now = (ones if each.bandpass is None else each.bandpass for each in (old, new))
+    bandpass = refine_bandpass(sums.slow, was, old.bins, old.band, True, True)
+
+    def fluxes(directions: list[Direction]) -> np.ndarray:
+        own = (each.flux(old.band, old.bins.middles) for each in directions if not each.inside)
+        return np.concatenate([[1], *own])
+
+    spectra = list(map(refine_spectrum, old.directions, sums.slow.spectra))
+    residual = reference.invert_blocks(blocks, data.image.size, data.image.pixel)
+    # A residual's error is relative to itself or to its model's image, whichever is larger.
+    models = [(*each[:2], own, each[3]) for each, own in zip(blocks, data.predicted, strict=True)]
+    subtracted = reference.invert_blocks(models, data.image.size, data.image.pixel)
+    scale = max(residual, subtracted, key=np.linalg.norm)
+    return {
+        "image": reference.error(scale + (image - residual), scale),
+        "signal to noise": float(abs(after["snr"] - right["snr"]).max() / right["snr"].max()),
+        "gains": float(abs(np.exp(logarithms_of(after, count) - expected) - 1).max()),
+        "flags": float((after["flag"] != right["flag"]).any()),
+        "bandpass": float(abs(now - bandpass).max()),
+        "spectra": reference.error(fluxes(list(new.directions[:count])), fluxes(spectra)),
+    }
