@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import xarray
 from astropy.io import fits
+from astropy.wcs import WCS
 from matplotlib.image import imread
 
 from skyfacet import reference
@@ -215,6 +216,40 @@ def test_a_solve_warns_if_it_flags_over_half_its_gains_and_fails_if_all(cluster,
     assert not every.warnings
     status, errors = solve(float(np.quantile(client.gains(every.id).snr, 0.75)))
     assert status == 0 and "the solve flagged 75% of its gains" in errors
+
+
+def test_the_command_refines_a_chain_with_regions_and_an_invert_applies_it(
+    cluster, client, tmp_path
+):
+    shell, errors = (
+        Shell(cluster.home, tmp_path),
+        {"delay": 0.3, "ripple": 0.05, "interference": 0.01},
+    )
+    options = POINTS | errors | {"channels": 32, "noise": 0.05}
+    printed = shell.run(
+        "simulate standin --name chain --model sky.fits "
+        + " ".join(f"--set {name}={value}" for name, value in options.items())
+    )
+    with fits.open(tmp_path / "sky.fits") as (sky, *_):
+        y, x = np.unravel_index(sky.data.argmax(), sky.data.shape[-2:])
+        place = WCS(sky.header).celestial.pixel_to_world(x, y)
+    (tmp_path / "a.reg").write_text(f'fk5\ncircle({place.ra.deg},{place.dec.deg},9") # text={{A}}')
+    solve = "solve chain --model sky.fits --mode amplitude --no-normalise --regions a.reg --search"
+    assert "--refine" in shell.refusal(solve)
+    id = shell.run(f"{solve} --outliers 3.6 --refine 4 --facets 4 --detach").strip()
+    client.wait(id)
+    assert client.verify(id) == []
+    [direction] = client.gain_table(id).directions
+    assert (direction.name, direction.patches) == ("A", ((y, x),))
+    assert client.gains(id).gain.shape == (8, 32, 30)
+
+    model = Model.from_fits(tmp_path / "sky.fits")
+    last = client.solve("chain", model, gains=id, residual=True, outliers=3.6).id
+    client.wait(last)
+    assert client.image(last).std() == pytest.approx(0.05 * (32 * 8 * 435) ** -0.5, rel=0.1)
+    invert = printed.partition("To image it: skyfacet ")[2]
+    shell.run(f"{invert} --gains {id} --subtract sky.fits -o residual.fits")
+    assert 2 < fits.getdata(tmp_path / "residual.fits").std() / client.image(last).std() < 20
 
 
 def assert_losoto_reads(path, gains, pointing) -> None:

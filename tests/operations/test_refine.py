@@ -9,7 +9,7 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
-from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve
+from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
 from skyfacet.science.calibration import Calibration, Refinement, SkyCircle, antenna_sums
 from skyfacet.state.records import SimulationSpec
 from tests.support.inline import WHOLE, InlineCluster
@@ -253,3 +253,17 @@ def test_a_table_with_bands_cannot_be_refined() -> None:
     banded = cluster.run(Solve(model=model, solver=cluster.solver(Calibration(bands=2))))
     with pytest.raises(BadInputError, match="one band"):
         refined(cluster, CHAIN, gains=banded)
+
+
+def test_a_search_that_lacks_memory_uses_a_coarser_image(monkeypatch) -> None:
+    whole = refine._coarse_image
+
+    def small_only(uvw, values, weights, image):
+        if image.size > 120:
+            raise BadInputError("Too large.")
+        return whole(uvw, values, weights, image)
+
+    monkeypatch.setattr(refine, "_coarse_image", small_only)
+    cluster, places, _ = with_own_gains()
+    found = cluster.gains(refined(cluster, Refinement(search=True))).directions[0]
+    assert np.hypot(*(places[1] - (found.l, found.m))) < 0.1 * cluster.simulation.image.pixel

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from skyfacet.client import Client
@@ -33,7 +34,7 @@ Directions = Annotated[
     int, typer.Option(min=0, help="This many of the brightest sources get gains of their own.")
 ]
 Regions = Annotated[
-    Path | None,
+    str | None,
     typer.Option(metavar="FILE.reg", help="The sources in each DS9 region get gains of their own."),
 ]
 Search = Annotated[bool, typer.Option(help="Find and subtract bright sources outside the image.")]
@@ -43,11 +44,19 @@ Outliers = Annotated[
 
 
 def regions_in(
-    path: Path | None, client: Client, name: str, selection: Selection
+    path: str | None, client: Client, name: str, selection: Selection
 ) -> tuple[SkyCircle, ...]:
-    """Read a DS9 region file, if there is one, relative to the centre of a run's image."""
+    """Read a DS9 region file, if there is one, relative to the centre of a run's image.
+
+    In its place `skyfacet settings` gives the circles themselves, as JSON.
+    """
     if path is None:
         return ()
+    if path.startswith("[{"):
+        try:
+            return msgspec.json.decode(path, type=tuple[SkyCircle, ...])
+        except msgspec.DecodeError as error:
+            raise BadInputError(f"Give --regions a DS9 file ({error}).") from None
     from skyfacet.formats.regions import read_regions
 
     return read_regions(path, selection.centre or client.observation(name).pointing.direction)

@@ -1,6 +1,7 @@
 """A job's options from a TOML file, and a past run's options as such a file."""
 
 import difflib
+import json
 import re
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -135,7 +136,14 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 pass
             case "afresh" | "cautious" if not value:  # which only cycles set
                 pass
-            case "robust":
+            case "refinements" if value:
+                if any(each != value[0] for each in value) or not value[0]["bandpass"]:
+                    raise BadInputError("Only the Python client can ask for this run's passes.")
+                yield "refine", len(value)
+                yield from _request_options(value[0])
+            case "regions" if value:
+                yield name, json.dumps(value)
+            case "robust" | "refinements" | "regions" | "bandpass":
                 pass
             case "min_uvw_metres" | "max_uvw_metres":
                 yield f"{name[:3]}_uv", quantities.length.text(value, "m")

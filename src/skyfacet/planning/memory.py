@@ -37,7 +37,7 @@ GAIN_CACHE_BYTES = 32 * MIB
 CHAIN_CACHE_BYTES = 512 * MIB
 """The most for a chain of gains, which is larger by its slopes and its directions."""
 
-SEARCH_BYTES = 192 * MIB
+SEARCH_BYTES = 256 * MIB
 """The memory for the coarse image in which sources outside the image are looked for."""
 
 _SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole

@@ -7,13 +7,15 @@ then fitted by direct sum, with ever longer baselines. See docs/calibration.md.
 
 import math
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
-from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.sky import SMALLEST_IMAGE, SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import MAX_OUTSIDE, OUTSIDE_PREFIX, SkyCircle, Span
 from skyfacet.science.calibration.chain import (
     SPECTRUM_TERMS,
@@ -53,9 +55,9 @@ Imager = Callable[[Floats, Visibilities, Floats, ImageGeometry], NDArray[np.floa
 """A function that makes a dirty image from uvw in wavelengths, visibilities and weights."""
 
 
-def search_geometry(image: ImageGeometry) -> ImageGeometry:
+def search_geometry(image: ImageGeometry, most: int = SEARCH_PIXELS) -> ImageGeometry:
     """Return the pixels of the coarse image in which sources are looked for."""
-    size, field = min(SEARCH_PIXELS, 2 * image.size), image.size * image.pixel
+    size, field = min(most, 2 * image.size), image.size * image.pixel
     return ImageGeometry(size, max(min(_WIDTH * field, _WIDEST), field) / size)
 
 
@@ -130,15 +132,36 @@ def find_outside_sources(
     """Find the bright sources around an image that are still in a sample of its residuals.
 
     Args:
-        samples: They are changed: each source that is found is subtracted.
+        samples: Of the residual visibilities.
         image: The image of the pass.
         band: That of the gains, in Hz.
         known: The directions that there are already.
         solved: How many of those had gains of their own when they were subtracted.
         regions: Where the user expects sources, which then get the regions' names.
-        invert: Makes the coarse image.
+        invert: Makes the coarse image. If it lacks the memory, as it may where w is large, the
+            search is made with fewer pixels and shorter baselines.
     """
-    search, found = search_geometry(image), list(known)
+    pixels = search_geometry(image).size
+    while pixels >= SMALLEST_IMAGE:
+        with suppress(BadInputError):
+            search = search_geometry(image, pixels)
+            return _search(samples.copy(), image, search, band, known, solved, regions, invert)
+        pixels = pixels // 3 * 2
+    return []
+
+
+def _search(
+    samples: Samples,
+    image: ImageGeometry,
+    search: ImageGeometry,
+    band: Span,
+    known: Sequence[Direction],
+    solved: int,
+    regions: Sequence[SkyCircle],
+    invert: Imager,
+) -> list[Direction]:
+    """Find sources in one coarse image, and subtract each from the samples."""
+    found = list(known)
     short = np.flatnonzero(_is_short(samples, search))
     if len(short) < 100:
         return []
