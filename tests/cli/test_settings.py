@@ -49,7 +49,7 @@ def submitted(place, line):
         "solve obs --model sky.fits --mode amplitude --seconds 90min --bands 2 --reference A0003 "
         "--min-snr 1 --min-baselines 3 --min-uv 0.05klambda --no-normalise --balanced",
         "solve obs --model sky.fits --refine 3 --directions 2 --search --outliers 4 "
-        """--regions '[{"name":"A","l":0.001,"m":0,"radius":0}]'""",
+        '--regions [{"name":"A","l":0.001,"m":0,"radius":0}]',
         "selfcal obs --cycles 4 --cycle 2:seconds=5min,auto_mask=none --bands 2 --min-uv 10m "
         f"--solve-min-uv 50 --multiscale --nmiter 2 --mask sky.fits {SKY} {RUNNING}",
     ],

@@ -267,3 +267,13 @@ def test_a_search_that_lacks_memory_uses_a_coarser_image(monkeypatch) -> None:
     cluster, places, _ = with_own_gains()
     found = cluster.gains(refined(cluster, Refinement(search=True))).directions[0]
     assert np.hypot(*(places[1] - (found.l, found.m))) < 0.1 * cluster.simulation.image.pixel
+
+
+def test_a_direction_whose_source_is_gone_is_dropped() -> None:
+    cluster, _, phases = with_own_gains()
+    gains = refined(cluster, Refinement(search=True), Refinement(directions=1), CHAIN)
+    true = cluster.simulation.image.pixel * np.array([-20.2, 121.7])
+    add_source(cluster, *true, lambda ratios: -0.5 + 0 * ratios, 0 * phases)
+    gains = refined(cluster, *[CHAIN] * 7, gains=gains)
+    assert [each.name for each in cluster.gains(gains).directions] == ["outside-1", "source-1"]
+    assert residual_over_noise(cluster, gains) < 1.2

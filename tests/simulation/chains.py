@@ -37,12 +37,16 @@ def errors_of_pass(
     before, after = (
         np.stack([each.row(time) for time in range(len(DUMPS))]) for each in (old, new)
     )
+    solved = after["directions"].shape[2] if "directions" in after.dtype.names else 0
     inside = [each.inside for each in old.directions]
     right, statistics = refine_fast_terms(
         fast.reshape(len(DUMPS), ANTENNAS, -1), before, old.band, inside, True, True
     )
     expected = logarithms_of(right, count)
     expected[right["flag"] == 0] -= statistics.offsets
+    names = [each.name for each in old.directions]
+    kept = [names.index(each.name) for each in new.directions[:solved]]
+    expected = expected[:, :, [0, *(1 + each for each in kept)]]
     ones = np.zeros((ANTENNAS, len(old.bins)), np.complex64)
     was, now = (ones if each.bandpass is None else each.bandpass for each in (old, new))
     bandpass = refine_bandpass(sums.slow, was, old.bins, old.band, True, True)
@@ -60,8 +64,10 @@ def errors_of_pass(
     return {
         "image": reference.error(scale + (image - residual), scale),
         "signal to noise": float(abs(after["snr"] - right["snr"]).max() / right["snr"].max()),
-        "gains": float(abs(np.exp(logarithms_of(after, count) - expected) - 1).max()),
+        "gains": float(abs(np.exp(logarithms_of(after, solved) - expected) - 1).max()),
         "flags": float((after["flag"] != right["flag"]).any()),
         "bandpass": float(abs(now - bandpass).max()),
-        "spectra": reference.error(fluxes(list(new.directions[:count])), fluxes(spectra)),
+        "spectra": reference.error(
+            fluxes(list(new.directions[:solved])), fluxes([spectra[i] for i in kept])
+        ),
     }

@@ -20,7 +20,15 @@ from skyfacet.imaging import invert
 from skyfacet.operations.base import Facet, Job, Visibilities
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
-from skyfacet.science.calibration import MAX_OUTSIDE, GainSolveSetup, Refinement, SkyCircle, outside
+from skyfacet.science.calibration import (
+    BRIGHT_PREFIX,
+    MAX_OUTSIDE,
+    OUTSIDE_PREFIX,
+    GainSolveSetup,
+    Refinement,
+    SkyCircle,
+    outside,
+)
 from skyfacet.science.calibration.antenna_sums import (
     FastTerms,
     SlowSums,
@@ -46,6 +54,9 @@ from skyfacet.transform import Subgrid
 
 MIN_DIRECTION_SNR = 3.0
 """A source is chosen as a direction only if one antenna sees it this well in one interval."""
+
+MIN_SOURCE_SNR = 5.0
+"""A direction is dropped if all the data together see it less well: it was an artefact."""
 
 
 class _Terms(NamedTuple):
@@ -127,6 +138,13 @@ class ChainRefinement:
             else next(from_outside)
             for each in self.table.directions
         ]
+        columns = [
+            column
+            for column, each in enumerate(directions, 1)
+            if total.precisions[column] > MIN_SOURCE_SNR**2
+            or not each.name.startswith((BRIGHT_PREFIX, OUTSIDE_PREFIX))
+        ]
+        directions = [directions[column - 1] for column in columns]
         offered = [patch for shard in shards for patch in shard.offered]
         faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
@@ -136,7 +154,7 @@ class ChainRefinement:
             offsets[0] = 0
         chain = Chain(
             tuple(directions),
-            len(self.table.directions),
+            tuple(columns),
             tuple(map(tuple, offsets.tolist())),
             total.typical_power,
         )
@@ -145,7 +163,7 @@ class ChainRefinement:
         amplitudes = self.amplitudes or self._had_amplitudes
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
             "change": float(np.sqrt(total.change_squares / good)),
-            "change_significance": total.change_chi_squares / good / (1 + chain.solved),
+            "change_significance": total.change_chi_squares / good / len(offsets),
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),

@@ -75,12 +75,15 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     data, antennas = read(store, stored.tiles[index]), len(stored.solving.intervals.antennas)
     if index == len(stored.tiles) - 1:
         return np.frombuffer(data, "<c8").reshape(antennas, -1)
-    solutions = np.frombuffer(bytearray(data), chain_dtype(chain.solved))
-    good, offsets = solutions["flag"] == Flag.GOOD, np.array(chain.offsets, np.float32)
-    solutions["gain"][good] /= np.exp(offsets[0, 0])
-    solutions["slopes"][good] -= offsets[0, 1:]
+    written = np.frombuffer(data, chain_dtype(len(chain.offsets) - 1))
+    solutions, offsets = np.empty(len(written), chain_dtype(chain.solved)), np.array(chain.offsets)
+    good, columns = written["flag"] == Flag.GOOD, np.array(chain.columns)
+    solutions["snr"], solutions["flag"] = written["snr"], written["flag"]
+    solutions["gain"] = written["gain"] * np.exp(-offsets[0, 0] * good)
+    solutions["slopes"] = written["slopes"] - offsets[0, 1:] * good[:, None]
     if chain.solved:
-        solutions["directions"][good] -= offsets[1:]
+        own = written["directions"][:, columns - 1]
+        solutions["directions"] = own - offsets[columns] * good[:, None, None]
     return solutions.reshape(-1, antennas)
 
 
@@ -89,7 +92,7 @@ def open_gains(store: Store, stored: StoredGains) -> GainTable:
     intervals, chain = stored.solving.intervals, stored.chain
     row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
     if chain:
-        row_bytes = len(intervals.antennas) * chain_dtype(chain.solved).itemsize
+        row_bytes = len(intervals.antennas) * chain_dtype(len(chain.offsets) - 1).itemsize
         refs, room = refs[:-1], CHAIN_CACHE_BYTES
     starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
 

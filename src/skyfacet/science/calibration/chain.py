@@ -10,7 +10,9 @@ amplitudes and imaginary parts are phases. See docs/calibration.md.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
@@ -75,11 +77,23 @@ class Chain:
     """What a table with a whole chain of gains holds besides its tiles."""
 
     directions: tuple[Direction, ...] = ()
-    solved: int = 0  # the first so many directions have gains in the tiles; the others' are 1
+    columns: tuple[int, ...] = ()
+    """Where the first directions' gains are among the tiles' terms, of which G is number 0. The
+    other directions are new, and their gains are 1."""
     offsets: tuple[tuple[float, ...], ...] = ()
-    """[1 + solved, term], the mean log amplitudes of G and each E, which reading takes out. So the
+    """[column, term], the mean log amplitudes of G and each E, which reading takes out. So the
     sky keeps its flux scale and its spectrum."""
     typical_power: float = 0.0  # the geometric mean of |M|^2 over the rows, in Jy^2
+
+    @property
+    def solved(self) -> int:
+        return len(self.columns)
+
+
+def unused_name(prefix: str, names: Iterable[str]) -> str:
+    """Return the prefix with the lowest number that makes a new name."""
+    taken = set(names)
+    return next(name for number in count(1) if (name := f"{prefix}{number}") not in taken)
 
 
 def band_position(band: Span, frequencies: Floats) -> Floats:

@@ -25,6 +25,7 @@ from skyfacet.science.calibration.chain import (
     Visibilities,
     band_position,
     towards,
+    unused_name,
 )
 from skyfacet.science.calibration.patches import cosines_of
 
@@ -117,7 +118,8 @@ def _phasors(turns: Floats) -> Visibilities:
 
 
 def is_outside(image: ImageGeometry, l: float, m: float) -> bool:
-    return max(abs(l), abs(m)) > (image.size / 2 - 1) * image.pixel
+    """Return whether a place is over a pixel beyond the outermost ones, where no model reaches."""
+    return max(abs(l / image.pixel - 0.5), abs(m / image.pixel + 0.5)) > image.size / 2 + 0.5
 
 
 def find_outside_sources(
@@ -190,10 +192,15 @@ def _search(
             there = samples["value"][short] * _phasors(-uvw @ towards(l, m))
             if np.average(there.real, weights=weights) < max(least, height / 2):
                 continue
-            point = _fit_and_subtract(samples, l, m, search, band)
+            point = _fit_and_subtract(samples, l, m, image, search, band)
             if point:
                 found.append(
-                    Direction(name or f"{OUTSIDE_PREFIX}{count + 1}", point.l, point.m, (point,))
+                    Direction(
+                        name or unused_name(OUTSIDE_PREFIX, (d.name for d in found)),
+                        point.l,
+                        point.m,
+                        (point,),
+                    )
                 )
         # Only a bright source can have hidden others among its sidelobes.
         if len(found) == before or brightest < 4 * _MIN_SIGMAS * noise:
@@ -218,7 +225,7 @@ def _peaks(pixels: NDArray, search: ImageGeometry, least: float) -> list[list[fl
 
 
 def _fit_and_subtract(
-    samples: Samples, l: float, m: float, search: ImageGeometry, band: Span
+    samples: Samples, l: float, m: float, image: ImageGeometry, search: ImageGeometry, band: Span
 ) -> PointSource | None:
     """Fit a point source near (l, m) by the Gauss-Newton method, and subtract it."""
     lengths, place = _lengths(samples), np.array([l, m])
@@ -242,5 +249,7 @@ def _fit_and_subtract(
         if not (spectrum.any() and math.hypot(*(place - (l, m))) < 3 * search.pixel):
             return None
         limit *= _LONGER
+    if not is_outside(image, *place):
+        return None
     samples["value"] -= (powers @ spectrum) * _phasors(samples["uvw"] @ towards(*place))
     return PointSource(float(place[0]), float(place[1]), tuple(spectrum.tolist()))

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import BRIGHT_PREFIX, SkyCircle, Span
-from skyfacet.science.calibration.chain import Direction, Floats, PointSource
+from skyfacet.science.calibration.chain import Direction, Floats, PointSource, unused_name
 
 REACH = 6
 """A patch is this many pixels to each side of its middle."""
@@ -131,7 +131,8 @@ def new_directions(
             fits = count < wanted and patch.flux > faintest
         if fits and not _overlaps(patch.place, taken):
             count += not patch.region
-            regions.setdefault(patch.region or f"{BRIGHT_PREFIX}{count}", []).append(patch)
+            names = [*regions, *(each.name for each in known)]
+            regions.setdefault(patch.region or unused_name(BRIGHT_PREFIX, names), []).append(patch)
             taken.append(patch.place)
     return [
         Direction(

@@ -51,6 +51,7 @@ class RefinementStatistics(NamedTuple):
     solutions: float  # that have data
     good: float
     amplitudes: Floats  # [1 + direction, term], the real parts of the coefficients
+    precisions: Floats  # [1 + direction], of the mean amplitude of each part of the sky
     phase_squares: float
     amplitude_squares: float
     phase_chi_squares: float
@@ -170,6 +171,7 @@ def refine_fast_terms(
         solutions=float((flags != Flag.NO_DATA).sum()),
         good=float(good.sum()),
         amplitudes=fitted.real.sum(axis=(1, 2)),
+        precisions=np.array([each[..., 0, 0].sum() / 2 for each in precisions]),
         phase_squares=float((fitted[0, ..., 0].imag ** 2).sum()),
         amplitude_squares=float((fitted[0, ..., 0].real ** 2).sum()),
         phase_chi_squares=float((about_mean.imag**2 * combined[..., 0, 0]).sum()),
