@@ -89,6 +89,12 @@ def test_the_sky_keeps_its_flux_scale_and_spectrum() -> None:
     assert np.abs(np.polynomial.Polynomial.fit(frequencies, drift, 2)(frequencies)).max() < 1e-3
 
 
+def test_a_model_with_a_tenth_of_the_flux_gives_the_same_phases() -> None:
+    cluster = cluster_of(noise=1, gain_phase=30)
+    gains = refined(cluster, *[CHAIN] * 3, calibration=Calibration(), scale=0.1)
+    assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 0.04
+
+
 def test_gains_from_a_sixth_of_the_channels_serve_for_all() -> None:
     cluster = cluster_of(noise=0.01, **ERRORS | {"channels": 96, "antennas": 64})
     for place, chunk in enumerate(cluster.chunks):

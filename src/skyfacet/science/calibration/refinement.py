@@ -38,6 +38,7 @@ _BAND_SAMPLES = 17
 _RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken
 _COHERENT_VARIANCE = 0.2  # of the phases' steps, in square radians: more would lower the amplitudes
 _MIN_AMPLITUDE_RATIO = 0.2  # in one step
+_MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
 
@@ -101,6 +102,7 @@ class _Step(NamedTuple):
     precisions: Floats  # [interval, antenna, term, term], of the real and of the imaginary parts
     noise: float  # the variance of a sum `cross`, over its `power`
     explained: float
+    scale: float  # of the data over the model, which has been divided out
 
 
 def refine_fast_terms(
@@ -191,7 +193,8 @@ def refine_fast_terms(
 def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
     """Solve one part's normal equations, and judge the noise from the scatter of the baselines.
 
-    So weights need only be relative, and sky that the model lacks counts as noise.
+    So weights need only be relative, and sky that the model lacks counts as noise. A model that is
+    too faint would make every step too long, so steps are relative to the data's own brightness.
     """
     cross = sums[..., columns.REAL] + 1j * sums[..., columns.IMAGINARY]
     power, (rows, others) = sums[..., columns.POWER.start], columns.PAIRS
@@ -212,7 +215,9 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
         1e-14 * sums[used, columns.POWER_SQUARES].sum(),
     )
     noise = left / freedom if freedom > 1e-3 * power[used].sum() else math.inf
-    return _Step(linear, normal / noise, noise, float(explained))
+    scale = max(1 + cross[used, 0].real.sum() / (power[used].sum() or 1), _MIN_SCALE)
+    linear[present] = (linear[present] + np.eye(FAST_TERMS)[0] * (1 - scale)) / scale
+    return _Step(linear, normal * (scale**2 / noise), noise, float(explained), float(scale))
 
 
 def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
@@ -251,6 +256,7 @@ def _as_logarithm(step: _Step, basis: Floats) -> Complex:
         basis
     )
     change[large] += (exact - change[large]) / (1 + (variances / _RELIABLE_VARIANCE) ** 2)[:, None]
+    change[..., 0] += math.log(step.scale)
     return change
 
 
@@ -382,8 +388,12 @@ def refine_bandpass(
     power, present = sums.power, sums.power > 0
     if not (present.any() and sums.scatter[0]):
         return old
-    precision = power * 2 * sums.scatter[1] / sums.scatter[0]
-    change = np.divide(sums.cross, power, out=np.zeros_like(sums.cross), where=present)
+    scale = max(1 + sums.cross.real.sum() / power.sum(), _MIN_SCALE)  # as in `_newton_step`
+    precision = power * scale**2 * 2 * sums.scatter[1] / sums.scatter[0]
+    change = (
+        np.divide(sums.cross + power, scale * power, out=np.ones_like(sums.cross), where=present)
+        - 1
+    )
     reliable = 1 / (1 + (precision * _RELIABLE_VARIANCE + 1e-30) ** -2)
     exact = np.log(np.abs(1 + change).clip(_MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
     change += reliable * (exact - change)
