@@ -4,7 +4,8 @@
 
 The units of a real plan are gridded side by side, one process to a core, so that they compete for
 memory as they do in a pass. Coordinates are the preset's. Visibilities and weights are noise from
-a buffer larger than any cache, since their values do not change the time.
+a buffer larger than any cache, since their values do not change the time. A third column
+inverts again with Briggs weights and with a gain for each row, as if that had been looked up.
 """
 
 import argparse
@@ -12,14 +13,19 @@ import math
 import multiprocessing
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import cache, wraps
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from benchmarks.setting import SHAPES
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.planning import Plan, WorkerResources, make_plan
+from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.factors import Density, WeightFactors
+from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit, Workspace, _native, cut_contributions, join_contributions
 from skyfacet.transform.lattices import RayLattice
@@ -27,6 +33,7 @@ from skyfacet.transform.points import PointRows
 from skyfacet.transform.towers import SortedBatch, scratch_bytes
 
 STAGES = {
+    "imaging weights": [(WeightFactors, "imaging_weights")],
     "geometry": [(Unit, "__init__")],
     "rows and rays": [(_native.RowResampler, "to_rays"), (_native.RowResampler, "from_rays")],
     "copying points": [(PointRows, "load"), (PointRows, "copy_degridded_to_chunk")],
@@ -65,19 +72,33 @@ def filled(sampling: Sampling, index: int) -> Chunk:
     values = noise()[index % (NOISE_SAMPLES // size) * 3 * size :]
     visibilities = values[: 2 * size].view(np.complex64).reshape(sampling.shape)
     weights = values[2 * size : 3 * size].reshape(sampling.shape)
-    return Chunk(
-        sampling, visibilities, weights if simulation.preset.flagged else weights[:, :1].copy()
-    )
+    weights = weights if simulation.preset.flagged else weights[:, :1].copy()
+    chunk = Chunk(sampling, visibilities, weights)
+    chunk.weight_sum  # noqa: B018 (a stored chunk comes with it)
+    return chunk
 
 
-def run_unit(index: int) -> tuple[Counter[str], Counter[str], Counter[str]]:
-    """Invert one unit and predict it. Returns the seconds of each, and counts of its work."""
+@cache
+def briggs_factors() -> WeightFactors:
+    grid = WeightGrid(simulation.image, plan.layout.facets_per_axis)
+    density = Density(1.0, lambda _: noise()[: grid.tile_cells])
+    return WeightFactors(Weighting("briggs", 0.0), grid, density)
+
+
+def weighted(chunk: Chunk) -> Chunk:
+    gains = noise().view(np.complex64)[: len(chunk.weights)]
+    weights = briggs_factors().imaging_weights(chunk)
+    return replace(chunk, weights=weights, factors=gains, whole=chunk.tally)
+
+
+def run_unit(index: int) -> tuple[Counter[str], ...]:
+    """Return the seconds of a unit's invert, predict and weighted invert, and its work."""
     layout, facets = plan.layout, range(plan.layout.facet_count)
     samplings = [simulation.sampling(chunk) for chunk in plan.unit(index)]
     chunks = [filled(sampling, place) for place, sampling in enumerate(samplings)]
     out = np.ones(max(chunk.visibilities.size for chunk in chunks), np.complex64)
 
-    def invert() -> tuple[Unit, list[np.ndarray]]:
+    def invert(chunks: Iterable[Chunk]) -> tuple[Unit, list[np.ndarray]]:
         unit = Unit(layout, samplings, "invert", workspace, plan.sample_bytes)
         cut = timed("contributions", cut_contributions)
         pairs = zip(unit.subgrids, unit.invert(chunks), strict=True)
@@ -91,11 +112,14 @@ def run_unit(index: int) -> tuple[Counter[str], Counter[str], Counter[str]]:
             pass
 
     spent.clear()
-    unit, contributions = timed("all", invert)()
+    unit, contributions = timed("all", invert)(chunks)
     inverting = spent.copy()
     spent.clear()
     timed("all", predict)()
-    return inverting, spent.copy(), work_of(unit, unit.tally)
+    predicting = spent.copy()
+    spent.clear()
+    timed("all", invert)(map(weighted, chunks))
+    return inverting, predicting, spent.copy(), work_of(unit, unit.tally)
 
 
 def warm_up() -> None:
@@ -138,7 +162,8 @@ def main() -> None:
         _native.use_instruction_set(arguments.instructions)
 
     options = {name: float(value) for name, value in (each.split("=") for each in arguments.set)}
-    simulation = Simulation(arguments.preset, arguments.seed, **options)
+    preset = "standin" if arguments.preset in SHAPES else arguments.preset
+    simulation = Simulation(preset, arguments.seed, **SHAPES.get(arguments.preset, {}) | options)
     gridders = arguments.gridders or arguments.cores
     resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
     plan = make_plan(simulation.image, simulation.footprints(), resources)
@@ -150,14 +175,14 @@ def main() -> None:
     with multiprocessing.get_context("fork").Pool(arguments.cores, warm_up) as pool:
         results = pool.map(run_unit, range(0, plan.unit_count, arguments.every), chunksize=1)
 
-    inverting, predicting, work = (sum(each, Counter()) for each in zip(*results, strict=True))
+    *passes, work = (sum(each, Counter()) for each in zip(*results, strict=True))
     visibilities = work.pop("visibilities")
     print(f"{len(results)} units, {visibilities:.2e} visibilities, and for each of those:")
     print(", ".join(f"{count / visibilities:.3f} {name}" for name, count in work.items()))
-    print(f"{'ns':22} invert predict")
+    print(f"{'ns':22} invert predict weighted")
     for stage in (*STAGES, "contributions", "all"):
-        both = (1e9 * seconds[stage] / visibilities for seconds in (inverting, predicting))
-        print("{:22} {:6.2f} {:6.2f}".format(stage, *both))
+        each = (1e9 * seconds[stage] / visibilities for seconds in passes)
+        print("{:22} {:6.2f} {:7.2f} {:8.2f}".format(stage, *each))
 
 
 if __name__ == "__main__":

@@ -125,8 +125,11 @@ class PagedGrid:
         slots: NDArray[np.int32],
         pool: NDArray[np.float32],
         out: NDArray[np.float32],
-    ) -> None:
-        """out[row, channel] = its weight times its cell, where that is present."""
+    ) -> NDArray[np.int64]:
+        """Set out[row, channel] to its weight times its cell, where that is present.
+
+        It returns what `pages` would.
+        """
 
 class Screen:
     """z[y, x] = scale (1 - n) - offset, where n = sqrt(1 - y_squared[y] - x_squared[x])."""

@@ -76,8 +76,9 @@ class RowSet:
         self.waves = np.concatenate([band.waves for band in ascending])
         self.shape = len(sampling.uvw), len(self.waves)
         self.signs = fold_signs(sampling.uvw)
-        self.rates = sampling.uvw * layout.cells_per_wavelength
-        self.rates *= self.signs[:, None]
+        self.rates = np.empty(sampling.uvw.shape)
+        for axis, scale in enumerate(layout.cells_per_wavelength):  # NumPy is slow on rows of 3
+            np.multiply(sampling.uvw[:, axis], scale * self.signs, out=self.rates[:, axis])
 
         self._on_grid = self.counts = _channels_on_grid(sampling.uvw, self.waves, layout.image)
         self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())

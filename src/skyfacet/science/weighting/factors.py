@@ -56,23 +56,24 @@ class WeightFactors:
             return weights
         samples = *self._grid.scaled(chunk.sampling), weights
         out = np.zeros(chunk.sampling.shape, np.float32)
-        tiles = self._cells.pages(*samples).tolist()
-        tiles.sort(key=self._kept.__contains__, reverse=True)  # or they would be pushed out
-        for first in range(0, len(tiles), len(self._pool)):
-            for tile in tiles[first : first + len(self._pool)]:
+        # The tiles are nearly always cached already, so the samples are walked only once.
+        tiles = self._cells.scale(*samples, self._slots, self._pool, out).tolist()
+        missing = [tile for tile in tiles if tile not in self._kept]
+        for tile in self._kept.keys() & tiles:
+            self._kept.move_to_end(tile)
+        for first in range(0, len(missing), len(self._pool)):
+            for tile in missing[first : first + len(self._pool)]:
                 self._cache_tile(tile)
             self._cells.scale(*samples, self._slots, self._pool, out)
         return out
 
     def _cache_tile(self, tile: int) -> None:
-        if tile not in self._kept:
-            factors, slot = self._grid.in_rows(self._factors_of_tile(tile)), len(self._kept) + 1
-            if slot > len(self._pool):
-                oldest, _ = self._kept.popitem(last=False)
-                slot, self._slots[oldest] = int(self._slots[oldest]), 0
-            self._pool[slot - 1], self._slots[tile] = factors, slot
-            self._kept[tile] = None
-        self._kept.move_to_end(tile)
+        factors, slot = self._grid.in_rows(self._factors_of_tile(tile)), len(self._kept) + 1
+        if slot > len(self._pool):
+            oldest, _ = self._kept.popitem(last=False)
+            slot, self._slots[oldest] = int(self._slots[oldest]), 0
+        self._pool[slot - 1], self._slots[tile] = factors, slot
+        self._kept[tile] = None
 
     def _factors_of_tile(self, tile: int) -> NDArray[np.float64]:
         weighting, squares = self._weighting, self._grid.squared_distances(tile)

@@ -21,13 +21,8 @@ class PagedGrid {
 
   Packed<int64_t> pages(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights) {
     std::vector<int64_t> found;
-    walk(uvw, per_metre, weights, [&](const Stretch& run) {
-      if (seen[run.page]) return;
-      for (int k = run.first; k < run.stop; ++k)
-        if (run.weight(k) > 0) return seen[run.page] = true, found.push_back(run.page);
-    });
-    for (const int64_t page : found) seen[page] = false;
-    return Packed<int64_t>(found.size(), found.data());
+    walk(uvw, per_metre, weights, [&](const Stretch& run) { note_page(run, found); });
+    return noted_pages(found);
   }
 
   void add(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
@@ -48,16 +43,19 @@ class PagedGrid {
     });
   }
 
-  void scale(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
-             Packed<float> pool, Packed<float> out) const {
+  Packed<int64_t> scale(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
+                        Packed<float> pool, Packed<float> out) {
     require(size_t(slots.size()) >= seen.size(), "every page needs an entry");
     require(out.size() == uvw.size() / 3 * per_metre.size(), "out is [row, channel]");
     float* const all = out.mutable_data();
+    std::vector<int64_t> found;
     walk(uvw, per_metre, weights, [&](const Stretch& run) {
+      note_page(run, found);
       if (const float* const page = find(run.page, slots, pool.data(), pool.size()))
         loops->scale(run.line, per_metre.data() + run.first, run.stop - run.first, page,
                      run.weights + run.first * run.by_channel, run.by_channel, all + run.row * per_metre.size() + run.first);
     });
+    return noted_pages(found);
   }
 
  private:
@@ -72,6 +70,17 @@ class PagedGrid {
 
     float weight(int channel) const { return weights[channel * by_channel]; }
   };
+
+  void note_page(const Stretch& run, std::vector<int64_t>& found) {
+    if (seen[run.page]) return;
+    for (int k = run.first; k < run.stop; ++k)
+      if (run.weight(k) > 0) return seen[run.page] = true, found.push_back(run.page);
+  }
+
+  Packed<int64_t> noted_pages(const std::vector<int64_t>& found) {
+    for (const int64_t page : found) seen[page] = false;
+    return Packed<int64_t>(found.size(), found.data());
+  }
 
   template <typename T>
   T* find(int64_t page, const Packed<int32_t>& slots, T* pool, py::ssize_t size) const {

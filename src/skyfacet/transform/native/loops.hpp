@@ -80,6 +80,7 @@ void scale(const PageLine& line, const double* scales, int count, const float* _
     const int some = std::min(CHANNELS, count - first);
     places(line, scales + first, some, cells);
     const float* const own = weights + first * by_channel;
+    for (int k = 0; by_channel && k < some; k += 16) __builtin_prefetch(own + k + CHANNELS, 0, 2);
     float* const products = out + first;
     if (by_channel)
       for (int k = 0; k < some; ++k) products[k] = own[k] * page[cells[k]];
