@@ -17,7 +17,7 @@ from astropy.io import fits
 
 from benchmarks import setting
 from benchmarks.checks import WholeCheck
-from benchmarks.commands import timed
+from benchmarks.commands import await_idle_cluster, timed
 from benchmarks.cycle import Timing
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.ingest import simulation_of
@@ -66,7 +66,7 @@ def compare(
     simulation, cores = simulation_of(recipe), setting.local_cores(arguments)
     size, scale = simulation.image.size, f"{math.degrees(simulation.image.pixel)!r}deg"
     with setting.local_service(arguments, folder / "home"):
-        os.sync()
+        await_idle_cluster()
         ingest = timed("skyfacet ingest data.ms --name data", folder, cores)
         image = f"--size {size} --scale {scale} -o ours.fits"
         invert = timed(f"skyfacet invert data {image}", folder, cores)

@@ -4,11 +4,32 @@ import os
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
+
+import psutil
 
 from benchmarks import setting
 
 SKYFACET = sys.executable, "-m", "skyfacet"
+
+
+def await_idle_cluster() -> None:
+    """Wait up to 20 s for a new cluster to end its imports and fault in its memory, then sync."""
+
+    def used() -> float:
+        total = 0.0
+        for process in psutil.Process().children(recursive=True):
+            with suppress(psutil.Error):
+                total += sum(process.cpu_times()[:2])
+        return total
+
+    for _ in range(20):
+        before = used()
+        time.sleep(1)
+        if used() - before < 1:
+            break
+    os.sync()
 
 
 def timed(command: str, folder: Path, cores: int) -> float:

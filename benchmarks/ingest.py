@@ -15,7 +15,7 @@ import numpy as np
 import psutil
 
 from benchmarks import setting
-from benchmarks.commands import timed
+from benchmarks.commands import await_idle_cluster, timed
 from benchmarks.cycle import Timing
 from skyfacet.client import Client
 from skyfacet.client.ingest import simulation_of
@@ -34,7 +34,7 @@ def main(arguments: argparse.Namespace) -> None:
             for _ in range(arguments.ingests):
                 shutil.rmtree(folder / "home", ignore_errors=True)
                 with setting.local_service(arguments, folder / "home") as client:
-                    os.sync()
+                    await_idle_cluster()
                     before = counters(cores)
                     seconds = timed("skyfacet ingest data.ms --name data", folder, cores)
                     busy, moved = (counters(cores) - before) / simulation.visibilities

@@ -120,6 +120,7 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
             Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 150, 7),
         ],
         "wsclean": [beside_wsclean(32, 450, 31), beside_wsclean(8, 450, 31)],
+        "ingest": [Job("ingest", f"ingest cored {ONE_NODE} --ingests 3", 400, 31)],
         "all-cores": [
             beside_ducc("cored", 150, rounds=1, nodes=4),
             beside_ducc("wedge", 200, rounds=1, nodes=4),
