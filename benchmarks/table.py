@@ -1,6 +1,6 @@
 """The figures of docs/performance.md, a part at a time, on a machine of 32 processors and 125 GB.
 
-A part runs up to three benchmarks at once, each on its own 8 processors and within its own time
+A part runs up to four benchmarks at once, each on its own 8 processors and within its own time
 limit. Each benchmark's output goes to a file in `--logs`, and a summary is printed last.
 """
 
@@ -19,8 +19,8 @@ from pathlib import Path
 
 from benchmarks.setting import SHAPES
 
-LANE_CORES, MAX_LANES = 8, 3
-SPARE_GIGABYTES = 5
+LANE_CORES = 8
+SPARE_GIGABYTES = 3
 ONE_NODE = "--nodes 1 --cores-per-node 8"
 
 TUNINGS = {
@@ -30,8 +30,8 @@ TUNINGS = {
 }
 """ducc0's settings for invert and for predict, loosest first. Other shapes take `wedge`'s."""
 
-STORED_GIGABYTES = {"wedge": 25, "standin": 17, "cored": 7}
-PREDICTED_GIGABYTES = {"wedge": 17, "standin": 17, "cored": 5}
+STORED_GIGABYTES = {"wedge": 25, "standin": 17, "cored": 7, "wide": 2}
+PREDICTED_GIGABYTES = {"wedge": 17, "standin": 17, "cored": 5, "wide": 2}
 
 
 @dataclass(frozen=True)
@@ -47,15 +47,16 @@ class Job:
 
 
 def gigabytes(shape: str, only: str = "") -> float:
-    return STORED_GIGABYTES.get(shape, 2) + (only != "invert") * PREDICTED_GIGABYTES.get(shape, 2)
+    return STORED_GIGABYTES.get(shape, 1) + (only != "invert") * PREDICTED_GIGABYTES.get(shape, 1)
 
 
-def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, nodes: int = 1) -> Job:
+def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, cores: int = 8) -> Job:
+    nodes = -(-cores // LANE_CORES)
     invert, predict = TUNINGS.get(shape, TUNINGS["wedge"])
     command = (
-        f"beside_ducc {shape} --nodes {nodes} --cores-per-node 8 --rounds {rounds} --first-right "
-        f"--invert {invert} --predict {predict} --disk-lock {tempfile.gettempdir()}/disk.lock "
-        f"{only and '--only'} {only}"
+        f"beside_ducc {shape} --nodes {nodes} --cores-per-node {cores // nodes} --rounds {rounds} "
+        f"--first-right --invert {invert} --predict {predict} "
+        f"--disk-lock {tempfile.gettempdir()}/disk.lock {only and '--only'} {only}"
     )
     return Job(f"{shape} {only}".strip(), command, seconds, gigabytes(shape, only), 8 * nodes)
 
@@ -89,15 +90,20 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
     """`checkout` holds the earlier commit, with its own .venv."""
     return {
         "first": [
-            beside_ducc("wedge", 800),
-            beside_ducc("wide", 800),
-            beside_ducc("cored", 400),
-            beside_ducc("sparse", 400),
-            beside_ducc("snapshot", 200),
-            beside_ducc("few-channels", 400),
+            beside_ducc("standin", 850, "invert"),
+            beside_ducc("standin", 800, "predict"),
+            beside_ducc("wide", 800, "invert"),
+            beside_ducc("cored", 450),
+            beside_ducc("snapshot", 250),
             beside_ducc("32-channels", 300),
         ],
-        "second": [beside_ducc("standin", 800, "invert"), beside_ducc("standin", 600, "predict")],
+        "second": [
+            beside_ducc("wedge", 800, "predict", cores=3),  # more would outrun the disk
+            beside_ducc("wedge", 800, "invert"),
+            beside_ducc("wide", 600, "predict"),
+            beside_ducc("few-channels", 500),
+            beside_ducc("sparse", 400),
+        ],
         "earlier": [
             job
             for shape in ("standin", "wide", "cored", *SHAPES)
@@ -122,9 +128,9 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
         "wsclean": [beside_wsclean(32, 450, 31), beside_wsclean(8, 450, 31)],
         "ingest": [Job("ingest", f"ingest cored {ONE_NODE} --ingests 3", 400, 31)],
         "all-cores": [
-            beside_ducc("cored", 150, rounds=1, nodes=4),
-            beside_ducc("wedge", 200, rounds=1, nodes=4),
-            beside_ducc("standin", 220, rounds=1, nodes=4),
+            beside_ducc("cored", 150, rounds=1, cores=32),
+            beside_ducc("wedge", 200, rounds=1, cores=32),
+            beside_ducc("standin", 220, rounds=1, cores=32),
         ],
         "stages": [
             *(stages(preset) for preset in ("standin", "wide", "wedge", "cored")),
@@ -169,7 +175,7 @@ def run_all(jobs: list[Job], arguments: argparse.Namespace) -> dict[str, str]:
         for job in list(waiting) if time.monotonic() < deadline else []:
             free = sorted(os.sched_getaffinity(0).difference(*(each.cores for each in running)))
             room = disk - sum(each.job.gigabytes for each in running)
-            fits = len(running) < MAX_LANES and job.cores <= len(free) and job.gigabytes <= room
+            fits = job.cores <= len(free) and job.gigabytes <= room
             if fits or not running:
                 waiting.remove(job)
                 running.append(start(job, free[: job.cores], arguments))
