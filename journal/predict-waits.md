@@ -119,7 +119,7 @@ so a quick disk touches little of it.
 
 On 32 quiet cores `cored`'s gridders were then busy for 73 to 80%, against 61 to 67% on an earlier VM.
 **The gain in seconds is not established.** In turn with `30c1d17`, neither `cored`'s predict nor `standin`'s was faster
-([the pairs](../docs/performance.md#against-earlier-commits)). Only the runs on 8 cores above were, by about 7%.
+([the pairs](superseded-figures.md#against-earlier-commits)). Only the runs on 8 cores above were, by about 7%.
 
 ## The disk has a debt
 
