@@ -43,4 +43,9 @@ Evaluating every antenna's gains for each batch of rows would have taken 256 MB 
 
 An export of 1.6e7 visibilities in four correlations took 3.4 to 3.9 s on a busy machine, start-up included, and 5.9 s for a residual.
 
-Not done: samples that a run rejected as outliers are not flagged in the set, since no pass records which they were.
+**Outliers.** Self-calibration rejects interference as it images, so a column that still had it unflagged would give other programs
+a worse image than ours. No pass records its outliers, and storing a bit for each sample in every pass would cost all runs for the sake of a few.
+The export instead predicts the model, downloads the chunks, and runs the same function on them.
+
+While adding that I found that a chain of gains extrapolates to channels outside its band, which a pass never asks of it but
+an export does. Those channels are now flagged.

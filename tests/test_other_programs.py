@@ -54,11 +54,10 @@ def copy(shell, name):
     return shutil.copytree(shell.folder / "sky.ms", shell.folder / name)
 
 
-def wscleans_error(shell, arguments, ours, scale=None):
-    """The error of our image against WSClean's, relative to `scale` or else to WSClean's."""
+def wscleans_error(shell, arguments, ours):
     wsclean(shell.folder, SIZE, PIXEL, f"-weight natural {arguments}")
     here, there = (fits.getdata(shell.folder / name) for name in (ours, "theirs-dirty.fits"))
-    return np.abs(here - there).max() / scale if scale else reference.error(here, there)
+    return reference.error(here, there)
 
 
 @pytest.fixture(scope="module")
@@ -115,8 +114,42 @@ def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
     assert last_run(shell) == run  # the predict has been deleted
     peak, left = (fits.getdata(shell.folder / f"self{end}.fits") for end in ("", "-residual"))
     assert np.abs(left).max() < 0.02 * peak.max()
-    error = wscleans_error(shell, "-data-column LEFT residual.ms", "self-residual.fits", peak.max())
-    assert error < WSCLEAN_ERROR
+    assert residual_error(shell.folder, "residual.ms", left[0, 0]) < WSCLEAN_ERROR * peak.max()
+
+
+def residual_error(folder, ms, ours):
+    """The greatest difference from WSClean's image of the column LEFT, in Jy/beam.
+
+    We keep an outlier's weight in the sum that an image is divided by, and WSClean does not.
+    """
+    wsclean(folder, SIZE, PIXEL, f"-weight natural -data-column LEFT {ms}")
+    theirs = fits.getdata(folder / "theirs-dirty.fits")[0, 0].astype(float)
+    kept = np.vdot(ours, theirs) / np.vdot(theirs, theirs)
+    assert 0.97 < kept < 1.0001
+    return np.abs(ours - kept * theirs).max()
+
+
+def test_outliers_are_flagged_and_so_are_channels_that_were_not_solved_for(shell):
+    simulation = Simulation("demo", 5, **ARRAY | {"channels": 40}, gain_phase=20)
+    write_simulation(simulation, ms := shell.folder / "noisy.ms")
+    with edit(ms) as main:
+        data, flags = main.getcol("DATA"), main.getcol("FLAG")
+        hit = np.random.default_rng(0).random(data.shape[:2]) < 0.003
+        main.putcol("DATA", data + 30 * hit[..., None])
+    model = Model.from_array(simulation.model(slice(0, SIZE), slice(0, SIZE)), PIXEL)
+    with Client(home=shell.folder / "home") as client:
+        client.ingest(ms, "noisy")
+        choices = {"selection": Selection(channels=(0, 36)), "refinements": [Refinement()] * 4}
+        run = client.solve("noisy", model, residual=True, outliers=3.6, **choices).id
+        client.wait(run)
+    shell.run(f"export {run} --to-ms noisy.ms")
+    added = column(ms, "SKYFACET_GAIN_FLAG")
+    assert (added | flags)[hit].all() and (added | flags)[:, 36:].all()
+    assert added[:, :36][~hit[:, :36]].mean() < 0.002
+    shell.run(f"export {run} --to-ms noisy.ms --residual --column LEFT")
+    assert np.abs(column(ms, "LEFT")[~column(ms, "FLAG")]).max() < 1
+    shell.run(f"export {run} --to-ms noisy.ms --no-flag-outliers")
+    assert not column(ms, "SKYFACET_GAIN_FLAG")[:, :36].any()
 
 
 def add_source(ms, simulation, l, m, radians):

@@ -31,6 +31,7 @@ ToColumn = Annotated[
 ]
 Residual = Annotated[bool, typer.Option("--residual", help="Subtract the run's model as well.")]
 ScaleWeights = Annotated[bool, typer.Option(help="Have the weights follow the gains' amplitudes.")]
+FlagOutliers = Annotated[bool, typer.Option(help="Flag the samples that the run rejected.")]
 Peel = Annotated[bool, typer.Option(help="Remove the errors of sources that have their own gains.")]
 
 
@@ -112,7 +113,8 @@ def write_corrected(
         if report.usable:
             print(
                 "Its weights and flags now suit that column, and the originals are kept: "
-                f"{report.flagged / report.usable:.1%} more is flagged for lack of a gain."
+                f"{report.flagged / report.usable:.1%} more is flagged, "
+                "as outliers or for lack of a gain."
             )
 
 

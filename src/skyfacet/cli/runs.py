@@ -137,6 +137,7 @@ def export(
     residual: outputs.Residual = False,
     scale_weights: outputs.ScaleWeights = True,
     peel: outputs.Peel = True,
+    flag_outliers: outputs.FlagOutliers = True,
     table: gains.Table = None,
     plot: gains.Plot = None,
     product: outputs.Product = None,
@@ -177,6 +178,7 @@ def export(
                 residual=residual,
                 scale_weights=scale_weights,
                 peel=peel,
+                flag_outliers=flag_outliers,
                 product=product if product in status.gain_tables else None,
                 ensure_workers=ensure_workers,
             )

@@ -89,4 +89,4 @@ def selfcal(
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")
         if to_ms:
-            outputs.write_corrected(client, run, to_ms, to_column)
+            outputs.write_corrected(client, run, to_ms, to_column, ensure_workers=ensure_workers)

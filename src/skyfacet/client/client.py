@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import cache
 from itertools import chain, islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -331,6 +332,7 @@ class Client(Jobs):
         residual: bool = False,
         scale_weights: bool = True,
         peel: bool = True,
+        flag_outliers: bool = True,
         product: str | None = None,
         ensure_workers: Callable[[], None] = lambda: None,
     ) -> dict[Path, CorrectionReport]:
@@ -345,6 +347,7 @@ class Client(Jobs):
             residual: subtract the run's model too, for which a predict is run and then deleted.
             scale_weights: multiply the weights by the squares of the gains' amplitudes.
             peel: remove the errors of sources that have gains of their own, as imaging does.
+            flag_outliers: flag the samples that the run rejected, which also takes a predict.
             product: which of the run's tables of gains, if not its last.
             ensure_workers: is called before that predict and while it runs, to start a cluster.
         """
@@ -362,32 +365,36 @@ class Client(Jobs):
                 f"Run {run} has no gains to correct the data by: give -o IMAGE.fits for its "
                 "image, or --residual for the data minus its model."
             )
-        model = corrected.model_of(status) if residual else None
-        names = corrected.observations_of(status)
+        table = self.gain_table(solved, product) if solved else None
+        rule = corrected.outlier_rule(status, table) if flag_outliers else None
+        model = corrected.model_of(status) if residual or rule else None
+        names, reports = corrected.observations_of(status), {}
         for name in names if residual else ():
             self.require_stokes_i(name)
-        targets = corrected.destinations(self, names, _as_list(paths), column, calibrated)
-        gains = solved and (self.gain_table(solved, product), self.gains_info(solved, product))
-        centre, reports = status.provenance.settings["selection"]["centre"] if model else None, {}
+        centre = status.provenance.settings["selection"]["centre"]
         with ExitStack() as stack:
-            predicts = dict[str, str]()
-            for target in targets:
-                correction, predicted, name = target.correction, None, target.observation
-                if gains:
-                    correction = corrected.with_gains(
-                        self, target, gains[0], gains[1].direction, peel
-                    )
+
+            @cache
+            def prediction(name: str, model: str) -> str:
+                ensure_workers()
+                stack.callback(self._discard, id := self.predict(name, model, centre=centre).id)
+                return self.wait(id, watch=lambda _: ensure_workers()).id
+
+            for target in corrected.destinations(self, names, _as_list(paths), column, calibrated):
+                correction, predicted = target.correction, None
+                if solved and table:
+                    towards = self.gains_info(solved, product).direction
+                    correction = corrected.with_gains(self, target, table, towards, peel)
                 elif calibrated:
                     correction = replace(correction, gains=corrected.gains_of_one)
                 if model:
-                    if name not in predicts:
-                        ensure_workers()
-                        predicts[name] = self.predict(name, model, centre=centre).id
-                        stack.callback(self._discard, predicts[name])
-                        self.wait(predicts[name], watch=lambda _: ensure_workers())
-                    chunks = all_predicted(self, predicts[name], target.chunks)
+                    chunks = all_predicted(
+                        self, prediction(target.observation, model), target.chunks
+                    )
+                    if rule:
+                        chunks = corrected.with_outliers_marked(self, target, chunks, rule, centre)
                     predicted = ((each.sampling, each.visibilities) for each in chunks)
-                correction = replace(correction, scale_weights=scale_weights)
+                correction = replace(correction, scale_weights=scale_weights, subtract=residual)
                 reports[target.path] = write_corrected_column(target.path, correction, predicted)
         return reports
 

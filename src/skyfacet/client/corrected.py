@@ -1,6 +1,6 @@
 """Writing a run's corrected or residual visibilities to the Measurement Sets that it read."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
 from functools import partial
@@ -11,15 +11,19 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import RunStatus
 from skyfacet.client.api import Api
+from skyfacet.client.parallel import in_threads
 from skyfacet.client.results import chunks_of_files
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.directions import PhaseShift
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import SMALLEST_IMAGE, SMALLEST_PIXEL, Direction, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import Correction, check_correction, check_model_target
+from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import GainTable
+from skyfacet.science.calibration.subtraction import Subtraction
 
 _CHUNKS_TRIED = 64
+_TRANSFERS_AT_ONCE = 4
 
 
 @dataclass(frozen=True)
@@ -57,6 +61,41 @@ def with_gains(
         shift = PhaseShift(api.observation(destination.observation).pointing.direction, centre)
         return replace(correction, peeling=partial(_peeling, table, shift))
     return correction
+
+
+def with_outliers_marked(
+    api: Api,
+    destination: Destination,
+    predicted: Iterable[Chunk],
+    subtraction: Subtraction,
+    centre: Direction | None,
+) -> Iterator[Chunk]:
+    """Put NaN in a set's predicted chunks wherever a residual pass rejects the stored sample.
+
+    No pass records its outliers, so they are found again, by the same code from the same chunks.
+    """
+    own = api.observation(destination.observation).pointing.direction
+    shift, fetch = PhaseShift(own, centre or own), partial(api.chunk, destination.observation)
+    stored = in_threads(fetch, destination.chunks, _TRANSFERS_AT_ONCE)
+    for data, model in zip(stored, predicted, strict=True):
+        judged = (model.visibilities != 0) & _in_band(subtraction.gains, data.sampling)
+        data, sky = replace(data, weights=data.weights * judged), model
+        if centre:
+            data, sky = shift.chunk(data), shift.chunk(model)
+        left = subtraction.residuals(data, sky.visibilities).chunk
+        rejected = (left.visibilities == 0) & (left.weights > 0)
+        yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
+
+
+def outlier_rule(run: RunStatus, table: GainTable | None) -> Subtraction | None:
+    """Return the subtraction by which a run rejected outliers, or None if it kept every sample.
+
+    Its image takes in every baseline. Samples off the run's own grid are those predicted as 0.
+    """
+    settings = run.provenance.settings
+    threshold = settings.get("strategy", settings).get("outliers")
+    everything = ImageGeometry(SMALLEST_IMAGE, SMALLEST_PIXEL)
+    return Subtraction(everything, table, threshold) if threshold else None
 
 
 def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
@@ -123,4 +162,9 @@ def _corrected(table: GainTable, sampling: Sampling, value: int) -> NDArray[np.c
     values, weights = np.full(sampling.shape, value, np.complex64), np.ones((1, 1), np.float32)
     chunk = Chunk(sampling, values, weights.repeat(len(values), axis=0))
     corrected = table.correct(chunk).with_gain_factors_applied()
-    return corrected.visibilities * (corrected.weights > 0)
+    return corrected.visibilities * (corrected.weights > 0) * _in_band(table, sampling)
+
+
+def _in_band(table: GainTable | None, sampling: Sampling) -> NDArray[np.bool_] | bool:
+    """Return which channels were solved for. A chain's own correction would extrapolate."""
+    return not table or find_spans(np.transpose(table.intervals.bands), sampling.frequencies) >= 0

@@ -78,6 +78,7 @@ class Run:
         residual: bool = False,
         scale_weights: bool = True,
         peel: bool = True,
+        flag_outliers: bool = True,
     ) -> None:
         """Write the run's visibilities to one or more Measurement Sets that were ingested.
 
@@ -95,4 +96,5 @@ class Run:
             residual=residual,
             scale_weights=scale_weights,
             peel=peel,
+            flag_outliers=flag_outliers,
         )

@@ -5,7 +5,7 @@ use them with the corrected data. So they are replaced too, in the same atomic s
 
     corrected = data / (g_p conj(g_q))        in every correlation
     weight    = original weight * |g_p g_q|^2
-    flag      = flag, or either antenna has no good gain
+    flag      = flag, or either antenna has no good gain, or the sample is an outlier
 
 The first export renames the original weights and flags, and never changes them again. Every export
 starts from those weights, and takes back the flags that the last one added, so none is cumulative.
@@ -55,6 +55,7 @@ class Correction:
         peeling: Gives the [row, channel] visibilities to add to the parallel hands, which take
             away the errors of sources that have gains of their own.
         scale_weights: Whether the weights follow the gains' amplitudes.
+        subtract: Whether predicted visibilities are subtracted, or only mark the outliers.
     """
 
     column: str
@@ -63,11 +64,12 @@ class Correction:
     gains: Corrections | None = None
     peeling: Callable[[Sampling], NDArray[np.complex64]] | None = None
     scale_weights: bool = True
+    subtract: bool = True
 
 
 @dataclass
 class CorrectionReport:
-    """Which column was corrected, and how many of its samples were flagged for lack of a gain."""
+    """Which column was corrected, and how many of its samples were newly flagged."""
 
     source: str
     usable: int = 0  # samples that were not flagged before, counting each correlation
@@ -84,6 +86,8 @@ def write_corrected_column(
     path: str | Path, correction: Correction, predicted: Iterable[Predicted] | None = None
 ) -> CorrectionReport:
     """Write corrected visibilities to a Measurement Set, less the `predicted` ones if given.
+
+    A sample that is predicted as NaN is an outlier, and is flagged like one that has no gain.
 
     Rows of other fields keep what the column had, or else get a copy of their data. If this fails
     or is interrupted, the data, weights and flags all stay as they were.
@@ -184,10 +188,13 @@ class _Writer:
             view, setup = select(self._main, batch.rows), batch.setup
             cells = {} if batch.ours.all() else self._present_cells(view, setup)
             if batch.ours.any():
-                own = self._corrected(batch.rows[batch.ours], setup)
-                if batch.model is not None:
-                    model = batch.model[batch.ours, :, None]
-                    own[self._correction.column][..., _parallel_hands(setup)] -= model
+                model = None if batch.model is None else batch.model[batch.ours, :, None]
+                outliers = False if model is None else np.isnan(model)
+                own = self._corrected(batch.rows[batch.ours], setup, outliers)
+                if model is not None and self._correction.subtract:
+                    own[self._correction.column][..., _parallel_hands(setup)] -= np.nan_to_num(
+                        model
+                    )
                 for name in cells:
                     cells[name][batch.ours] = own[name]
                 cells = cells or own
@@ -204,7 +211,9 @@ class _Writer:
                 cells[name] = _read(view, [name], np.zeros(shape, bool))
         return cells
 
-    def _corrected(self, rows: Rows, setup: SpectralSetup) -> dict[str, NDArray]:
+    def _corrected(
+        self, rows: Rows, setup: SpectralSetup, outliers: NDArray[np.bool_] | bool
+    ) -> dict[str, NDArray]:
         """Compute the new cells of some rows of the field, as [row, channel, correlation]."""
         view, correction = select(self._main, rows), self._correction
         data = view.getcol(self.report.source).astype(np.complex64, copy=False)
@@ -219,7 +228,7 @@ class _Writer:
         factors = np.where(lacking, 1, factors)
         weights = _read_weights(view, self._originals.spectrum, data.shape)
         flags = view.getcol("FLAG") & ~_read(view, [GAIN_FLAG], np.zeros(data.shape, bool))
-        added = lacking & ~flags
+        added = (lacking | outliers) & ~flags
         with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
             data *= factors
             if correction.scale_weights:

@@ -8,8 +8,8 @@ ORIGINAL_WEIGHTS = "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"
 ORIGINAL_FLAG = "SKYFACET_ORIGINAL_FLAG"
 
 GAIN_FLAG = "SKYFACET_GAIN_FLAG"
-"""The column of the flags that were added for lack of a gain. Flags that another program adds
-later are not among them, and so are never taken back."""
+"""The column of the flags that were added for lack of a gain, or on outliers. Flags that another
+program adds later are not among them, and so are never taken back."""
 
 CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"
 """The keyword of a data column that holds corrected data. It names the column of the originals."""
