@@ -2,6 +2,7 @@
 
 import math
 import tempfile
+import time
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from itertools import chain
@@ -10,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skyfacet.errors import BadInputError
-from skyfacet.killable import DeadlineError, ForkServer, call_with_scratch
+from skyfacet.killable import DeadlineError, ForkServer, StoppedError, call_with_scratch
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.survey import (
     CleaningInputs,
@@ -21,8 +22,9 @@ from skyfacet.operations.survey import (
     residual_statistics,
 )
 from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
+from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
-from skyfacet.science.deconvolution.joined import mix
+from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
@@ -38,7 +40,7 @@ MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before the run fails."""
 
 MINOR_CYCLE_PROCESSES = ForkServer(
-    "skyfacet.science.deconvolution.joined",
+    "skyfacet.science.deconvolution.minor_cycles",
     "radler",
     "astropy.io.fits",
     "scipy.fft",
@@ -88,7 +90,7 @@ class MinorCycle(ResidualOperation):
         before = math.inf if self.noise_before is None else self.noise_before
         surveys, sidelobe = box_statistics(reports), materials.sidelobe
         orders = choose_minor_cycle_limits(
-            self.cleaning, surveys, sidelobe, self.iterations_done, before
+            self.cleaning, surveys, sidelobe, self.iterations_done, before, bool(materials.joined)
         )
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
 
@@ -102,11 +104,17 @@ class MinorCycle(ResidualOperation):
         if self.cleaning.negative:
             psf[..., side // 2, side // 2] += psf_spike_height(layout.image)
         terms, total, all_reached = state.terms.copy(), 0, True
-        results = state.map_boxes(partial(self._clean_box, facet, psf, orders))
+        clean = partial(self._clean_box, facet, psf, orders)
+        if spectra and joined:
+            prepared = spectra.prepare(psf, state.widest_box, state.beam, self.cleaning.multiscale)
+            clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
+        results = state.map_boxes(clean)
         for place, (components, iterations, reached) in results:
             (terms if joined else terms[0])[..., *place] += components
             total, all_reached = total + iterations, all_reached and reached
-        planes = [mix(spectra.in_whole_band, terms), *terms] if spectra else [terms[0]]
+        planes = (
+            [mix(spectra.in_whole_band, terms), *terms] if spectra and terms[1:].size else terms
+        )
         tiles = [facet.write_tile(x, plane) if x.any() else None for plane, x in enumerate(planes)]
         return _CleanedFacet(tiles, total, all_reached)
 
@@ -125,7 +133,7 @@ class MinorCycle(ResidualOperation):
             "beam": None,
             "unit": "Jy/pixel",
             "sub_bands": (),
-            "terms": spectra and spectra.terms,
+            "terms": spectra.terms if spectra and spectra.terms.count > 1 else None,
         }
         return Result(self.manifest_of(gathered, tiles, **labels), statistics)
 
@@ -144,10 +152,33 @@ class MinorCycle(ResidualOperation):
                 work = partial(call_with_scratch, scratch, clean)
                 return child.call(work, MAX_BOX_SECONDS, facet.wanted)
         except DeadlineError:
-            raise BadInputError(
-                f"A round of minor cycles took more than {MAX_BOX_SECONDS / 60:.0f} minutes on one "
-                "part of the image: lower --niter or --mgain, or raise --gain or the threshold."
-            ) from None
+            raise _too_slow() from None
+
+    def _clean_joined_box(
+        self,
+        facet: Facet,
+        psf: Pixels,
+        prepared: JoinedPsf,
+        orders: MinorCycleLimits,
+        scene: BoxImages,
+    ) -> tuple[Pixels, int, bool]:
+        assert isinstance(scene, JoinedBoxImages)
+        deadline = time.monotonic() + MAX_BOX_SECONDS
+
+        def check() -> None:
+            if not facet.wanted():
+                raise StoppedError
+            if time.monotonic() > deadline:
+                raise _too_slow()
+
+        return scene.clean_joined(psf, prepared, self.cleaning, orders, check)
+
+
+def _too_slow() -> BadInputError:
+    return BadInputError(
+        f"A round of minor cycles took more than {MAX_BOX_SECONDS / 60:.0f} minutes on one "
+        "part of the image: lower --niter or --mgain, or raise --gain or the threshold."
+    )
 
 
 @lru_cache(maxsize=32)

@@ -34,7 +34,6 @@ class Restore(ResidualOperation):
 
     KIND = "restored"
     MAKES = ("image", "sources")
-    ALWAYS_JOINS = True
 
     @property
     def planes(self) -> int:

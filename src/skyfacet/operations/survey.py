@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
-from typing import ClassVar, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -58,6 +58,7 @@ class FacetBoxes:
         model: The whole band's model in the facet itself, [y, x].
         terms: The same as [term, y, x], in the form of `CleaningInputs.spectra`. A flat model is
             its own only term.
+        beam: The restoring beam's width, in pixels.
     """
 
     def __init__(self, facet: Facet, materials: CleaningInputs) -> None:
@@ -66,7 +67,7 @@ class FacetBoxes:
         self._box = whole = CleaningBox.around(
             facet.job.layout.facet_region(facet.index), image.size
         )
-        width = math.sqrt(beam.major * beam.minor) / image.pixel
+        self.beam = math.sqrt(beam.major * beam.minor) / image.pixel
         mask = None
         if materials.mask:
             mask = read_region(facet.store, materials.mask, *whole.whole) != 0
@@ -87,12 +88,17 @@ class FacetBoxes:
         for box in boxes(whole.core, image.size):
             place = relative_slices(box.whole, whole.whole)
             allowed = None if mask is None else mask[place]
-            flat = box, residual[place], model[place], allowed, width
+            flat = box, residual[place], model[place], allowed, self.beam
             self._scenes.append(
                 JoinedBoxImages(*flat, residuals[:, *place], terms[:, *place], spectra)
                 if spectra and materials.joined
                 else BoxImages(*flat)
             )
+
+    @property
+    def widest_box(self) -> int:
+        """The longest side of any box with its margin, in pixels."""
+        return max(max(scene.residual.shape) for scene in self._scenes)
 
     def map_boxes(self, work: Callable[[BoxImages], T]) -> Iterator[tuple[Region, T]]:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
@@ -126,8 +132,6 @@ class ResidualOperation(PerFacet):
     """
 
     READS_CACHED_TILES = True
-    ALWAYS_JOINS: ClassVar[bool] = False
-    """Whether it needs the residual's sub-bands even for a flat model."""
 
     cleaning: Cleaning
     residual: Input
@@ -151,7 +155,7 @@ class ResidualOperation(PerFacet):
         weighted = {plane: band for plane, (band, other) in pairs if band.weight and other.weight}
         wanted = self.cleaning.terms_for(self.band_edges)
         count = max(wanted, len(model.term_planes) if model else 1)
-        if count == 1 and not (weighted and self.ALWAYS_JOINS):
+        if count == 1 and not weighted:
             return CleaningInputs(residual, model and model.term(0), mask, beam)
         pointing = residual.pointing
         bands = [*weighted.values()] or [ImagedBand.even(pointing.frequency, pointing.bandwidth)]

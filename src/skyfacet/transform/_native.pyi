@@ -48,6 +48,23 @@ def form_stokes(
     `turned` says that the factor is -i, and not 1.
     """
 
+def clean_peaks(
+    residual: NDArray[np.float32],
+    psf: NDArray[np.float32],
+    allowed: NDArray[np.bool_],
+    level: float,
+    gain: float,
+    iterations: int,
+    negative: bool,
+    slope_weight: float,
+    components: NDArray[np.float32],
+) -> int:
+    """Move peaks above `level` from `residual` to `components`, and return how many were moved.
+
+    Both are [term, y, x], and `psf` is [term, term, y, x]. A pixel's squared height is that of its
+    first term, plus `slope_weight` times those of the others.
+    """
+
 def all_finite(values: NDArray[np.float32]) -> bool: ...
 def sum_rows(values: NDArray[np.float32], counts: NDArray[np.int64]) -> float:
     """Sum the first counts[row] values of each row, to the same bits on every processor."""
@@ -200,8 +217,14 @@ class RowResampler:
         waves: NDArray[np.float64],
         first_channel: int,
         out: NDArray[np.complex64],
+        terms: int = 1,
+        reference: float = 0.0,
     ) -> None:
-        """The adjoint of `to_rays` for one sub-band: set the samples that the rays stand for."""
+        """The adjoint of `to_rays` for one sub-band: set the samples that the rays stand for.
+
+        With several `terms`, `store` holds each one's in turn, and term k is multiplied by
+        (waves / reference - 1)^k.
+        """
 
 class LatticeValues:
     """values[block, up, across, 16] of the rays at the slopes origin + (across, up) * spacing."""

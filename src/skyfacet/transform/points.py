@@ -71,12 +71,21 @@ class PointRows:
             _native.widen(visibilities[:, channels], own, self._rows, values)
 
     def copy_degridded_to_chunk(
-        self, band: SubBand, store: NDArray[np.float64], out: NDArray[np.complex64]
+        self,
+        band: SubBand,
+        stores: NDArray[np.float64],
+        out: NDArray[np.complex64],
+        reference: float,
     ) -> None:
-        """Copy these rows' degridded values into a chunk's [row, channel]: the adjoint
-        of `load`.
+        """Copy these rows' degridded values into a chunk's [row, channel]: the adjoint of `load`.
+
+        `stores` has a row for each term k of the model, whose factor is (waves / reference - 1)^k.
         """
-        for channels, values in self._blocks(band, store):
+        for blocks in zip(*(self._blocks(band, store) for store in stores), strict=True):
+            channels, values = blocks[-1]
+            for _, term in blocks[-2::-1]:
+                values = values * (band.waves[channels] / reference - 1)
+                values += term
             _native.narrow(values, self._rows, out[:, channels])
 
     def _blocks(

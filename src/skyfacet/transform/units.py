@@ -366,28 +366,20 @@ class Unit:
     ) -> NDArray[np.complex64]:
         """Fill `out` with one chunk's degridded samples: the adjoint of `_load_samples`."""
         visibilities = band.room_in_ascending_order(out)
-        self._unload_term(index, band, 0, visibilities)
-        if self._terms and self._term_count > 1:
-            total, term_values = visibilities.astype(np.complex128), np.empty_like(visibilities)
-            for term, factors in enumerate(self._terms.powers(band.waves * SPEED_OF_LIGHT)[1:], 1):
-                self._unload_term(index, band, term, term_values)
-                total += factors * term_values
-            visibilities[...] = total
+        rows, reference = self._sets[index], 0.0
+        if self._terms:
+            reference = self._terms.reference / SPEED_OF_LIGHT
+        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
+            where = rays, rows.waves, band.channels.start, visibilities
+            self._resampler.from_rays(self._stores.ravel(), *where, self._term_count, reference)
+        for points in self._methods.points[index]:
+            points.copy_degridded_to_chunk(band, self._stores, visibilities, reference)
+        rows.clear_ungridded(band, visibilities)
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
         if not _native.all_finite(out.view(np.float32)):
             raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
         return out
-
-    def _unload_term(
-        self, index: int, band: SubBand, term: int, out: NDArray[np.complex64]
-    ) -> None:
-        rows, store = self._sets[index], self._stores[term]
-        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
-            self._resampler.from_rays(store, rays, rows.waves, band.channels.start, out)
-        for points in self._methods.points[index]:
-            points.copy_degridded_to_chunk(band, store, out)
-        rows.clear_ungridded(band, out)
 
 
 def _planes_reached(layout: Layout, sets: Sequence[RowSet]) -> range:

@@ -127,6 +127,7 @@ class MinorCycleLimits:
     iterations: int  # for each box
     last: bool  # whether reaching the threshold ends the cleaning
     refits: bool = False  # bright points may be moved between pixels, for an iteration a box
+    every_box: bool = False  # has iterations, since a Gaussian may stand above pixels that do not
 
 
 def median_noise(surveys: Sequence[ResidualStatistics]) -> float:
@@ -139,6 +140,7 @@ def choose_minor_cycle_limits(
     sidelobe: float,
     iterations_done: int,
     noise_before: float,
+    joined: bool = False,
 ) -> MinorCycleLimits:
     """Choose the threshold and limits of the next round of minor cycles.
 
@@ -148,6 +150,7 @@ def choose_minor_cycle_limits(
         sidelobe: The PSF's highest sidelobe beyond a box's margin.
         iterations_done: The minor iterations of earlier rounds.
         noise_before: The previous major cycle's noise, in Jy/beam.
+        joined: Whether sub-bands are joined. Gaussians are then sought in every box.
     """
     noise = median_noise(surveys)
     mask_level = (cleaning.auto_mask or 0) * noise
@@ -160,10 +163,14 @@ def choose_minor_cycle_limits(
     settled = noise > _SETTLED * noise_before
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
     left, boxes = max(cleaning.niter - iterations_done, 0), sum(each > threshold for each in peaks)
-    deep = bool(mask_level) and cleaning.negative and not (cleaning.afresh or cleaning.multiscale)
+    if every_box := joined and cleaning.multiscale and left >= 3 * len(peaks):
+        boxes = len(peaks)
+    deep = bool(mask_level) and cleaning.negative and not cleaning.afresh
+    deep &= joined or not cleaning.multiscale
     if refits := deep and left >= 3 * len(peaks):
         left -= len(peaks) - boxes  # boxes below the threshold refit too
     if left < 2 * boxes:  # so the brightest box alone goes on
         threshold = max(threshold, sorted([0.0, *peaks])[-2])
         boxes, last = 1, True
-    return MinorCycleLimits(noise, peak, threshold, mask_level, left // max(boxes, 1), last, refits)
+    iterations = left // max(boxes, 1)
+    return MinorCycleLimits(noise, peak, threshold, mask_level, iterations, last, refits, every_box)

@@ -4,28 +4,29 @@ Peaks are found in the whole band's residual, as for a flat model. Each is then 
 sub-band, and taken away with that sub-band's own PSF (Offringa and Smirnov 2017, MNRAS 471, 301).
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from functools import cached_property
-from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
-    SpectralFit,
-    convolve_with_psf,
-    deconvolve,
+    dilate,
 )
 from skyfacet.science.deconvolution.subpixel import SubBands
 
 MAX_CONDITION = 100.0
 """Fewer terms are fitted if the sub-bands tell them apart worse than this, as two narrow windows
 do."""
+
+_SHARP = 0.15  # of a pixel, by which it differs from its neighbours' mean; a Gaussian's is less
+_FAINTEST_WING = 0.02  # sigmas
 
 
 @dataclass(frozen=True)
@@ -75,6 +76,17 @@ class BandModel:
         out[: self.fitted] = np.linalg.pinv(design) * roots
         return out
 
+    @cached_property
+    def basis(self) -> NDArray[np.float64]:
+        """The fitted polynomials, made orthonormal under the shares, as [band, term]."""
+        roots = np.sqrt(self.shares)[:, None]
+        vectors, triangle = np.linalg.qr(roots * self.in_bands[:, : self.fitted])
+        return vectors * np.sign(np.diag(triangle)) / roots
+
+    def prepare(self, psf: Pixels, box: int, beam: float, multiscale: bool) -> JoinedPsf:
+        """Prepare a PSF, as [1 + band, y, x], for cleaning boxes of up to `box` pixels a side."""
+        return JoinedPsf(psf[1:], self.shares, self.basis, box, beam, multiscale)
+
 
 def mix(factors: NDArray[np.float64], planes: Pixels) -> Pixels:
     """Combine the planes of a model, [plane, y, x], by `factors` as [..., plane].
@@ -106,37 +118,66 @@ class JoinedBoxImages(BoxImages):
     def _whole_band_psf(self, psf: Pixels) -> Pixels:
         return psf[0]
 
-    def _with_components(self, change: Pixels, psf: Pixels) -> Self:
-        residuals, terms = self.residuals - self._dirty(change, psf), self.terms + change
-        return replace(
-            self,
-            residual=np.tensordot(self.spectra.shares.astype(np.float32), residuals, 1),
-            model=mix(self.spectra.in_whole_band, terms),
-            residuals=residuals,
-            terms=terms,
-        )
-
     def _sub_bands(self, psf: Pixels) -> SubBands:
         spectra = self.spectra
         factors = spectra.shares, spectra.in_bands, spectra.from_bands
         return SubBands(self.residuals, psf[1:], self.terms, *factors)
 
-    def _find_components(
+    def clean_joined(
         self,
-        allowed: NDArray[np.bool_] | None,
         psf: Pixels,
+        prepared: JoinedPsf,
         cleaning: Cleaning,
         orders: MinorCycleLimits,
-    ) -> tuple[Pixels, int]:
-        spectra, images = self.spectra, self.residuals
-        if cleaning.afresh:
-            images = images + self._dirty(self.terms, psf)
-        frequencies = np.array([band.frequency for band in spectra.bands])
-        fit = SpectralFit(frequencies, spectra.shares, spectra.fitted)
-        found, iterations = deconvolve(images, allowed, psf[1:], self.beam, cleaning, orders, fit)
-        return mix(spectra.from_bands, found), iterations
+        check: Callable[[], None],
+    ) -> tuple[Pixels, int, bool]:
+        """Run minor cycles in this box, as `clean` does for one band.
 
-    def _dirty(self, terms: Pixels, psf: Pixels) -> Pixels:
-        """Return what these components look like in each sub-band, as [band, y, x]."""
-        pairs = zip(self.spectra.in_bands, psf[1:], strict=True)
-        return np.array([convolve_with_psf(mix(factors, terms), own) for factors, own in pairs])
+        `prepared` is the same PSF as `spectra.prepare` gives it. `check` is called about every
+        second, and may raise.
+        """
+        spectra, nothing = self.spectra, np.zeros_like(self.terms[:, *self.box.inner])
+        change = self._subpixel_correction(psf, orders)
+        # Iterations were shared among the boxes that the survey found above the threshold.
+        is_above = (
+            self.survey(cleaning.negative).cleanable_peak(orders.mask_level) > orders.threshold
+        )
+        if not (orders.iterations and (is_above or orders.every_box)):
+            if change is None:
+                return nothing, 0, True
+            return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), True
+        residual = np.tensordot(np.float32(spectra.basis.T * spectra.shares), self.residuals, 1)
+        cleaner = ClarkCleaner(residual, prepared, self._masks(cleaning), cleaning, orders)
+        if cleaning.afresh:
+            cleaner.add(self.terms, spectra.in_bands)
+        elif change is not None:
+            cleaner.add(-change, spectra.in_bands)
+        found, iterations, reached = cleaner.run(check)
+        found = np.tensordot(np.float32(spectra.from_bands @ spectra.basis), found, 1)
+        found, own, _ = self._own_part(found, iterations, iterations < orders.iterations, cleaning)
+        if change is not None:
+            found = found + change[:, *self.box.inner]
+        own = max(own, int(found.any()))
+        if cleaning.multiscale:
+            self._trim_wings(found, orders.noise)
+        return found, own, reached
+
+    def _trim_wings(self, found: Pixels, noise: float) -> None:
+        """Change `found` so that the model is 0 wherever it would be far fainter than the noise.
+
+        Otherwise wide Gaussians would soon fill the model, and its list of components.
+        """
+        before = self.terms[:, *self.box.inner]
+        heights = np.abs(before + found).max(axis=0) * self.beam**2
+        np.copyto(found, -before, where=heights < _FAINTEST_WING * noise)
+
+    def _masks(self, cleaning: Cleaning) -> BoxMasks:
+        """Tell the model's points from its smooth part, by how sharply it curves."""
+        model, padded = self.model, np.pad(self.model, 1, "edge")
+        around = padded[2:, 1:-1] + padded[:-2, 1:-1] + padded[1:-1, 2:] + padded[1:-1, :-2]
+        sharp = np.abs(model - around / 4) > _SHARP * np.abs(model)
+        if not cleaning.multiscale:
+            return BoxMasks(self.mask, dilate(self.model_above_noise_mask), None)
+        smooth = np.where(sharp, 0, model)
+        compact = dilate(self.model_above_noise_mask & sharp)
+        return BoxMasks(self.mask, compact, smooth if smooth.any() else None)

@@ -13,7 +13,6 @@ from itertools import pairwise, product
 from operator import or_
 from pathlib import Path
 from tempfile import TemporaryDirectory
-from typing import NamedTuple, Self
 
 import numpy as np
 import scipy
@@ -93,14 +92,6 @@ def psf_spike_height(image: ImageGeometry) -> float:
     return _DAMPING_PER_RADIAN * image.size * image.pixel
 
 
-class SpectralFit(NamedTuple):
-    """The polynomial that radler fits to each component's fluxes in joined sub-bands."""
-
-    frequencies: NDArray[np.float64]  # [band], Hz
-    weights: NDArray[np.float64]  # [band]
-    terms: int
-
-
 @dataclass(frozen=True)
 class BoxImages:
     """The residual, model and mask of one box that is being cleaned, with its margin."""
@@ -118,8 +109,7 @@ class BoxImages:
 
     @cached_property
     def noise(self) -> float:
-        residual = self.residual[self.box.inner]
-        return _SIGMAS_PER_DEVIATION * _median(np.abs(residual - _median(residual)))
+        return robust_deviation(self.residual[self.box.inner])
 
     @property
     def model_above_noise_mask(self) -> NDArray[np.bool_]:
@@ -137,7 +127,7 @@ class BoxImages:
             noise=self.noise,
             peak=float(heights.max(initial=0)),
             modelled_peak=float(
-                heights.max(initial=0, where=_dilate(self.model_above_noise_mask)[inner])
+                heights.max(initial=0, where=dilate(self.model_above_noise_mask)[inner])
             ),
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
             squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
@@ -160,7 +150,8 @@ class BoxImages:
             orders = replace(orders, iterations=0)
         if change is None:
             return self._run_minor_cycles(psf, cleaning, orders)
-        scene, own = self._with_components(change, psf), change[..., *self.box.inner]
+        model, residual = self.model + change, self.residual - convolve_with_psf(change, psf)
+        scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
         found, iterations, reached = scene._run_minor_cycles(psf, cleaning, orders)
         return found + own, max(iterations, int(own.any())), reached
 
@@ -182,14 +173,23 @@ class BoxImages:
         inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:
-            allowed = _dilate(self.model_above_noise_mask | (heights >= orders.mask_level))
+            allowed = dilate(self.model_above_noise_mask | (heights >= orders.mask_level))
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
-            return np.zeros_like(self.components[..., *inner]), 0, True
-        found, iterations = self._find_components(allowed, psf, cleaning, orders)
+            return np.zeros_like(self.model[inner]), 0, True
+        image = self.residual
+        if cleaning.afresh:
+            image = image + convolve_with_psf(self.model, psf)
+        found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
+        return self._own_part(found, iterations, iterations < orders.iterations, cleaning)
+
+    def _own_part(
+        self, found: Pixels, iterations: int, reached: bool, cleaning: Cleaning
+    ) -> tuple[Pixels, int, bool]:
+        """Return the change to the model in the box's core, and its share of the iterations."""
+        inner = self.box.inner
         own = float(np.abs(found[..., *inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
-        reached = iterations < orders.iterations
         if cleaning.afresh:  # half a new model would be worse than the old one
             found = found - self.components if reached else np.zeros_like(found)
         return found[..., *inner], math.ceil(own * iterations), reached
@@ -203,25 +203,14 @@ class BoxImages:
     def _whole_band_psf(self, psf: Pixels) -> Pixels:
         return psf
 
-    def _with_components(self, change: Pixels, psf: Pixels) -> Self:
-        residual = self.residual - convolve_with_psf(change, psf)
-        return replace(self, model=self.model + change, residual=residual)
-
     def _sub_bands(self, psf: Pixels) -> SubBands:
         one = np.ones((1, 1))
         return SubBands(self.residual[None], psf[None], self.model[None], one[0], one, one)
 
-    def _find_components(
-        self,
-        allowed: NDArray[np.bool_] | None,
-        psf: Pixels,
-        cleaning: Cleaning,
-        orders: MinorCycleLimits,
-    ) -> tuple[Pixels, int]:
-        image = self.residual
-        if cleaning.afresh:
-            image = image + convolve_with_psf(self.model, psf)
-        return deconvolve(image, allowed, psf, self.beam, cleaning, orders)
+
+def robust_deviation(pixels: Pixels) -> float:
+    """Estimate the standard deviation of the pixels' noise, from their median absolute one."""
+    return _SIGMAS_PER_DEVIATION * _median(np.abs(pixels - _median(pixels)))
 
 
 def _median(pixels: Pixels) -> float:
@@ -234,7 +223,7 @@ def _median(pixels: Pixels) -> float:
     return float(values[len(values) // 2])
 
 
-def _dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def dilate(mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Dilate a mask by a few pixels.
 
     Shifting the array takes a quarter of the time of SciPy's maximum filter.
@@ -255,26 +244,24 @@ def convolve_with_psf(model: Pixels, psf: Pixels) -> Pixels:
     ]
 
 
-def deconvolve(
+def _deconvolve(
     residual: Pixels,
     mask: NDArray[np.bool_] | None,
     psf: Pixels,
     beam: float,
     cleaning: Cleaning,
     orders: MinorCycleLimits,
-    fit: SpectralFit | None = None,
 ) -> tuple[Pixels, int]:
     """Run radler's minor cycles, and return the components and the number of iterations.
 
     radler wants a PSF of the image's size, so the box is padded to the PSF's, and masked.
-    With `fit`, the residual, the PSF and the components are [band, y, x].
     """
     import radler
     from astropy.io import fits
 
-    side, (height, width) = psf.shape[-1], residual.shape[-2:]
+    side, (height, width) = len(psf), residual.shape
     allowed, padded, found = np.zeros((side, side), bool), np.zeros_like(psf), np.zeros_like(psf)
-    allowed[:height, :width], padded[..., :height, :width] = (
+    allowed[:height, :width], padded[:height, :width] = (
         True if mask is None else mask,
         residual,
     )
@@ -290,20 +277,15 @@ def deconvolve(
         settings.algorithm_type = radler.AlgorithmType.multiscale
         settings.multiscale.scale_list = _multiscale_sizes(beam, side)
         settings.multiscale.convolution_padding = _PADDING
-    bands = {}
-    if fit:
-        settings.spectral_fitting.mode = radler.SpectralFittingMode.polynomial
-        settings.spectral_fitting.terms = fit.terms
-        bands = {"frequencies": np.c_[fit.frequencies, fit.frequencies], "weights": fit.weights}
     with TemporaryDirectory() as scratch:
         if not allowed.all():  # it takes a mask only as a file
             settings.fits_mask = str(Path(scratch, "mask.fits"))
             axes = {"CTYPE1": "RA---SIN", "CTYPE2": "DEC--SIN", "CDELT1": -1e-4, "CDELT2": 1e-4}
             axes |= {"CRVAL1": 0.0, "CRVAL2": 0.0, "CRPIX1": 1.0, "CRPIX2": 1.0}
             fits.writeto(settings.fits_mask, allowed.astype(np.uint8), fits.Header(axes))
-        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel, **bands)
+        cleaner = radler.Radler(settings, psf, padded, found, beam * pixel)
         cleaner.perform(0)
-    return found[..., :height, :width], cleaner.iteration_number
+    return found[:height, :width], cleaner.iteration_number
 
 
 def _multiscale_sizes(beam: float, side: int) -> list[float]:

@@ -8,6 +8,7 @@
 #include <complex>
 #include <cstdint>
 #include <numeric>
+#include <queue>
 #include <stdexcept>
 #include <utility>
 #include <vector>
@@ -120,6 +121,24 @@ struct SubBand {
   Samples visibilities, weights;
   int first_channel;                   // among those of all the sub-bands
   const std::complex<float>* factors;  // for each row, or null
+};
+
+// A model's spectrum. Term k has a store of its own, and the factor (waves / reference - 1)^k.
+struct Terms {
+  int count;
+  size_t stride;  // doubles from one term's store to the next
+  double reference;
+};
+
+// One call of the inner loop of CLEAN. Images are [term][y][x], and the PSF [term][term][y][x].
+struct CleanTask {
+  float *residual, *components;
+  const float* psf;
+  const uint8_t* allowed;
+  int terms, height, width, side;
+  float level, gain, slope_weight;
+  int64_t iterations;
+  bool negative;
 };
 
 // Rays at evenly spaced slopes, whose values are [block][up][across][step].
@@ -304,7 +323,8 @@ struct Loops {
   void (*to_rays)(const RowKernel&, const Ray*, size_t count, const double* waves,
                   const std::vector<SubBand>&, double* store);
   void (*from_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, double* store,
-                    const SubBand&);
+                    const SubBand&, const Terms&);
+  int64_t (*clean_peaks)(const CleanTask&);
   void (*to_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*from_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
   void (*filter_lattice)(const RayLattice&);

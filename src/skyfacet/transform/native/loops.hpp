@@ -2,6 +2,7 @@
 // defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
+#include "clean.hpp"
 #include "fft.hpp"
 #include "lattice.hpp"
 #include "lines.hpp"
@@ -111,6 +112,7 @@ bool all_finite(const float* values, size_t count) {
 }
 
 const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,          narrow,
-                  to_rays, from_rays,   merge<true>,  merge<false>, filter_lattice, places,
+                  to_rays, from_rays,   clean_peaks,
+                  merge<true>,  merge<false>, filter_lattice, places,
                   scale,   sum_rows,    all_finite,   phasors,      to_image,       to_grid,
                   evaluate};

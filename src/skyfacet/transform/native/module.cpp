@@ -336,14 +336,17 @@ class RowResampler {
   }
 
   void from_rays(Packed<double> store, const py::array& table, Packed<double> waves, int first_channel,
-                 Strided<std::complex<float>> out) const {
+                 Strided<std::complex<float>> out, int terms, double reference) const {
     require(out.writeable(), "the output is read-only");
+    require(terms == 1 || (terms > 1 && reference > 0 && store.size() % (terms * BLOCK) == 0), "bad terms");
     const SubBand band{Rows(out).plain(), {}, first_channel, nullptr};
     require(0 <= first_channel && first_channel + band.visibilities.channels <= waves.size(), "no such channels");
     const Rays rays = checked(table, store, waves, band.visibilities.rows);
+    const size_t each = store.size() / terms;
+    for (const Ray& ray : rays) require(ray.offset + 2 * BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1) <= each, "a ray lies outside the store");
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
-    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band);
+    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band, {terms, each, reference});
   }
 
  private:
@@ -438,6 +441,20 @@ double sum_rows(Strided<float> values, Packed<int64_t> counts) {
 bool all_finite(Packed<float> values) {
   py::gil_scoped_release release;
   return loops->all_finite(values.data(), values.size());
+}
+
+int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allowed, float level, float gain,
+                    int64_t iterations, bool negative, float slope_weight, Packed<float> components) {
+  require(residual.ndim() == 3 && psf.ndim() == 4 && allowed.ndim() == 2 && components.ndim() == 3, "bad shapes");
+  const int terms = residual.shape(0), height = residual.shape(1), width = residual.shape(2), side = psf.shape(2);
+  require(terms > 0 && side > 0 && psf.shape(0) == terms && psf.shape(1) == terms && psf.shape(3) == side &&
+              allowed.shape(0) == height && allowed.shape(1) == width &&
+              std::equal(residual.shape(), residual.shape() + 3, components.shape()),
+          "bad shapes");
+  const CleanTask task{residual.mutable_data(), components.mutable_data(), psf.data(), (const uint8_t*)allowed.data(),
+                       terms, height, width, side, level, gain, slope_weight, iterations, negative};
+  py::gil_scoped_release release;
+  return loops->clean_peaks(task);
 }
 
 Packed<Complex> phasors(Packed<double> turns, double scale) {
@@ -540,6 +557,8 @@ PYBIND11_MODULE(_native, module) {
   module.def("all_finite", all_finite);
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
+  module.def("clean_peaks", clean_peaks, "residual"_a.noconvert(), "psf"_a, "allowed"_a, "level"_a, "gain"_a,
+             "iterations"_a, "negative"_a, "slope_weight"_a, "components"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());
   module.def("form_stokes", form_stokes, "data"_a, "weights"_a, "flags"_a, "excluded"_a, "first"_a, "second"_a,
@@ -563,7 +582,7 @@ PYBIND11_MODULE(_native, module) {
       .def(py::init<Packed<double>, Packed<double>, Triple>())
       .def("to_rays", &RowResampler::to_rays, "sub_bands"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
       .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "first_channel"_a,
-           "out"_a.noconvert());
+           "out"_a.noconvert(), "terms"_a = 1, "reference"_a = 0.0);
   py::class_<LatticeValues>(module, "LatticeValues")
       .def(py::init<Packed<double>, Packed<double>, std::array<double, 2>, std::array<double, 2>, int, Packed<double>>(),
            "terms"_a, "filter"_a, "origin"_a, "spacing"_a, "first_block"_a, "values"_a.noconvert())

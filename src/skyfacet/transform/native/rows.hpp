@@ -92,15 +92,48 @@ class RowGridder {
   }
 
   // The adjoint of `grid`, for one sub-band. Degridding works on complex conjugates, until here.
-  void degrid(const Ray& ray, const SubBand& band, const Ray& next, double* store) {
+  // A model's terms are filtered one by one, and summed under each channel's taps.
+  template <bool Spectrum>
+  void degrid(const Ray& ray, const SubBand& band, const Ray& next, double* store, const Terms& terms) {
     const int channels = channels_in(band, ray);
     if (channels <= 0) return;
     const auto [first_step, stop_step] = steps_under(band, ray);
-    begin(first_step, stop_step);
-    double* const steps = halves + 2 * length;
+    const int term_count = Spectrum ? terms.count : 1;
+    begin(first_step, stop_step, term_count);
     const double* const in = ray.block(store, block_at(first_step));
     const double* const later = channels_in(band, next) > 0 ? next.block(store, block_at(steps_under(band, next)[0])) : in;
-    Turning turning(kernel, ray, origin + PAD);
+    const Turning turning(kernel, ray, origin + PAD);
+    for (int term = 0; term < term_count; ++term)
+      to_halves(ray, turning, in + term * terms.stride, later + term * terms.stride, first_step, stop_step,
+                halves + 2 * length * term, halves + 2 * length * term_count);
+
+    for (int first = 0; first < channels; first += CHANNELS) {
+      const int count = std::min(CHANNELS, channels - first);
+      locate(ray, band.first_channel + first, count);
+      float* const out = band.visibilities[ray.row] + 2 * first;
+      const double *const own = waves + band.first_channel + first, scale = Spectrum ? 1 / terms.reference : 0;
+      const auto value = [&](int k) __attribute__((always_inline)) {
+        return Spectrum ? gather(k, term_count, own[k] * scale - 1) : gather(k);
+      };
+      int k = 0;
+      for (; k + PAIRS <= count; k += PAIRS) {
+        __builtin_prefetch(out + 2 * k + 256, 1);
+        Vector sums[PAIRS];
+#pragma GCC unroll 4
+        for (int i = 0; i < PAIRS; ++i) sums[i] = value(k + i);
+        *(Floats*)(out + 2 * k) = __builtin_convertvector(sum_pairs_of_each(sums), Floats);
+      }
+      for (; k < count; ++k) {
+        const Pair sum = sum_pairs(value(k));
+        out[2 * k] = sum[0], out[2 * k + 1] = sum[1];
+      }
+    }
+  }
+
+ private:
+  // Filters a ray's steps into its half steps, `out`, by way of the scratch `steps`.
+  __attribute__((always_inline)) void to_halves(const Ray& ray, Turning turning, const double* in, const double* later,
+                                                int first_step, int stop_step, double* out, double* steps) const {
     const Vector conjugation = alternating(1, -ray.sign);
     for (int at = 0; at < doubles; at += WIDTH) {
       __builtin_prefetch(later + at, 0, 2);
@@ -117,30 +150,11 @@ class RowGridder {
         Vector sums[COUNT] = {};
         add_filtered(from, reversed[phase], sums);
 #pragma GCC unroll 8
-        for (int k = 0; k < COUNT; ++k) lanes(halves + phase * length, at + k * WIDTH) = sums[k];
-      }
-    }
-
-    for (int first = 0; first < channels; first += CHANNELS) {
-      const int count = std::min(CHANNELS, channels - first);
-      locate(ray, band.first_channel + first, count);
-      float* const out = band.visibilities[ray.row] + 2 * first;
-      int k = 0;
-      for (; k + PAIRS <= count; k += PAIRS) {
-        __builtin_prefetch(out + 2 * k + 256, 1);
-        Vector sums[PAIRS];
-#pragma GCC unroll 4
-        for (int i = 0; i < PAIRS; ++i) sums[i] = gather(k + i);
-        *(Floats*)(out + 2 * k) = __builtin_convertvector(sum_pairs_of_each(sums), Floats);
-      }
-      for (; k < count; ++k) {
-        const Pair sum = sum_pairs(gather(k));
-        out[2 * k] = sum[0], out[2 * k + 1] = sum[1];
+        for (int k = 0; k < COUNT; ++k) lanes(out + phase * length, at + k * WIDTH) = sums[k];
       }
     }
   }
 
- private:
   static int channels_in(const SubBand& band, const Ray& ray) {
     return std::min<int>(band.visibilities.channels, ray.channels - band.first_channel);
   }
@@ -152,11 +166,11 @@ class RowGridder {
     return {std::min(a, b) + 1 - END_STEPS, std::max(a, b) + 1 + END_STEPS};
   }
 
-  void begin(int first_step, int stop_step) {
+  void begin(int first_step, int stop_step, int terms = 1) {
     origin = BLOCK * block_at(first_step) - PAD;
     doubles = 2 * BLOCK * (block_at(stop_step - 1) - block_at(first_step) + 1);
     length = doubles + 4 * PAD + COUNT * WIDTH;
-    halves = (double*)scratch.at_least(3 * length / WIDTH);
+    halves = (double*)scratch.at_least((2 * terms + 1) * length / WIDTH);
   }
 
   // For each channel: the piece of the kernel, its place in that piece, and where its taps go.
@@ -255,6 +269,18 @@ class RowGridder {
     return sum;
   }
 
+  // The same for a polynomial in `x`, whose terms' half steps lie one behind the other.
+  __attribute__((always_inline)) Vector gather(int k, int terms, double x) const {
+    Vector sum = -Vector{};
+    each_tap(k, [&](const Unaligned* half_steps, const Vector& taps) {
+      const double* term = (const double*)half_steps + 2 * length * (terms - 1);
+      Vector value = *(const Unaligned*)term;
+      for (int left = terms - 1; left; --left) value = value * x + *(const Unaligned*)(term -= 2 * length);
+      sum += taps * value;
+    });
+    return sum;
+  }
+
   // Pair i of the result is the sum of the pairs of vector i.
   template <int Block = 2>
   static Vector sum_pairs_of_each(Vector (&vectors)[PAIRS]) {
@@ -291,7 +317,8 @@ void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const doubl
 }
 
 void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
-               const SubBand& band) {
+               const SubBand& band, const Terms& terms) {
   RowGridder gridder(kernel, waves);
-  for (size_t i = 0; i < count; ++i) gridder.degrid(rays[i], band, rays[std::min(i + 1, count - 1)], store);
+  const auto degrid = terms.count > 1 ? &RowGridder::degrid<true> : &RowGridder::degrid<false>;
+  for (size_t i = 0; i < count; ++i) (gridder.*degrid)(rays[i], band, rays[std::min(i + 1, count - 1)], store, terms);
 }

@@ -1,0 +1,444 @@
+"""Minor cycles on joined sub-bands, with points and Gaussians, by the method of Clark (1980).
+
+The residual is held as its Fourier transform, in a few polynomials of frequency that are
+orthonormal under the sub-bands' weights. The first of those is the whole band's image. Cleaning
+goes down in sweeps. In each sweep, for each scale in turn:
+
+1. The residual is smoothed by that scale's Gaussian, on a grid just fine enough for it.
+2. A native loop takes peaks down to the sweep's level, with only the middle of the PSF.
+3. Those components are subtracted with the whole PSF, by FFT. If that would overshoot, they are
+   scaled down first, so the misfit to the data never grows.
+
+A peak's height is its matched filter's, in Jy/beam. So the scale with the highest peak at some
+place is the one that would lower the misfit most there. See docs/cleaning.md.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy import fft
+
+from skyfacet.data.sky import HALF_POWER
+from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, dilate, robust_deviation
+from skyfacet.transform import _native
+
+Spectrum = NDArray[np.complex64]  # [term, y, x], as `rfft2` gives it
+Mask = NDArray[np.bool_]
+
+SMALLEST_SCALE = 3.0
+"""The full width of the smallest Gaussian, in beams. Each other is twice as wide as the last."""
+
+SWEEP_DEPTH = 0.4
+"""A sweep with several scales takes peaks down to this share of the highest."""
+
+_SLOPE_WEIGHT = 1 / 9  # a peak in a later polynomial counts a third as much as one in the mean
+_SAMPLES_PER_WIDTH = 3.0  # of a Gaussian, whose spectrum is then 3e-4 at the grid's edge
+_WIDEST_SCALE = 0.6  # of a box's margin
+_DEEPEST_GAUSSIAN = 2.0  # sigmas, within an automatic mask: deeper ones would only fit the noise
+_MODELLED = 0.5  # of the automatic mask's level: the model opens a Gaussian's mask above this
+_MATCH = 0.9  # and only if it has this much of the height that the next smaller scale gives it
+_DAMPING = 0.02  # of the PSF's mean transform under a Gaussian: it is taken as no less anywhere
+_MIN_RESPONSE = 0.05  # of an ideal array's to a Gaussian, or too few baselines are short enough
+_MIN_BAND_RESPONSE = 0.3  # of the mean, so that a sub-band which barely sees a scale moves little
+_PREFERENCE = 1.05  # a place is left to the next larger scale if that is this much higher there
+_NOISE_RATIOS = 0.5, 2.0  # the range allowed to a scale's noise, over that of the pixels
+_PATCH_BEAMS, _PATCH_SIDES = 14, (32, 96)
+_CUT_OFF = 1.6  # full widths from its centre, where a Gaussian is drawn no further: 8e-4
+_ITERATIONS_AT_ONCE = 100_000  # a second or less, after which cleaning can be stopped
+
+
+class JoinedPsf:
+    """The sub-bands' PSFs, prepared for cleaning any box of up to `box` pixels a side.
+
+    Args:
+        psfs: [band, y, x], each with its peak at [side // 2, side // 2].
+        shares: [band], of the weight.
+        basis: [band, term], polynomials that are orthonormal under `shares`. The first is 1.
+        box: Pixels.
+        beam: The restoring beam's width, in pixels.
+        multiscale: Whether to use Gaussians as well as points.
+    """
+
+    def __init__(
+        self,
+        psfs: Pixels,
+        shares: NDArray[np.float64],
+        basis: NDArray[np.float64],
+        box: int,
+        beam: float,
+        multiscale: bool,
+    ) -> None:
+        self.shares, self.basis, self.beam = shares, basis, max(beam, 1.0)
+        self.size = _fast_size(box + min(box, MARGIN))
+        # A PSF is symmetric but for the w term, so its transform is real.
+        self.spectra = np.empty((len(psfs), self.size, self.size // 2 + 1), np.float32)
+        for spectrum, psf in zip(self.spectra, psfs, strict=True):
+            spectrum[...] = fft.rfft2(_around_origin(psf, self.size)).real
+        self.scales = [_Scale(self, 0.0, psfs)]
+        width = SMALLEST_SCALE * self.beam
+        while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3):
+            scale = _Scale(self, width)
+            if scale.response < _MIN_RESPONSE / (1 + 2 * (width / self.beam) ** 2):
+                break
+            self.scales.append(scale)
+            width *= 2
+
+    def convolve(
+        self, spectrum: Spectrum, in_bands: NDArray[np.float64], psfs: Pixels | None = None
+    ) -> Spectrum:
+        """Return the dirty image of components in the polynomials, as a transform.
+
+        `in_bands` is [band, plane]: the factor of each of their planes in each sub-band. `psfs`
+        are the PSFs' transforms on the components' grid, if that is a coarse one.
+        """
+        psfs = self.spectra if psfs is None else psfs
+        out = np.empty((self.basis.shape[1], *spectrum.shape[1:]), np.complex64)
+        to_bands, from_bands = np.float32(in_bands), np.float32(self.basis.T * self.shares)
+        for first in range(0, spectrum.shape[1], 8):  # a few rows stay in the processor's cache
+            rows = slice(first, first + 8)
+            given = spectrum[:, rows].reshape(len(spectrum), -1)
+            bands = (to_bands @ given.view(np.float32)).view(np.complex64)
+            bands *= psfs[:, rows].reshape(len(psfs), -1)
+            mixed = (from_bands @ bands.view(np.float32)).view(np.complex64)
+            out[:, rows] = mixed.reshape(len(out), -1, out.shape[2])
+        return out
+
+
+class _Scale:
+    """One shape of component, a point or a Gaussian, with the grid on which it is cleaned.
+
+    Attributes:
+        width: Its full width at half maximum in pixels, or 0 for a point.
+        size: The points across its grid, which spans the same `JoinedPsf.size` pixels.
+        response: The whole band's PSF, smoothed by the component twice, at its centre.
+        whitening: [term, term], which makes that the identity among the polynomials.
+        patch: [term, term, y, x], the middle of that PSF after whitening.
+        sidelobe: The most that the patch lacks of the whole band's PSF, over its peak.
+    """
+
+    def __init__(self, psf: JoinedPsf, width: float, psfs: Pixels | None = None) -> None:
+        self.width, self._whole = width, psf.size
+        self.size = psf.size
+        if width:
+            self.size = min(_fast_size(_SAMPLES_PER_WIDTH * psf.size / width), psf.size)
+        self.psfs = self.crop(psf.spectra)
+        side = 16 * math.ceil(_PATCH_BEAMS * psf.beam / 16) if psfs is not None else 0
+        side = min(int(np.clip(side, *_PATCH_SIDES)), self.size)
+        self.response, self.whitening = 1.0, np.eye(psf.basis.shape[1])
+        if psfs is None:
+            # Where no baselines lie, only the errors of a box's edges are left to be fitted.
+            squares = self.taper**2
+            typical = np.vdot(np.tensordot(psf.shares, self.psfs, 1), squares) / squares.sum()
+            self.psfs = np.maximum(self.psfs, np.float32(_DAMPING * typical))
+            psfs = fft.fftshift(self._image(self.psfs * squares), axes=(1, 2))
+            peaks = psfs[:, self.size // 2, self.size // 2]
+            self.response = float(psf.shares @ peaks)
+            weights = psf.shares * np.maximum(peaks, _MIN_BAND_RESPONSE * abs(self.response))
+            gram = psf.basis.T @ (weights[:, None] * psf.basis) + 1e-30 * self.whitening
+            self.whitening = np.linalg.inv(np.linalg.cholesky(gram)).T
+        side, middle = min(side, psfs.shape[-1]), psfs.shape[-1] // 2
+        inside = slice(middle - side // 2, middle - side // 2 + side)
+        basis = psf.basis @ self.whitening
+        factors = np.einsum("b,bk,bl->klb", psf.shares, basis, basis)
+        window = _patch_window(side)
+        self.patch = np.tensordot(factors, psfs[:, inside, inside] * window, 1).astype(np.float32)
+        missing = np.abs(np.tensordot(np.float32(psf.shares), psfs, 1))
+        missing[inside, inside] *= 1 - window
+        self.sidelobe = float(missing.max()) / (abs(self.response) or 1)
+
+    @cached_property
+    def taper(self) -> Pixels:
+        """The transform of a component of 1 Jy, on this scale's grid."""
+        rates = fft.fftfreq(self.size, self._whole / self.size)
+        along = np.exp(-((math.pi * self.width * rates) ** 2) / HALF_POWER)
+        along[self.size // 2] = 0
+        return np.outer(along, along[: self.size // 2 + 1]).astype(np.float32)
+
+    def points_in(self, shape: tuple[int, ...]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Return the nearest pixel, along y and along x, of this grid's points within a box."""
+        places = np.rint(np.arange(self.size) * (self._whole / self.size)).astype(np.intp)
+        return places[places < shape[0]], places[places < shape[1]]
+
+    def crop(self, spectrum: NDArray[np.number]) -> NDArray:
+        """Return the part of the finest grid's transform that this grid holds."""
+        if not self.width:
+            return spectrum
+        half = self.size // 2
+        return np.concatenate([spectrum[:, :half, : half + 1], spectrum[:, -half:, : half + 1]], 1)
+
+    def subtract(self, spectrum: Spectrum, part: Spectrum) -> None:
+        """Subtract a transform on this grid from one on the finest."""
+        half = self.size // 2
+        spectrum[:, :half, : half + 1] -= part[:, :half]
+        spectrum[:, -half:, : half + 1] -= part[:, half:]
+
+    def heights(self, spectrum: Spectrum, shape: tuple[int, ...]) -> Pixels:
+        """Return the matched filter of an image of a box, given its transform: [term, y, x]."""
+        rows, columns = map(len, self.points_in(shape))
+        if not self.width:
+            return np.ascontiguousarray(self._image(spectrum)[:, :rows, :columns])
+        smooth = self._image(self.crop(spectrum) * self.taper)[:, :rows, :columns]
+        whitening = self.whitening[: len(spectrum), : len(spectrum)]
+        return np.tensordot(np.float32(whitening.T), smooth, 1)
+
+    def draw(self, fluxes: Pixels, shape: tuple[int, ...]) -> Pixels:
+        """Draw components on this grid, [term, y, x] in Jy, on the pixels of their box."""
+        if not self.width:
+            return fluxes
+        sides, used = [], np.logical_or.reduce(fluxes != 0)
+        for axis, pixels in enumerate(shape):
+            points = np.flatnonzero(used.any(axis=1 - axis))
+            offsets = np.arange(pixels)[:, None] - points * (self._whole / self.size)
+            side = np.exp(-HALF_POWER * (offsets / self.width) ** 2)
+            side *= (np.abs(offsets) < _CUT_OFF * self.width) * math.sqrt(HALF_POWER / math.pi)
+            sides.append(np.float32(side / self.width))
+            fluxes = fluxes.take(points, axis=1 + axis)
+        return sides[0] @ (fluxes @ sides[1].T)
+
+    def _image(self, spectrum: NDArray[np.number]) -> Pixels:
+        pixels: Pixels = fft.irfft2(spectrum, (self.size, self.size))
+        if self.size != self._whole:
+            pixels *= (self.size / self._whole) ** 2
+        return pixels
+
+
+@dataclass
+class _ScaleState:
+    """What one scale has found in a box so far, and the limits on it there."""
+
+    scale: _Scale
+    fluxes: Pixels  # [term, y, x] on its grid, in Jy
+    permitted: Mask | bool  # by the user's mask
+    known: Mask | bool  # where the automatic mask is open
+    noise: float = 1.0  # over that of the pixels: its heights are divided by this
+
+
+@dataclass(frozen=True)
+class BoxMasks:
+    """Where one box may be cleaned, as [y, x]."""
+
+    user: Mask | None
+    compact: Mask  # where the model has points already
+    extended: Pixels | None  # the model's smooth part, in Jy/pixel
+
+
+class ClarkCleaner:
+    """One round of minor cycles in one box.
+
+    Args:
+        residual: [term, y, x] in Jy/beam, in the polynomials of `psf`.
+        psf: The PSFs and the shapes of component.
+        masks: Where it may clean.
+        cleaning: The user's settings.
+        orders: This round's limits.
+    """
+
+    def __init__(
+        self,
+        residual: Pixels,
+        psf: JoinedPsf,
+        masks: BoxMasks,
+        cleaning: Cleaning,
+        orders: MinorCycleLimits,
+    ) -> None:
+        self._psf, self._masks, self._cleaning, self._orders = psf, masks, cleaning, orders
+        self._shape, self._grid = residual.shape[1:], (psf.size, psf.size)
+        self._pixels: Pixels | None = residual  # for as long as they equal the transform
+        self._spectrum: Spectrum = fft.rfft2(residual, self._grid)
+        self._states = [self._begin(scale) for scale in psf.scales]
+        self._open_masks_on_model()
+
+    def add(self, model: Pixels, in_bands: NDArray[np.float64]) -> None:
+        """Add the dirty image of a model, [plane, y, x], to the residual.
+
+        `in_bands` is [band, plane]: the factor of each plane in each sub-band.
+        """
+        self._spectrum += self._psf.convolve(fft.rfft2(model, self._grid), in_bands)
+        self._pixels = None
+
+    def run(self, check: Callable[[], None]) -> tuple[Pixels, int, bool]:
+        """Clean down to the round's threshold. `check` is called often, and may raise.
+
+        Returns:
+            The components as [term, y, x] in Jy/pixel, the number of iterations, and whether the
+            threshold was reached.
+        """
+        orders, done, floor = self._orders, 0, self._orders.threshold
+        lowest, deepest = math.inf, min(_DEEPEST_GAUSSIAN * orders.noise, orders.mask_level)
+        for sweep in count():
+            check()
+            heights = [self._heights(state) for state in self._states]
+            allowed = self._allowed(heights)
+            peaks = [
+                self._peak(own, mask) / state.noise
+                for own, mask, state in zip(heights, allowed, self._states, strict=True)
+            ]
+            if not max(peaks) < 2 * (lowest := min(lowest, max(peaks))):
+                break  # it is diverging, or there is nothing to clean
+            # A Gaussian may stand far higher than any pixel, by which the threshold was set.
+            for_gaussians = (1 - self._cleaning.mgain) * max(peaks[1:], default=0)
+            if not sweep and for_gaussians > max(floor, deepest):
+                floor = for_gaussians
+            level, before, stale = max(floor, self._depth * max(peaks)), done, False
+            for state, own, mask, peak in zip(self._states, heights, allowed, peaks, strict=True):
+                stop = max(level, deepest) if state.scale.width else level
+                if peak > stop and done < orders.iterations:
+                    own = self._heights(state) if stale else own
+                    done += self._clean(state, own, mask, stop, orders.iterations - done)
+                    stale = True
+            finished = level == floor and done - before < _ITERATIONS_AT_ONCE
+            if finished or done in (before, orders.iterations):
+                break
+        found = np.zeros((len(self._spectrum), *self._shape), np.float32)
+        for state in self._states:
+            if state.fluxes.any():
+                found += state.scale.draw(state.fluxes, self._shape)
+        if self._masks.user is not None:
+            found *= self._masks.user
+        return found, done, done < orders.iterations and floor == orders.threshold
+
+    @property
+    def _depth(self) -> float:
+        """A sweep stops above what the PSF's sidelobes beyond its patch can be."""
+        least = SWEEP_DEPTH if self._states[1:] else 0.1
+        return float(np.clip(3 * self._psf.scales[0].sidelobe, least, 0.7))
+
+    def _begin(self, scale: _Scale) -> _ScaleState:
+        """Find a scale's masks and noise in this box."""
+        masks, points, level = (
+            self._masks,
+            np.ix_(*scale.points_in(self._shape)),
+            self._orders.mask_level,
+        )
+        fluxes = np.zeros((len(self._spectrum), points[0].size, points[1].size), np.float32)
+        if not scale.width:
+            return _ScaleState(
+                scale, fluxes, masks.user is None or masks.user, not level or masks.compact
+            )
+        state = _ScaleState(scale, fluxes, masks.user is None or masks.user[points], not level)
+        noise = robust_deviation(scale.heights(self._spectrum[:1], self._shape))
+        state.noise = float(np.clip(noise / (self._orders.noise or math.inf), *_NOISE_RATIOS))
+        return state
+
+    def _open_masks_on_model(self) -> None:
+        """Open each Gaussian's automatic mask where the model has emission of about its size."""
+        if not self._orders.mask_level or self._dirty_extended is None:
+            return
+        heights = [
+            each.scale.heights(self._dirty_extended, self._shape)[0] for each in self._states
+        ]
+        for place, state in enumerate(self._states[1:], 1):
+            smaller = _MATCH * self._on_grid_of(place, place - 1, heights)
+            least = _MODELLED * self._orders.mask_level * state.noise
+            state.known = heights[place] > np.maximum(smaller, least)
+
+    @cached_property
+    def _dirty_extended(self) -> Spectrum | None:
+        """The transform of the whole band's dirty image of the model's smooth part."""
+        if self._masks.extended is None:
+            return None
+        whole = np.tensordot(np.float32(self._psf.shares), self._psf.spectra, 1)
+        return fft.rfft2(self._masks.extended[None], self._grid) * whole
+
+    def _heights(self, state: _ScaleState) -> Pixels:
+        if not state.scale.width and self._pixels is not None:
+            return self._pixels
+        return state.scale.heights(self._spectrum, self._shape)
+
+    def _allowed(self, heights: list[Pixels]) -> list[Mask]:
+        """Return where each scale may be cleaned in this sweep, and widen the automatic masks."""
+        states, level, allowed = self._states, self._orders.mask_level, []
+        means = [
+            (np.abs(each[0]) if self._cleaning.negative else each[0]) / np.float32(state.noise)
+            for each, state in zip(heights, states, strict=True)
+        ]
+        for place, (state, own) in enumerate(zip(states, means, strict=True)):
+            found = own >= level
+            if place and level:  # a bright point is high on every scale
+                found &= _PREFERENCE * own >= self._on_grid_of(place, place - 1, means)
+            if level:
+                state.known = state.known | (found if place else dilate(found))
+            allowed.append(np.broadcast_to(state.known & state.permitted, own.shape))
+        rivals = [own * mask for own, mask in zip(means, allowed, strict=True)]
+        for place in range(len(states) - 1):
+            larger = self._on_grid_of(place, place + 1, rivals)
+            allowed[place] = allowed[place] & (_PREFERENCE * means[place] >= larger)
+        return [np.ascontiguousarray(mask) for mask in allowed]
+
+    def _on_grid_of(self, place: int, other: int, images: list[Pixels]) -> Pixels:
+        """Resample the `other` scale's image on one scale's grid, by the nearest points."""
+        ratio = self._states[other].scale.size / self._states[place].scale.size
+        y, x = (
+            np.rint(np.arange(wanted) * ratio).astype(np.intp).clip(max=given - 1)
+            for wanted, given in zip(images[place].shape, images[other].shape, strict=True)
+        )
+        return images[other].take(y, axis=0).take(x, axis=1)
+
+    def _peak(self, heights: Pixels, allowed: Mask) -> float:
+        """Return the highest allowed peak, as the native loop measures it."""
+        values = (
+            heights[:, allowed]
+            if self._cleaning.negative
+            else heights[:, allowed & (heights[0] > 0)]
+        )
+        squares = values[0] ** 2 + _SLOPE_WEIGHT * np.einsum("kp,kp->p", values[1:], values[1:])
+        return math.sqrt(squares.max(initial=0))
+
+    def _clean(
+        self, state: _ScaleState, heights: Pixels, allowed: Mask, level: float, iterations: int
+    ) -> int:
+        """Take one scale's peaks down to `level`, and return how many iterations that took."""
+        scale, cleaning, found = state.scale, self._cleaning, np.zeros_like(heights)
+        limits = level * state.noise, cleaning.gain, min(iterations, _ITERATIONS_AT_ONCE)
+        rules = cleaning.negative, _SLOPE_WEIGHT
+        done = _native.clean_peaks(heights, scale.patch, allowed, *limits, *rules, found)
+        self._pixels = None
+        if scale.width:
+            found = np.tensordot(np.float32(scale.whitening), found, 1)
+        spectrum = fft.rfft2(found, (scale.size, scale.size))
+        if scale.width:
+            spectrum *= scale.taper
+        dirty = self._psf.convolve(spectrum, self._psf.basis, scale.psfs)
+        wanted, made = _dot(spectrum, scale.crop(self._spectrum)), _dot(spectrum, dirty)
+        if wanted < made:
+            step = max(wanted, 0) / abs(made or 1)
+            found *= step
+            dirty *= step
+        state.fluxes += found
+        scale.subtract(self._spectrum, dirty)
+        return done
+
+
+def _patch_window(side: int) -> NDArray[np.float64]:
+    """Return Bohman's window, whose transform is never negative.
+
+    A PSF that is cut off sharply has negative parts in its transform, and CLEAN then diverges.
+    """
+    x = np.abs(np.arange(side) - side // 2) / (side // 2 + 1)
+    along = (1 - x) * np.cos(np.pi * x) + np.sin(np.pi * x) / np.pi
+    return np.outer(along, along)
+
+
+def _dot(one: Spectrum, other: Spectrum) -> float:
+    """Return the sum of two images' products, up to a factor, from their transforms."""
+    rows = np.einsum("kyx,kyx->ky", one.view(np.float32), other.view(np.float32))
+    return float(2 * rows.sum(dtype=float) - np.vdot(one[..., 0], other[..., 0]).real)
+
+
+def _fast_size(least: float) -> int:
+    return 2 * int(fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
+
+
+def _around_origin(psf: Pixels, size: int) -> Pixels:
+    """Crop or pad a PSF to `size` pixels a side, and move its peak to [0, 0]."""
+    middle, out = len(psf) // 2, np.zeros((size, size), np.float32)
+    reach = min((len(psf) - 1) // 2, size // 2 - 1)
+    inside = slice(middle - reach, middle + reach + 1)
+    out[: 2 * reach + 1, : 2 * reach + 1] = psf[inside, inside]
+    return np.roll(out, (-reach, -reach), (0, 1))
