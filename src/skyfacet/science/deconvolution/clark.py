@@ -17,7 +17,6 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
-from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,6 +49,9 @@ _PREFERENCE = 1.05  # a place is left to the next larger scale if that is this m
 _NOISE_RATIOS = 0.5, 2.0  # the range allowed to a scale's noise, over that of the pixels
 _PATCH_BEAMS, _PATCH_SIDES = 14, (32, 96)
 _CUT_OFF = 1.6  # full widths from its centre, where a Gaussian is drawn no further: 8e-4
+_DEPTH_PER_PIXEL = 0.012  # a round leaves this much of a Gaussian's peak for each pixel of width,
+_SHALLOWEST = 0.2  # up to this much
+_PROGRESS, _MAX_STALLED_SWEEPS = 0.9, 2  # a sweep has stalled unless the peak falls this far
 _ITERATIONS_AT_ONCE = 100_000  # a second or less, after which cleaning can be stopped
 
 
@@ -269,39 +271,54 @@ class ClarkCleaner:
             The components as [term, y, x] in Jy/pixel, the number of iterations, and whether the
             threshold was reached.
         """
-        orders, done, floor = self._orders, 0, self._orders.threshold
-        lowest, deepest = math.inf, min(_DEEPEST_GAUSSIAN * orders.noise, orders.mask_level)
-        for sweep in count():
+        most, done, lowest, stalled = self._orders.iterations, 0, math.inf, 0
+        floors: list[float] = []
+        while done < most:
             check()
             heights = [self._heights(state) for state in self._states]
             allowed = self._allowed(heights)
-            peaks = [
-                self._peak(own, mask) / state.noise
-                for own, mask, state in zip(heights, allowed, self._states, strict=True)
-            ]
-            if not max(peaks) < 2 * (lowest := min(lowest, max(peaks))):
-                break  # it is diverging, or there is nothing to clean
-            # A Gaussian may stand far higher than any pixel, by which the threshold was set.
-            for_gaussians = (1 - self._cleaning.mgain) * max(peaks[1:], default=0)
-            if not sweep and for_gaussians > max(floor, deepest):
-                floor = for_gaussians
-            level, before, stale = max(floor, self._depth * max(peaks)), done, False
-            for state, own, mask, peak in zip(self._states, heights, allowed, peaks, strict=True):
-                stop = max(level, deepest) if state.scale.width else level
-                if peak > stop and done < orders.iterations:
-                    own = self._heights(state) if stale else own
-                    done += self._clean(state, own, mask, stop, orders.iterations - done)
-                    stale = True
-            finished = level == floor and done - before < _ITERATIONS_AT_ONCE
-            if finished or done in (before, orders.iterations):
+            peaks = list(map(self._peak, self._states, heights, allowed))
+            floors = floors or self._floors(peaks)
+            peak = max((x for x, floor in zip(peaks, floors, strict=True) if x > floor), default=0)
+            stalled = stalled + 1 if peak > _PROGRESS * lowest else 0
+            if not peak or peak > 2 * lowest or stalled == _MAX_STALLED_SWEEPS:
                 break
+            level, before, lowest = self._depth * peak, done, min(lowest, peak)
+            for place, state in enumerate(self._states):
+                if peaks[place] > (stop := max(level, floors[place])):
+                    own = self._heights(state) if done > before else heights[place]
+                    done += self._clean(state, own, allowed[place], stop, most - done)
+            if done - before >= _ITERATIONS_AT_ONCE:  # the sweep was cut short
+                lowest = math.inf
+            elif level <= floors[0]:
+                break
+        reached = done < most and max(floors) <= self._deepest_gaussian
         found = np.zeros((len(self._spectrum), *self._shape), np.float32)
         for state in self._states:
             if state.fluxes.any():
                 found += state.scale.draw(state.fluxes, self._shape)
         if self._masks.user is not None:
             found *= self._masks.user
-        return found, done, done < orders.iterations and floor == orders.threshold
+        return found, done, reached
+
+    @property
+    def _deepest_gaussian(self) -> float:
+        orders = self._orders
+        return max(orders.threshold, min(_DEEPEST_GAUSSIAN * orders.noise, orders.mask_level))
+
+    def _floors(self, peaks: list[float]) -> list[float]:
+        """Return how deep each scale may be cleaned in this round, given their first peaks.
+
+        A Gaussian may stand far higher than any pixel, by which the threshold was set. A wide one
+        also feels the box's edges, and going deep leaves errors that no baseline sees or mends.
+        """
+        floor = self._orders.threshold
+        for state, peak in zip(self._states[1:], peaks[1:], strict=True):
+            for_edges = min(_DEPTH_PER_PIXEL * state.scale.width, _SHALLOWEST)
+            least = peak * max(1 - self._cleaning.mgain, for_edges)
+            if least > self._deepest_gaussian and not self._cleaning.afresh:
+                floor = max(floor, least)
+        return [floor] + [max(floor, self._deepest_gaussian)] * (len(peaks) - 1)
 
     @property
     def _depth(self) -> float:
@@ -360,8 +377,11 @@ class ClarkCleaner:
         ]
         for place, (state, own) in enumerate(zip(states, means, strict=True)):
             found = own >= level
-            if place and level:  # a bright point is high on every scale
-                found &= _PREFERENCE * own >= self._on_grid_of(place, place - 1, means)
+            if place and level:
+                # A bright point is high on every scale, and a negative bowl only shows that flux
+                # is missing beside it.
+                found &= own > _PREFERENCE * self._on_grid_of(place, place - 1, means)
+                found &= heights[place][0] > 0
             if level:
                 state.known = state.known | (found if place else dilate(found))
             allowed.append(np.broadcast_to(state.known & state.permitted, own.shape))
@@ -380,7 +400,7 @@ class ClarkCleaner:
         )
         return images[other].take(y, axis=0).take(x, axis=1)
 
-    def _peak(self, heights: Pixels, allowed: Mask) -> float:
+    def _peak(self, state: _ScaleState, heights: Pixels, allowed: Mask) -> float:
         """Return the highest allowed peak, as the native loop measures it."""
         values = (
             heights[:, allowed]
@@ -388,7 +408,7 @@ class ClarkCleaner:
             else heights[:, allowed & (heights[0] > 0)]
         )
         squares = values[0] ** 2 + _SLOPE_WEIGHT * np.einsum("kp,kp->p", values[1:], values[1:])
-        return math.sqrt(squares.max(initial=0))
+        return math.sqrt(squares.max(initial=0)) / state.noise
 
     def _clean(
         self, state: _ScaleState, heights: Pixels, allowed: Mask, level: float, iterations: int
