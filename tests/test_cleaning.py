@@ -187,7 +187,7 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
         everything = [each for node in cluster.nodes() for each in cluster.processes(node)]
         return killable_children(everything, "radler")
 
-    endless = Cleaning(niter=10**15, gain=1e-12)
+    endless = Cleaning(niter=10**15, gain=1e-12, spectral_terms=1)
     with Client(home=cluster.home, owner="mallory") as mallory:
         runs = [submit(mallory, endless) for _ in range(MAX_RUNS)]
         wait_for(cleaning_processes, "minor cycles to begin")
@@ -198,4 +198,26 @@ def test_cancelling_stops_endless_minor_cycles_and_they_hold_up_no_other_user(cl
         for run in runs:
             mallory.cancel(run)
     wait_for(lambda: not cleaning_processes(), "the minor cycles to be killed")
+    assert all(worker.is_running() for worker in workers)
+
+
+def test_the_same_holds_for_joined_sub_bands_which_are_cleaned_in_threads(cluster, client):
+    workers = [cluster.process(node, "facet_worker") for node in cluster.nodes()]
+
+    def busy():
+        return max(worker.cpu_percent(0.5) for worker in workers) > 10
+
+    def is_cleaning(run):
+        status = mallory.status(run)
+        return status.state == "running" and "dirty" in status.products
+
+    with Client(home=cluster.home, owner="mallory") as mallory:
+        runs = [submit(mallory, Cleaning(niter=10**15, gain=1e-12)) for _ in range(2)]
+        wait_for(lambda: all(map(is_cleaning, runs)) and busy(), "minor cycles to begin")
+        honest = submit(client, Cleaning(niter=100, nmiter=1))
+        wait_for(lambda: client.status(honest).state == "complete", "another user's cleaning")
+        assert not any("model-1" in mallory.status(run).products for run in runs)
+        for run in runs:
+            mallory.cancel(run)
+    wait_for(lambda: not busy(), "the minor cycles to stop")
     assert all(worker.is_running() for worker in workers)

@@ -140,11 +140,12 @@ def test_errors_in_amplitude_alone_are_corrected(client):
 
 def test_gains_that_do_not_improve_the_image_are_rolled_back(client):
     """The errors are so slight that they are significant only when all the dumps are joined."""
-    chosen = cycles(3, FINAL_CLEANING, {"seconds": "24h"})
-    run = client.wait(client.selfcal("slight", IMAGE, cycles=chosen).id)
+    flat = replace(FINAL_CLEANING, spectral_terms=1)
+    chosen = cycles(3, flat, {"seconds": "24h"})
+    run = client.wait(client.selfcal("slight", IMAGE, cycles=chosen, cleaning=flat).id)
     assert "with gains" in run.warnings[0] and run.chief_gains is None
     assert not client.verify(run.id)
-    plain = client.wait(client.invert("slight", IMAGE, cleaning=FINAL_CLEANING).id)
+    plain = client.wait(client.invert("slight", IMAGE, cleaning=flat).id)
     assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
 
 

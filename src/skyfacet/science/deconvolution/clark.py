@@ -19,8 +19,8 @@ from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
-from scipy import fft
 
 from skyfacet.data.sky import HALF_POWER
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
@@ -81,7 +81,7 @@ class JoinedPsf:
         # A PSF is symmetric but for the w term, so its transform is real.
         self.spectra = np.empty((len(psfs), self.size, self.size // 2 + 1), np.float32)
         for spectrum, psf in zip(self.spectra, psfs, strict=True):
-            spectrum[...] = fft.rfft2(_around_origin(psf, self.size)).real
+            spectrum[...] = scipy.fft.rfft2(_around_origin(psf, self.size)).real
         self.scales = [_Scale(self, 0.0, psfs)]
         width = SMALLEST_SCALE * self.beam
         while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3):
@@ -138,7 +138,7 @@ class _Scale:
             squares = self.taper**2
             typical = np.vdot(np.tensordot(psf.shares, self.psfs, 1), squares) / squares.sum()
             self.psfs = np.maximum(self.psfs, np.float32(_DAMPING * typical))
-            psfs = fft.fftshift(self._image(self.psfs * squares), axes=(1, 2))
+            psfs = scipy.fft.fftshift(self._image(self.psfs * squares), axes=(1, 2))
             peaks = psfs[:, self.size // 2, self.size // 2]
             self.response = float(psf.shares @ peaks)
             weights = psf.shares * np.maximum(peaks, _MIN_BAND_RESPONSE * abs(self.response))
@@ -157,7 +157,7 @@ class _Scale:
     @cached_property
     def taper(self) -> Pixels:
         """The transform of a component of 1 Jy, on this scale's grid."""
-        rates = fft.fftfreq(self.size, self._whole / self.size)
+        rates = scipy.fft.fftfreq(self.size, self._whole / self.size)
         along = np.exp(-((math.pi * self.width * rates) ** 2) / HALF_POWER)
         along[self.size // 2] = 0
         return np.outer(along, along[: self.size // 2 + 1]).astype(np.float32)
@@ -204,7 +204,7 @@ class _Scale:
         return sides[0] @ (fluxes @ sides[1].T)
 
     def _image(self, spectrum: NDArray[np.number]) -> Pixels:
-        pixels: Pixels = fft.irfft2(spectrum, (self.size, self.size))
+        pixels: Pixels = scipy.fft.irfft2(spectrum, (self.size, self.size))
         if self.size != self._whole:
             pixels *= (self.size / self._whole) ** 2
         return pixels
@@ -252,7 +252,7 @@ class ClarkCleaner:
         self._psf, self._masks, self._cleaning, self._orders = psf, masks, cleaning, orders
         self._shape, self._grid = residual.shape[1:], (psf.size, psf.size)
         self._pixels: Pixels | None = residual  # for as long as they equal the transform
-        self._spectrum: Spectrum = fft.rfft2(residual, self._grid)
+        self._spectrum: Spectrum = scipy.fft.rfft2(residual, self._grid)
         self._states = [self._begin(scale) for scale in psf.scales]
         self._open_masks_on_model()
 
@@ -261,7 +261,7 @@ class ClarkCleaner:
 
         `in_bands` is [band, plane]: the factor of each plane in each sub-band.
         """
-        self._spectrum += self._psf.convolve(fft.rfft2(model, self._grid), in_bands)
+        self._spectrum += self._psf.convolve(scipy.fft.rfft2(model, self._grid), in_bands)
         self._pixels = None
 
     def run(self, check: Callable[[], None]) -> tuple[Pixels, int, bool]:
@@ -361,7 +361,7 @@ class ClarkCleaner:
         if self._masks.extended is None:
             return None
         whole = np.tensordot(np.float32(self._psf.shares), self._psf.spectra, 1)
-        return fft.rfft2(self._masks.extended[None], self._grid) * whole
+        return scipy.fft.rfft2(self._masks.extended[None], self._grid) * whole
 
     def _heights(self, state: _ScaleState) -> Pixels:
         if not state.scale.width and self._pixels is not None:
@@ -421,7 +421,7 @@ class ClarkCleaner:
         self._pixels = None
         if scale.width:
             found = np.tensordot(np.float32(scale.whitening), found, 1)
-        spectrum = fft.rfft2(found, (scale.size, scale.size))
+        spectrum = scipy.fft.rfft2(found, (scale.size, scale.size))
         if scale.width:
             spectrum *= scale.taper
         dirty = self._psf.convolve(spectrum, self._psf.basis, scale.psfs)
@@ -452,7 +452,7 @@ def _dot(one: Spectrum, other: Spectrum) -> float:
 
 
 def _fast_size(least: float) -> int:
-    return 2 * int(fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
+    return 2 * int(scipy.fft.next_fast_len(max(math.ceil(least / 2), 4), real=True))
 
 
 def _around_origin(psf: Pixels, size: int) -> Pixels:
