@@ -42,7 +42,7 @@ def main(folder: Path) -> None:
         page.goto(f"{cluster.urls[0]}/#/runs/{finish_selfcal(Client(home=home, owner='imaging'))}")
         page.get_by_text("Phases at").wait_for()
         page.get_by_text("to do").wait_for()
-        page.set_viewport_size({"width": 1280, "height": 1750})
+        page.set_viewport_size({"width": 1280, "height": 1360})
         save(page, folder / "page-selfcal.png")
 
         client, transients = (Client(home=home, owner=name) for name in ("survey", "transients"))

@@ -147,6 +147,11 @@ def test_a_self_calibration_shows_its_residuals_noise_and_phases(tmp_path):
         for canvas in (".thumbnails canvas", ".chart", ".phases"):
             picture = Image.open(io.BytesIO(page.locator(canvas).last.screenshot()))
             assert len(picture.getcolors(2**24)) > 20, canvas
+        for name in ("dirty", "residual", "model"):
+            client.export_image(run.id, tmp_path / "wanted.fits", product=name)
+            with page.expect_download() as download:
+                page.get_by_role("button", name=f"Download {name}").click()
+            assert download.value.path().read_bytes() == (tmp_path / "wanted.fits").read_bytes()
         page.locator(".thumbnails a").last.click()
         await_sky(page)
 

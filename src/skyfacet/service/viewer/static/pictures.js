@@ -8,7 +8,7 @@ import { Pyramid } from "./pyramid.js";
 import { Stretch, colourMap } from "./stretch.js";
 
 const LARGEST = 8192; // pixels along a side: a first picture reads all of its image
-const CONTRAST = 12; // the colours span so many times the lowest noise
+const CONTRAST = 3000; // the colours span so many times the lowest noise
 const [MEASURED, THERMAL, QUIET] = ["#4cc9f0", "#ffb454", "#8f9ac0"];
 const GONE = 404; // an older image may expire at any moment
 
@@ -25,7 +25,7 @@ export class CyclePictures {
   element = h(
     "div.stack",
     { hidden: "" },
-    card("The residual after each cycle, on one scale", this.#residuals),
+    card("The residual after each cycle, on one logarithmic scale", this.#residuals),
     h(
       "div.maps",
       card(
@@ -58,7 +58,7 @@ export class CyclePictures {
 
   async #drawResiduals(run, cycles, signal) {
     const noise = Math.min(...cycles.map((cycle) => cycle.noise ?? cycle.rms));
-    const stretch = new Stretch({ low: -noise, high: CONTRAST * noise, curve: "linear" });
+    const stretch = new Stretch({ low: -noise, high: CONTRAST * noise, curve: "log" });
     const pictures = [];
     for (const { name, residual, rms } of cycles) {
       if (run.products.includes(residual) && !this.#cells.has(residual)) {
