@@ -1,13 +1,14 @@
 """What solving for gains and applying them cost, in time and in memory against the plan.
 
-The data are generated as they stream, with gain errors, and the model is the true sky.
+The data are generated as they stream, with gain errors, and the model is the true sky. With
+--refine N the errors include delays, a ripple and interference, and N passes refine a whole chain.
 """
 
 import numpy as np
 
 from benchmarks import setting
 from skyfacet.api.schemas import SimulationRecipe
-from skyfacet.client import Calibration, Client, RunOptions
+from skyfacet.client import Calibration, Client, Refinement, RunOptions
 from skyfacet.client.models import Model, upload_model
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
@@ -15,12 +16,14 @@ from skyfacet.state.runs import Runs
 
 MIB = 2**20
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1, "extended": 0, "noise": 0}
+CHAIN_ERRORS = {"delay": 0.3, "ripple": 0.02, "interference": 0.005, "noise": 0.1}
 LARGEST_ERROR = 1e-5
 
 
 def main() -> None:
     parser = setting.parser(__doc__)
     parser.add_argument("--bands", type=int, default=1)
+    parser.add_argument("--refine", type=int, default=0, metavar="N")
     parser.add_argument("--checkpoint-seconds", type=float, default=300)
     arguments = parser.parse_args()
     calibration = Calibration("amplitude", bands=arguments.bands, normalise=False)
@@ -28,7 +31,7 @@ def main() -> None:
     with setting.scratch(arguments) as home, setting.local_service(arguments, home) as client:
         runs = Runs(open_catalog(f"unix://{home}/catalog.sock"), open_store(str(home / "store")))
         for recipe in setting.recipes(arguments):
-            measure(client, runs, recipe, calibration, options)
+            measure(client, runs, recipe, calibration, options, arguments.refine)
 
 
 def measure(
@@ -37,8 +40,10 @@ def measure(
     recipe: SimulationRecipe,
     calibration: Calibration,
     options: RunOptions,
+    refinements: int,
 ) -> None:
     name, figures = f"seed-{recipe.seed}", recipe.options | ERRORS
+    figures |= CHAIN_ERRORS if refinements else {}
     simulation = Simulation(recipe.preset, recipe.seed, **figures)
     client.simulate(recipe.preset, name, seed=recipe.seed, options=figures, streamed=True)
     image = simulation.image
@@ -60,6 +65,18 @@ def measure(
         return id
 
     alone = finished("solve", client.solve(name, model, calibration, options).id)
+    if refinements:
+        times, frequencies = np.array(simulation.contents.dumps), simulation.frequencies
+        chain, true = alone, simulation.gains()
+        for number in range(1, refinements + 1):
+            each = Refinement(directions=4, search=number == refinements)
+            more = {"gains": chain, "refinements": [each], "residual": True, "outliers": 3.6}
+            run = client.solve(name, model, calibration, options, **more)
+            chain = finished(f"refinement {number}", run.id)
+            ratios = client.gain_table(chain).evaluate(times, frequencies) / true
+            ratios /= np.exp(1j * np.angle(ratios.sum(axis=-1, keepdims=True)))
+            print(f"rms error of a gain {ratios.std():.1e}", flush=True)
+        return
     finished("invert", client.invert(name, image, options).id)
     finished("invert with gains", client.invert(name, image, options, gains=alone).id)
     run = client.invert(name, image, options, subtract=model, gains=alone)

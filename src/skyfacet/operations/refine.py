@@ -6,6 +6,7 @@ the spectra of sources outside the image, and the sample in which those are look
 also fits the bright patches of its own part of the model. See docs/calibration.md.
 """
 
+import threading
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import Any, NamedTuple
@@ -57,6 +58,9 @@ MIN_DIRECTION_SNR = 3.0
 
 MIN_SOURCE_SNR = 5.0
 """A direction is dropped if all the data together see it less well: it was an artefact."""
+
+ONE_FIT = threading.Lock()
+"""The lock that lets a worker make one fit at a time, which is all that it has memory for."""
 
 
 class _Terms(NamedTuple):
@@ -282,8 +286,10 @@ class _FacetSums:
         shard = _RefinedShard(tiles, statistics, *self._patches())
         if not self._is_last:
             return shard
-        bandpass = self._facet.write("gains", self._bandpass().astype("<c8").tobytes())
-        return shard._replace(bandpass=bandpass, outside=self._outside_sources())
+        with ONE_FIT:
+            bandpass, sources = self._bandpass().astype("<c8"), self._outside_sources()
+        tile = self._facet.write("gains", bandpass.tobytes())
+        return shard._replace(bandpass=tile, outside=sources)
 
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
         table, first = self._table, block.start - self._blocks[0].start
@@ -292,7 +298,8 @@ class _FacetSums:
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
         freedoms = self._refinement.amplitudes, self._refinement.imaging
-        return refine_fast_terms(sums, old, table.band, inside, *freedoms)
+        with ONE_FIT:
+            return refine_fast_terms(sums, old, table.band, inside, *freedoms)
 
     def _bandpass(self) -> NDArray[np.complex64]:
         refinement, table = self._refinement, self._table

@@ -5,7 +5,6 @@ facets, each of which solves its own. `refine` has the other way to solve. See d
 """
 
 import math
-import threading
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
@@ -28,7 +27,7 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.operations.density import gain_table
-from skyfacet.operations.refine import ChainRefinement
+from skyfacet.operations.refine import ONE_FIT, ChainRefinement
 from skyfacet.operations.residual import Residual, thermal_noise_of
 from skyfacet.science.calibration import (
     Calibration,
@@ -45,9 +44,6 @@ from skyfacet.state.gains import intervals_per_tile
 from skyfacet.state.records import decode
 from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
-
-_ONE_SOLVE = threading.Lock()
-"""The lock that lets a worker solve one interval at a time, which is all that it has memory for."""
 
 
 @dataclass(frozen=True)
@@ -245,7 +241,7 @@ class _GainSums:
         tiles, fits, step = [], [], intervals_per_tile(self._solving)
         calibration, reference = self._solving.calibration, self._solving.reference
         for first in range(0, self._shard.intervals, step):
-            with _ONE_SOLVE:
+            with ONE_FIT:
                 solved = [
                     solve(self._shard.interval(index), calibration, reference)
                     for index in range(self._shard.intervals)[first : first + step]

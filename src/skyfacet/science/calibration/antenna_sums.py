@@ -34,7 +34,7 @@ from skyfacet.science.calibration.gain_sums import IntervalLocator
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.subtraction import ResidualRows
 
-BLOCK_SOLUTIONS = 2**16
+BLOCK_SOLUTIONS = 2**14
 """The most antennas times intervals that are fitted together, on one facet."""
 
 PAIRS = np.triu_indices(FAST_TERMS)
