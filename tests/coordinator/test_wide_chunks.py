@@ -6,13 +6,20 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.spatial.transform import Rotation
 
+from skyfacet import reference
+from skyfacet.client import Client, Selection
 from skyfacet.data.parts import ChunkPart
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.parts import SplitChunks
+from skyfacet.state.sources import whole_source
+from skyfacet.state.views import View
+from skyfacet.store import write
 from tests.support.clusters import local_cluster
-from tests.support.passes import LONG, Service
-from tests.support.plans import GIB, simulation_of
+from tests.support.passes import LONG, Service, model_of
+from tests.support.plans import GIB, observe, simulation_of
 
 
 @pytest.fixture(scope="module")
@@ -22,12 +29,13 @@ def service(tmp_path_factory) -> Iterator[Service]:
         yield Service(cluster)
 
 
-def scattered_plan() -> Plan:
+def scattered_plan(source=None) -> Plan:
     """Each chunk is in several parts, which are dealt to 60 units at random."""
     simulation = simulation_of(LONG)
-    whole = simulation.footprints()
+    source = source or simulation
+    whole = source.footprints()
     limit = np.median(whole["rows"] * whole["channels"]) / 3
-    split = SplitChunks.cut(whole, simulation.sampling, lambda f: f["rows"] * f["channels"] > limit)
+    split = SplitChunks.cut(whole, source.sampling, lambda f: f["rows"] * f["channels"] > limit)
     plan = make_plan(
         simulation.image, split.footprints, WorkerResources(2, 2, GIB, GIB), PlanOptions(facets=4)
     )
@@ -46,6 +54,36 @@ def test_each_part_is_counted_once_although_a_gridder_dies(service: Service, kin
     accepted = run.observation.accepted
     for counted in service.runs.manifest(run).counted:
         assert (counted.chunks, counted.visibilities) == (accepted.chunks, accepted.visibilities)
+
+
+@pytest.mark.parametrize(("kind", "victim"), [("invert", "facet_worker"), ("predict", "gridder")])
+def test_parts_of_shifted_chunks_are_right_although_a_worker_dies(service, kind, victim) -> None:
+    """The new centre is due north, so the baselines turn about the u axis alone."""
+    simulation, stored = simulation_of(LONG), observe(service.cluster.catalog, service.store, LONG)
+    (east, north), step = stored.pointing.direction, 0.1
+    selection = Selection(centre=(east, north + step))
+    view = View.choose([stored], [whole_source(service.store, stored)], selection)
+    shifted = replace(view.observation, table=write(service.store, "models/picks", view.picks))
+    id = service.submit(kind, plan=scattered_plan(view), observation=shifted, held=True)
+    service.streaming(id)
+    service.worker(victim).send_signal(signal.SIGKILL)
+    assert service.ended(id).state == "complete"
+
+    blocks, turns, image = [], [], simulation.image
+    rotation = Rotation.from_euler("x", step).as_matrix()
+    for chunk in map(simulation.chunk, range(simulation.chunk_count)):
+        old, frequencies = chunk.sampling.uvw, chunk.sampling.frequencies
+        new = old @ rotation.T
+        turns.append(np.exp(2j * np.pi * np.outer((old - new)[:, 2], frequencies) / SPEED_OF_LIGHT))
+        blocks.append((new, frequencies, chunk.visibilities * turns[-1], chunk.weights))
+    with Client(home=service.cluster.home) as client:
+        if kind == "invert":
+            ours, right = client.image(id), reference.invert_blocks(blocks, image.size, image.pixel)
+        else:
+            ours = np.concatenate([each.visibilities.ravel() for each in client.visibilities(id)])
+            each = reference.predict_blocks((b[:2] for b in blocks), model_of(LONG), image.pixel)
+            right = np.concatenate([(v / t).ravel() for v, t in zip(each, turns, strict=True)])
+    assert reference.error(ours, right) <= 1e-6
 
 
 def test_a_receipt_in_the_catalog_is_small_however_many_chunks_it_has(service: Service) -> None:
