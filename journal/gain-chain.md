@@ -17,7 +17,7 @@ over the thermal noise. [The cycles of self-calibration](selfcal.md) has the fig
 |---|---|---|
 | sums for each baseline, with a moment for the delay | 200 GB without directions, and as much again for each | exact for gains, but one linear step for delays |
 | the same in 8 bands, and a fit across the bands | 600 GB without directions | exact |
-| **sums of the residual for each antenna** | **3.6 GB** | one step of Newton's method in each |
+| **sums of the residual for each antenna** | **4.4 GB** | one step of Newton's method in each |
 
 Only the last was built. The first two were ruled out by their memory, which would also be written in every checkpoint.
 Holding the other antennas still works because their errors average out over an antenna's baselines, and self-calibration
@@ -36,6 +36,12 @@ for a small array it is exact in one pass.
 
 A fast term is 1, x and x^2 / f across the band. Those three make any mixture of a delay and the ionosphere's 1 / f exactly, so
 nobody has to say which the data have.
+
+**Large delays need a search.** With 40 antennas and delays of 1 ns rms, which is 1.8 radians at the band's edges, Newton's method stuck at
+an error of 0.15. Each antenna's data are now also summed in 16 parts of the band, and the best of 81 delays replaces the step where it is clearly better.
+That alone left 0.41 at 2.5 ns, for two reasons. Antennas with small delays took false amplitudes and curves from their partners, so where many delays
+wrap, all take the searched step. And the bandpass took a wild step in the same pass, so it now waits while the fast term changes by more than 0.2.
+Delays of 2.5 ns then reach the noise in five passes.
 
 ## Shrinking, in place of intervals and thresholds
 

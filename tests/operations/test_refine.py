@@ -76,6 +76,12 @@ def test_a_chain_finds_drifts_delays_and_a_bandpass_from_nothing(layout) -> None
     assert rms_error(values_of(cluster, gains), true) < 1e-3
 
 
+def test_delays_that_wrap_across_the_band_are_found() -> None:
+    cluster = cluster_of(noise=0.1, antennas=40, **ERRORS | {"delay": 2})
+    gains = refined(cluster, *[CHAIN] * 9, calibration=ABSOLUTE, outliers=3.6)
+    assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 0.01
+
+
 def test_the_sky_keeps_its_flux_scale_and_spectrum() -> None:
     cluster = cluster_of(noise=0.01, **ERRORS)
     frequencies = cluster.simulation.frequencies

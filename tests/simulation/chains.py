@@ -50,6 +50,7 @@ def errors_of_pass(
     ones = np.zeros((ANTENNAS, len(old.bins)), np.complex64)
     was, now = (ones if each.bandpass is None else each.bandpass for each in (old, new))
     bandpass = refine_bandpass(sums.slow, was, old.bins, old.band, True, True)
+    bandpass = was if statistics.spoils_bandpass else bandpass
 
     def fluxes(directions: list[Direction]) -> np.ndarray:
         own = (each.flux(old.band, old.bins.middles) for each in directions if not each.inside)

@@ -78,7 +78,7 @@ class _RefinedShard(NamedTuple):
     statistics: list[RefinementStatistics]
     refitted: list[Patch]  # of the directions that there were
     offered: list[Patch]  # for new ones
-    bandpass: Ref | None = None  # these two come from the last facet
+    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these two come from the last facet
     outside: tuple[Direction, ...] = ()
 
 
@@ -162,11 +162,11 @@ class ChainRefinement:
             tuple(map(tuple, offsets.tolist())),
             total.typical_power,
         )
-        assert last.bandpass
-        tiles = (*(tile for shard in shards for tile in shard.tiles), last.bandpass)
+        bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
+        tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         amplitudes = self.amplitudes or self._had_amplitudes
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
-            "change": float(np.sqrt(total.change_squares / good)),
+            "change": total.change,
             "change_significance": total.change_chi_squares / good / len(offsets),
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
@@ -287,9 +287,9 @@ class _FacetSums:
         if not self._is_last:
             return shard
         with ONE_FIT:
-            bandpass, sources = self._bandpass().astype("<c8"), self._outside_sources()
-        tile = self._facet.write("gains", bandpass.tobytes())
-        return shard._replace(bandpass=tile, outside=sources)
+            bandpasses, sources = self._bandpasses(), self._outside_sources()
+        written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
+        return shard._replace(bandpasses=tuple(written), outside=sources)
 
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
         table, first = self._table, block.start - self._blocks[0].start
@@ -301,14 +301,15 @@ class _FacetSums:
         with ONE_FIT:
             return refine_fast_terms(sums, old, table.band, inside, *freedoms)
 
-    def _bandpass(self) -> NDArray[np.complex64]:
+    def _bandpasses(self) -> list[NDArray[np.complex64]]:
+        """Return the old bandpass, and then the new one if it is being solved."""
         refinement, table = self._refinement, self._table
         shape = len(table.intervals.antennas), len(refinement.bins)
         old = np.zeros(shape, np.complex64) if table.bandpass is None else table.bandpass
         if not refinement.settings.bandpass:
-            return old
+            return [old]
         freedoms = refinement.amplitudes, refinement.solving.calibration.normalise
-        return refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)
+        return [old, refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)]
 
     def _outside_sources(self) -> tuple[Direction, ...]:
         """Return the known sources outside the image with better spectra, and then any new ones."""

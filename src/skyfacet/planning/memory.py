@@ -245,7 +245,7 @@ def solver_bytes(duties: ExtraPassWork) -> int:
         solving = _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
     if (chain := duties.chain) and duties.refining:
         solutions = len(time_blocks(chain.intervals)[-1]) * len(chain.intervals.antennas)
-        fitting = solutions * (2000 + 500 * chain.directions) + 12 * _slow_sum_bytes(chain)
+        fitting = solutions * (4000 + 500 * chain.directions) + 12 * _slow_sum_bytes(chain)
         searching = bool(chain.directions) * (SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize)
         old = min(chain.table_bytes, 2 * solutions * chain_dtype(chain.directions).itemsize)
         refining = _INTERVALS + max(fitting, searching) + old

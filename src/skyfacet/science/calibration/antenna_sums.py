@@ -49,8 +49,14 @@ REAL, IMAGINARY, POWER, SCATTER, POWER_SQUARES, PART_COLUMNS = (
     13,
     14,
 )
-# The columns that follow those of all the parts: sums over rows of 1, u, v, W and log |M|^2.
-ROWS, PLACE, WEIGHT, LOG_POWER, SHARED_COLUMNS = -5, slice(-4, -2), -2, -1, 5
+DELAY_BINS = 16
+"""The equal parts of the band in which W V conj(M) is summed, to look for large delays."""
+
+# The columns that follow those of all the parts: the real and imaginary parts of those sums, and
+# then sums over rows of 1, u, v, W and log |M|^2.
+SHARED_COLUMNS = 2 * DELAY_BINS + 5
+BINNED_REAL, BINNED_IMAGINARY = slice(-SHARED_COLUMNS, -DELAY_BINS - 5), slice(-DELAY_BINS - 5, -5)
+ROWS, PLACE, WEIGHT, LOG_POWER = -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
@@ -114,7 +120,7 @@ class _SparseSums:
 
 def parts_of(sums: NDArray) -> NDArray:
     """View [..., column] sums as [..., part of the sky, column of that part]."""
-    count = sums.shape[-1] // PART_COLUMNS
+    count = (sums.shape[-1] - SHARED_COLUMNS) // PART_COLUMNS
     return sums[..., :-SHARED_COLUMNS].reshape(*sums.shape[:-1], count, PART_COLUMNS)
 
 
@@ -146,6 +152,7 @@ class _OpenRows:
     good: NDArray[np.bool_]  # [row, 2]
     parts: NDArray[np.float32]  # [part, row, column], without the squares
     shared: Floats  # [row, (W, W |M|^2)]
+    binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
 
 
 class UnitAntennaSums:
@@ -190,7 +197,15 @@ class UnitAntennaSums:
             self._open[block].parts += parts
             self._open[block].shared += shared
         else:
-            self._open[block] = _OpenRows(sampling, corrected.good, parts, shared.astype(float))
+            binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
+            own = corrected.good, parts, shared.astype(float), binned
+            self._open[block] = _OpenRows(sampling, *own)
+        bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
+        starts = np.flatnonzero(np.diff(bins, prepend=-1))
+        runs = _loops.sum_in_bins(residuals, weights, whole, starts)
+        runs[:, 0] += runs[:, 2]
+        for run, place in enumerate(bins[starts]):
+            self._open[block].binned[..., place] += runs[:, :2, run]
         used = np.asarray(corrected.good.all(axis=1), np.float32)
         if len(self._bins):
             self._add_bandpass(sampling, residuals, weights, whole, used * self._balance(shared))
@@ -273,6 +288,7 @@ class UnitAntennaSums:
         parts[:, 0] *= self._balance(each.shared)[:, None]
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
+        sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
         sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
         for side, antennas in enumerate(sampling.antennas.T):
@@ -285,6 +301,7 @@ class UnitAntennaSums:
             if side:
                 parts_of(totals)[..., IMAGINARY] *= -1
                 totals[:, PLACE] *= -1
+                totals[:, BINNED_IMAGINARY] *= -1
             self._fast.add(solutions, totals)
 
 

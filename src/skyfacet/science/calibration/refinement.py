@@ -38,6 +38,11 @@ _BAND_SAMPLES = 17
 _RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken
 _COHERENT_VARIANCE = 0.2  # of the phases' steps, in square radians: more would lower the amplitudes
 _MIN_AMPLITUDE_RATIO = 0.2  # in one step
+_TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in radians
+_NEWTON_REACH = 1.5  # of those
+_MANY_DELAYS = 0.03  # of the solutions
+_DELAY_SIGMAS = 5.5
+_MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
@@ -78,6 +83,16 @@ class RefinementStatistics(NamedTuple):
     @property
     def typical_power(self) -> float:
         return math.exp(self.log_powers / self.rows) if self.rows else 0.0
+
+    @property
+    def change(self) -> float:
+        """The rms change of the logarithm of G, across the band."""
+        return math.sqrt(self.change_squares / (self.good or 1))
+
+    @property
+    def spoils_bandpass(self) -> bool:
+        """Whether the fast terms were so far out that the bandpass's step cannot be trusted."""
+        return self.change > _MAX_CHANGE_FOR_BANDPASS
 
     def summary(self) -> GainSummary:
         good, mean, power = self.good or 1, float(self.offsets[0, 0]), self.power_squares or 1
@@ -138,9 +153,12 @@ def refine_fast_terms(
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
     shifts = _shift_patterns(sums, band)
+    jumps, delays = _large_delays(sums, whole)
     changes: list[NDArray] = []
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
-        change = _for_all_antennas(_as_logarithm(step, basis), own)
+        change = _as_logarithm(step, basis)
+        change[jumps] = delays
+        change = _for_all_antennas(change, own)
         if in_image and model_moves:
             change -= 1j * _fitted_patterns(change.imag, own, shifts)
         changes.append(change if amplitudes or not in_image else 1j * change.imag)
@@ -258,6 +276,28 @@ def _as_logarithm(step: _Step, basis: Floats) -> Complex:
     change[large] += (exact - change[large]) / (1 + (variances / _RELIABLE_VARIANCE) ** 2)[:, None]
     change[..., 0] += math.log(step.scale)
     return change
+
+
+def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray[np.bool_], Complex]:
+    """Find the delays that wrap across the band, where Newton's method would go astray.
+
+    Returns:
+        An [interval, antenna] mask of them, and their steps as [delay, term].
+    """
+    binned = sums[..., columns.BINNED_REAL] + 1j * sums[..., columns.BINNED_IMAGINARY]
+    middles = (np.arange(columns.DELAY_BINS) + 0.5) * 2 / columns.DELAY_BINS - 1
+    turned = binned @ np.exp(-1j * np.outer(middles, _TRIAL_DELAYS))
+    best = np.abs(turned).argmax(axis=-1)
+    peaks = np.take_along_axis(turned, best[..., None], axis=-1)[..., 0]
+    nearby = np.abs(turned[..., np.abs(_TRIAL_DELAYS) <= _NEWTON_REACH]).max(axis=-1)
+    power = parts_of(sums)[..., -1, columns.POWER.start].clip(1e-300)
+    noise = power * whole.scale / np.sqrt(whole.precisions[..., 0, 0].clip(1e-300))
+    clear = np.abs(peaks) > _DELAY_SIGMAS * noise
+    jumps = clear & (np.abs(peaks) - nearby > noise)
+    if jumps.mean() > _MANY_DELAYS:  # they spoil their partners' amplitudes and curves too
+        jumps = clear
+    phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * noise[jumps]])
+    return jumps, 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale)
 
 
 def _for_all_antennas(change: Complex, precisions: Floats) -> Complex:
