@@ -62,6 +62,13 @@ def timed(stage: str, function: Callable) -> Callable:
     return wrapper
 
 
+def time_stages() -> None:
+    """Make every stage add its seconds to `spent`."""
+    for stage, methods in STAGES.items():
+        for owner, name in methods:
+            setattr(owner, name, timed(stage, getattr(owner, name)))
+
+
 @cache
 def noise() -> np.ndarray:
     return np.random.default_rng(0).random(3 * NOISE_SAMPLES, np.float32)
@@ -168,9 +175,7 @@ def main() -> None:
     resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
     plan = make_plan(simulation.image, simulation.footprints(), resources)
     print(plan.summary())
-    for stage, methods in STAGES.items():
-        for owner, name in methods:
-            setattr(owner, name, timed(stage, getattr(owner, name)))
+    time_stages()
     noise()
     with multiprocessing.get_context("fork").Pool(arguments.cores, warm_up) as pool:
         results = pool.map(run_unit, range(0, plan.unit_count, arguments.every), chunksize=1)

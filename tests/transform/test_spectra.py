@@ -8,7 +8,8 @@ import pytest
 
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.data.spectra import TaylorTerms, even_band_edges, imaged_bands
+from skyfacet.data.spectra import TaylorTerms, band_of, even_band_edges, imaged_bands
+from skyfacet.planning.request import ExtraPassWork
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -82,6 +83,30 @@ def test_each_channel_is_predicted_at_its_own_frequency(case, count, kind, metho
         unit = Unit(layout, [samples.chunk().sampling], "predict", terms=terms)
         (predicted,) = degridded(layout, unit, pixels)
     assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
+
+
+@pytest.mark.parametrize("power", [1, 3, 5])
+def test_terms_are_summed_at_the_steps_of_rays_that_are_long_enough(power: int) -> None:
+    """The worst case: the highest term alone, in a corner, with rays either side of the limit."""
+    samples = Samples.scattered(geometry(1024, 1), 300, band(400, 0.9), reach=0.98, w_depth=1)
+    pixels, terms = spectral_model(samples, power + 1, "corner")
+    pixels[:-1] = 0
+    layout = samples.plan().layout
+    with forced("rays"):
+        unit = Unit(layout, [samples.chunk().sampling], "predict", terms=terms)
+        (predicted,) = degridded(layout, unit, pixels)
+    steps = np.abs(unit._methods.rays["steps_per_wave"]) * unit._reach
+    assert steps.min() < 50 * power < np.quantile(steps, 0.8)
+    assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
+
+
+@pytest.mark.parametrize("width", [1, 7, 25, 26, 60, 200])
+def test_a_plan_allows_for_every_sub_band_that_a_chunk_reaches(width: int) -> None:
+    frequencies = band(200, 0.6)
+    edges = even_band_edges(frequencies, 8)
+    duties = ExtraPassWork().with_spectrum(1, edges)
+    for own in np.lib.stride_tricks.sliding_window_view(frequencies, width):
+        assert len(set(band_of(edges, own))) <= duties.sub_bands_reached(1 - own[0] / own[-1])
 
 
 @pytest.mark.parametrize("memory", [2**30, 2**18])

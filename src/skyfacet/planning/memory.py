@@ -57,6 +57,10 @@ COMFORTABLE_SHARE = 0.75
 MIN_HOSTS = 4
 """The leader is spared facets only if so many other nodes can share them."""
 
+GEOMETRY_SHARE = 0.55
+"""What each further geometry of the same rows adds to `row_bytes`. Coordinates are shared, and only
+one geometry is sorted at a time."""
+
 # Bytes for a row: its coordinates, the next unit's, and its geometry. A ray is copied to be sorted.
 _ROW = 180
 _RAY = 220

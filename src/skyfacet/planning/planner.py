@@ -206,7 +206,9 @@ class _LayoutSearch:
         # With few channels, a row's coordinates take more memory than its samples.
         # Each sub-band has a geometry and subgrid images of its own, and so has a model.
         bands = self._duties.sub_bands
-        self._row_copies = bands + (bands > 1 and self._duties.subtracting)
+        geometries = self._duties.sub_bands_reached(float(groups.footprints["span"].max()))
+        geometries += bands > 1 and self._duties.subtracting
+        self._row_copies = 1 + memory.GEOMETRY_SHARE * (geometries - 1)
         self._model_images = self._duties.subtracting * self._duties.terms / bands
         rows = self._row_copies * memory.row_bytes(chunks).sum()
         samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()

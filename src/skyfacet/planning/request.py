@@ -1,7 +1,8 @@
 """The inputs of planning: the workers, the accuracy, and the extra work that a pass does."""
 
-from collections.abc import Iterable
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field, replace
+from itertools import pairwise
 from typing import Self
 
 from skyfacet.science.calibration import (
@@ -73,6 +74,19 @@ class ExtraPassWork:
     refining: bool = False  # that chain
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
+    sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
+
+    def with_spectrum(self, terms: int, edges: Sequence[float]) -> Self:
+        """Return the same with a model of so many terms, and sub-bands with these edges in Hz."""
+        narrowest = min((high - low for low, high in pairwise(edges)), default=0.0)
+        span = narrowest and narrowest / edges[-1]
+        return replace(self, terms=terms, sub_bands=max(len(edges) - 1, 1), sub_band_span=span)
+
+    def sub_bands_reached(self, span: float) -> int:
+        """Return the most sub-bands in a chunk that spans this share of its highest frequency."""
+        if span >= self.sub_bands * self.sub_band_span:
+            return self.sub_bands
+        return min(self.sub_bands, int(span / self.sub_band_span) + 2)
 
     @property
     def stores(self) -> int:

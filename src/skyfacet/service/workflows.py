@@ -223,7 +223,7 @@ class WorkflowBuilder:
 
         def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
             terms = max(term_count(model), *(each.terms_for(edges) for each in cleanings))
-            work = replace(duties, terms=terms, sub_bands=max(len(edges) - 1, 1))
+            work = duties.with_spectrum(terms, edges)
             plan, resources = self._planner(source, new.image, work, None)
             planes, largest = (work.sub_bands, terms), max(tiles, default=0)
             return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)

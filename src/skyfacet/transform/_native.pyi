@@ -219,11 +219,12 @@ class RowResampler:
         out: NDArray[np.complex64],
         terms: int = 1,
         reference: float = 0.0,
+        reach: float = 0.0,
     ) -> None:
         """The adjoint of `to_rays` for one sub-band: set the samples that the rays stand for.
 
         With several `terms`, `store` holds each one's in turn, and term k is multiplied by
-        (waves / reference - 1)^k.
+        (waves / reference - 1)^k. `reach` is the greatest |waves - reference| in the whole unit.
         """
 
 class LatticeValues:

@@ -118,6 +118,9 @@ class Unit:
         memory //= self._term_count
         skip = direction != "predict"
         self._sets = list(row_sets(layout, samplings, skip, max_joined_samples(memory)))
+        self._reference = terms.reference / SPEED_OF_LIGHT if terms else 0.0
+        ends = (rows.waves[end] for rows in self._sets for end in (0, -1))
+        self._reach = max((abs(end - self._reference) for end in ends), default=0.0)
         self.tally = Tally(
             sum(len(rows.sub_bands) for rows in self._sets),
             sum(math.prod(rows.shape) for rows in self._sets),
@@ -366,12 +369,11 @@ class Unit:
     ) -> NDArray[np.complex64]:
         """Fill `out` with one chunk's degridded samples: the adjoint of `_load_samples`."""
         visibilities = band.room_in_ascending_order(out)
-        rows, reference = self._sets[index], 0.0
-        if self._terms:
-            reference = self._terms.reference / SPEED_OF_LIGHT
+        rows, reference = self._sets[index], self._reference
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
             where = rays, rows.waves, band.channels.start, visibilities
-            self._resampler.from_rays(self._stores.ravel(), *where, self._term_count, reference)
+            spectrum = self._term_count, reference, self._reach
+            self._resampler.from_rays(self._stores.ravel(), *where, *spectrum)
         for points in self._methods.points[index]:
             points.copy_degridded_to_chunk(band, self._stores, visibilities, reference)
         rows.clear_ungridded(band, visibilities)

@@ -127,7 +127,7 @@ struct SubBand {
 struct Terms {
   int count;
   size_t stride;  // doubles from one term's store to the next
-  double reference;
+  double reference, reach;  // the latter from the reference to the farthest of the unit's waves
 };
 
 // One call of the inner loop of CLEAN. Images are [term][y][x], and the PSF [term][term][y][x].

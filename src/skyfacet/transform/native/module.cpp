@@ -336,7 +336,7 @@ class RowResampler {
   }
 
   void from_rays(Packed<double> store, const py::array& table, Packed<double> waves, int first_channel,
-                 Strided<std::complex<float>> out, int terms, double reference) const {
+                 Strided<std::complex<float>> out, int terms, double reference, double reach) const {
     require(out.writeable(), "the output is read-only");
     require(terms == 1 || (terms > 1 && reference > 0 && store.size() % (terms * BLOCK) == 0), "bad terms");
     const SubBand band{Rows(out).plain(), {}, first_channel, nullptr};
@@ -346,7 +346,7 @@ class RowResampler {
     for (const Ray& ray : rays) require(ray.offset + 2 * BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1) <= each, "a ray lies outside the store");
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
-    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band, {terms, each, reference});
+    loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band, {terms, each, reference, reach});
   }
 
  private:
@@ -582,7 +582,7 @@ PYBIND11_MODULE(_native, module) {
       .def(py::init<Packed<double>, Packed<double>, Triple>())
       .def("to_rays", &RowResampler::to_rays, "sub_bands"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
       .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "first_channel"_a,
-           "out"_a.noconvert(), "terms"_a = 1, "reference"_a = 0.0);
+           "out"_a.noconvert(), "terms"_a = 1, "reference"_a = 0.0, "reach"_a = 0.0);
   py::class_<LatticeValues>(module, "LatticeValues")
       .def(py::init<Packed<double>, Packed<double>, std::array<double, 2>, std::array<double, 2>, int, Packed<double>>(),
            "terms"_a, "filter"_a, "origin"_a, "spacing"_a, "first_block"_a, "values"_a.noconvert())

@@ -92,28 +92,29 @@ class RowGridder {
   }
 
   // The adjoint of `grid`, for one sub-band. Degridding works on complex conjugates, until here.
-  // A model's terms are filtered one by one, and summed under each channel's taps.
-  template <bool Spectrum>
+  // With `Apart`, a model's terms are filtered one by one, and summed under each channel's taps.
+  // Otherwise they are summed at each step, as if it were a channel, and filtered once.
+  template <bool Apart>
   void degrid(const Ray& ray, const SubBand& band, const Ray& next, double* store, const Terms& terms) {
     const int channels = channels_in(band, ray);
     if (channels <= 0) return;
     const auto [first_step, stop_step] = steps_under(band, ray);
-    const int term_count = Spectrum ? terms.count : 1;
+    const int term_count = Apart ? terms.count : 1;
     begin(first_step, stop_step, term_count);
     const double* const in = ray.block(store, block_at(first_step));
     const double* const later = channels_in(band, next) > 0 ? next.block(store, block_at(steps_under(band, next)[0])) : in;
     const Turning turning(kernel, ray, origin + PAD);
     for (int term = 0; term < term_count; ++term)
-      to_halves(ray, turning, in + term * terms.stride, later + term * terms.stride, first_step, stop_step,
+      to_halves(ray, turning, in + term * terms.stride, later + term * terms.stride, Apart ? Terms{1} : terms, first_step, stop_step,
                 halves + 2 * length * term, halves + 2 * length * term_count);
 
     for (int first = 0; first < channels; first += CHANNELS) {
       const int count = std::min(CHANNELS, channels - first);
       locate(ray, band.first_channel + first, count);
       float* const out = band.visibilities[ray.row] + 2 * first;
-      const double *const own = waves + band.first_channel + first, scale = Spectrum ? 1 / terms.reference : 0;
+      const double *const own = waves + band.first_channel + first, scale = Apart ? 1 / terms.reference : 0;
       const auto value = [&](int k) __attribute__((always_inline)) {
-        return Spectrum ? gather(k, term_count, own[k] * scale - 1) : gather(k);
+        return Apart ? gather(k, term_count, own[k] * scale - 1) : gather(k);
       };
       int k = 0;
       for (; k + PAIRS <= count; k += PAIRS) {
@@ -133,11 +134,20 @@ class RowGridder {
  private:
   // Filters a ray's steps into its half steps, `out`, by way of the scratch `steps`.
   __attribute__((always_inline)) void to_halves(const Ray& ray, Turning turning, const double* in, const double* later,
-                                                int first_step, int stop_step, double* out, double* steps) const {
+                                                const Terms terms, int first_step, int stop_step, double* out, double* steps) const {
     const Vector conjugation = alternating(1, -ray.sign);
-    for (int at = 0; at < doubles; at += WIDTH) {
-      __builtin_prefetch(later + at, 0, 2);
-      lanes(steps, 2 * PAD + at) = turning.next(lanes(in, at)) * conjugation;
+    const double scale = terms.count > 1 ? 1 / (ray.steps_per_wave * terms.reference) : 0;
+    const size_t last = (terms.count - 1) * terms.stride;
+    Vector numbers = doubled(lane_numbers()) + double(origin + PAD);
+    for (int at = 0; at < doubles; at += WIDTH, numbers += PAIRS) {
+      Vector value = lanes(in + last, at);
+      __builtin_prefetch(later + last + at, 0, 2);
+      for (size_t term = last; term;) {
+        term -= terms.stride;
+        value = value * (numbers * scale - 1) + lanes(in + term, at);
+        __builtin_prefetch(later + term + at, 0, 2);
+      }
+      lanes(steps, 2 * PAD + at) = turning.next(value) * conjugation;
     }
     // The ends of a ray's first and last blocks were never set.
     std::fill(steps, steps + 2 * (first_step - origin), 0.0);
@@ -316,9 +326,16 @@ void to_rays(const RowKernel& kernel, const Ray* rays, size_t count, const doubl
   finish_streaming();
 }
 
+// The filter passes a polynomial times a ray's values only if the polynomial changes slowly. With so
+// many steps for each power, from the reference to the farthest channel, that errs by 1.5e-7 at worst.
+constexpr double STEPS_PER_POWER = 50;
+
 void from_rays(const RowKernel& kernel, const Ray* rays, size_t count, const double* waves, double* store,
                const SubBand& band, const Terms& terms) {
   RowGridder gridder(kernel, waves);
-  const auto degrid = terms.count > 1 ? &RowGridder::degrid<true> : &RowGridder::degrid<false>;
-  for (size_t i = 0; i < count; ++i) (gridder.*degrid)(rays[i], band, rays[std::min(i + 1, count - 1)], store, terms);
+  for (size_t i = 0; i < count; ++i) {
+    const Ray &ray = rays[i], &next = rays[std::min(i + 1, count - 1)];
+    if (std::abs(ray.steps_per_wave) * terms.reach >= STEPS_PER_POWER * (terms.count - 1)) gridder.degrid<false>(ray, band, next, store, terms);
+    else gridder.degrid<true>(ray, band, next, store, terms);
+  }
 }
