@@ -52,11 +52,11 @@ REAL, IMAGINARY, POWER, SCATTER, POWER_SQUARES, PART_COLUMNS = (
 DELAY_BINS = 16
 """The equal parts of the band in which W V conj(M) is summed, to look for large delays."""
 
-# The columns that follow those of all the parts: the real and imaginary parts of those sums, and
-# then sums over rows of 1, u, v, W and log |M|^2.
-SHARED_COLUMNS = 2 * DELAY_BINS + 5
-BINNED_REAL, BINNED_IMAGINARY = slice(-SHARED_COLUMNS, -DELAY_BINS - 5), slice(-DELAY_BINS - 5, -5)
-ROWS, PLACE, WEIGHT, LOG_POWER = -5, slice(-4, -2), -2, -1
+# The columns that follow those of all the parts, in which no row is weighted down: the real and
+# imaginary parts of those sums, and then sums over rows of W |M|^2, 1, u, v, W and log |M|^2.
+SHARED_COLUMNS = 2 * DELAY_BINS + 6
+BINNED_REAL, BINNED_IMAGINARY = slice(-SHARED_COLUMNS, -DELAY_BINS - 6), slice(-DELAY_BINS - 6, -6)
+BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
@@ -289,6 +289,7 @@ class UnitAntennaSums:
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
         sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
+        sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start]
         sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
         for side, antennas in enumerate(sampling.antennas.T):

@@ -149,11 +149,12 @@ def refine_fast_terms(
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
     flags = _flags(whole, logarithms[0, ..., 0].real)
+    jumps, delays, strong = _large_delays(sums, whole)
+    flags[strong] = Flag.GOOD  # its delay only made it look weak
     good = flags == Flag.GOOD
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
     shifts = _shift_patterns(sums, band)
-    jumps, delays = _large_delays(sums, whole)
     changes: list[NDArray] = []
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
         change = _as_logarithm(step, basis)
@@ -278,11 +279,12 @@ def _as_logarithm(step: _Step, basis: Floats) -> Complex:
     return change
 
 
-def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray[np.bool_], Complex]:
+def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray, Complex, NDArray]:
     """Find the delays that wrap across the band, where Newton's method would go astray.
 
     Returns:
-        An [interval, antenna] mask of them, and their steps as [delay, term].
+        An [interval, antenna] mask of them, their steps as [delay, term], and a mask of those
+        whose antennas are clearly alive.
     """
     binned = sums[..., columns.BINNED_REAL] + 1j * sums[..., columns.BINNED_IMAGINARY]
     middles = (np.arange(columns.DELAY_BINS) + 0.5) * 2 / columns.DELAY_BINS - 1
@@ -290,14 +292,15 @@ def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray[np.bool_], Comple
     best = np.abs(turned).argmax(axis=-1)
     peaks = np.take_along_axis(turned, best[..., None], axis=-1)[..., 0]
     nearby = np.abs(turned[..., np.abs(_TRIAL_DELAYS) <= _NEWTON_REACH]).max(axis=-1)
-    power = parts_of(sums)[..., -1, columns.POWER.start].clip(1e-300)
-    noise = power * whole.scale / np.sqrt(whole.precisions[..., 0, 0].clip(1e-300))
+    power = sums[..., columns.BINNED_POWER]
+    noise = np.sqrt(whole.noise * power.clip(1e-300))
     clear = np.abs(peaks) > _DELAY_SIGMAS * noise
     jumps = clear & (np.abs(peaks) - nearby > noise)
+    strong = jumps & (np.abs(peaks) > WEAKEST * whole.scale * power)
     if jumps.mean() > _MANY_DELAYS:  # they spoil their partners' amplitudes and curves too
-        jumps = clear
-    phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * noise[jumps]])
-    return jumps, 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale)
+        jumps = np.abs(peaks) > _SIGNIFICANT_SIGMAS * noise
+    phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * power[jumps]])
+    return jumps, 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale), strong
 
 
 def _for_all_antennas(change: Complex, precisions: Floats) -> Complex:
