@@ -83,6 +83,9 @@ If only the rest of the sky does, the gain is noisy: the rest had a signal to no
 | by the median of its significant differences from all others | one faint direction's underestimated noise set it: 5% on `stations` |
 | **by its least difference from any other, unless the rest clearly differs** | **0.1%, and falling** |
 
+**Close sources share their gains.** With 16 antennas, three bright sources 14 to 19 pixels apart each took the whole correction that short baselines
+asked for, and the error grew to 1.52. In one direction they gave 1.24, most of which was diffuse flux that this cleaning left.
+
 **Sources outside the image are found in a sample of the residuals.** A second plan with pixels twice as large cannot subtract the
 model in the same pass, and so would have to find a source of 1% among the sidelobes of the brightest. Turning the phases to look
 beside the image gets the w term wrong. The sample is at most half a million visibilities whatever the data, and a search takes 0.4 s.

@@ -40,7 +40,7 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.chain import BandpassBins, Chain, Direction, Floats
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
-from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, new_directions
+from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, with_new_directions
 from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
     refine_bandpass,
@@ -152,7 +152,8 @@ class ChainRefinement:
         offered = [patch for shard in shards for patch in shard.offered]
         faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
-        directions += [*new_directions(offered, directions, wanted, faintest, image), *from_outside]
+        directions = with_new_directions(directions, offered, wanted, faintest, image)
+        directions += from_outside
         offsets = total.offsets
         if not self.solving.calibration.normalise:
             offsets[0] = 0
@@ -329,8 +330,8 @@ class _FacetSums:
         refinement, facet, model = self._refinement, self._facet, self._refinement.model
         rows, columns = region = facet.job.layout.facet_region(facet.index)
         reference = model.terms.reference if model.terms else 1.0
-        fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference)
         known = [place for each in self._table.directions for place in each.patches]
+        fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference, known)
         band = self._table.band
         fluxes = [float(each.flux(band, np.array(band)).mean()) for each in self._table.directions]
         refitted = [
@@ -347,7 +348,7 @@ class _FacetSums:
         pixels, corner = facet.read(model, region, "model"), (rows.start, columns.start)
         offered = [patch for each in regions for patch in fitter.in_region(pixels, corner, each)]
         wanted += len(offered) * (wanted > 0)
-        return refitted, offered + fitter.brightest(pixels, corner, max(wanted, 0), known)
+        return refitted, offered + fitter.brightest(pixels, corner, max(wanted, 0))
 
     def _read_model(self, place: Place, reach: int) -> Floats:
         model = self._refinement.model

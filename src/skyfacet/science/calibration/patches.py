@@ -4,7 +4,9 @@ A source stays in the model, and the points only carry the effect of its own gai
 match it to no better than a fraction of a percent.
 """
 
+import math
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,13 +18,16 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import BRIGHT_PREFIX, SkyCircle, Span
 from skyfacet.science.calibration.chain import Direction, Floats, PointSource, unused_name
 
-REACH = 6
-"""A patch is this many pixels to each side of its middle."""
+REACH = 8
+"""A patch is this many pixels to each side of its middle, which holds a point between pixels.
+Patches may overlap, but none has its middle within another."""
 
 MAX_PATCHES = 8
-"""The most patches that share the gains of one region."""
+"""The most patches that share the gains of one direction."""
 
 _MAX_SURROUNDINGS = 0.25  # of a patch's flux: with more around it, it is part of a larger source
+_MIN_CORE = 0.7  # of its flux: with this much in the middle 5 by 5 pixels, it is compact anyway
+_NEIGHBOURING = 24  # pixels: short baselines cannot tell closer sources apart, so they share gains
 _FAINTEST_IN_REGION = 0.02  # of the region's brightest patch
 _MAX_POINTS = 6
 _TOLERANCE = 0.01  # of the norm of a patch
@@ -53,15 +58,21 @@ class PatchFitter:
         read: Reads them.
         band: That of the gains, in Hz.
         reference: The frequency of the model's terms, in Hz.
+        taken: The middles of the patches that have gains already. A pixel belongs to the nearest.
     """
 
-    def __init__(self, image: ImageGeometry, read: Reader, band: Span, reference: float) -> None:
-        self._image, self._read = image, read
+    def __init__(
+        self, image: ImageGeometry, read: Reader, band: Span, reference: float, taken: list[Place]
+    ) -> None:
+        self._image, self._read, self._taken = image, read, taken
         self._offset = Polynomial([sum(band) / 2 / reference - 1, np.ptp(band) / 2 / reference])
 
     def fit(self, place: Place, region: str = "", brightest: float = 0.0) -> Patch:
         """Fit one patch. The fainter it is than the `brightest` source, the fewer its points."""
-        planes = self._read(place, REACH)
+        planes, pixels = self._read(place, REACH), np.indices((2 * REACH + 1,) * 2).T - REACH
+        for other in self._taken:
+            nearer = ((pixels + place - other) ** 2).sum(axis=-1) - (pixels**2).sum(axis=-1)
+            planes *= (nearer.T > 0) | ((nearer.T == 0) & (place <= other))
         flux = float(planes[0].sum())
         offsets, fluxes = _fit_points(
             planes, _TOLERANCE * np.clip(brightest / (abs(flux) or 1), 1, 30)
@@ -75,15 +86,16 @@ class PatchFitter:
         )
         return Patch(flux, place, points, region)
 
-    def brightest(
-        self, pixels: NDArray, corner: Place, count: int, taken: Sequence[Place]
-    ) -> list[Patch]:
+    def brightest(self, pixels: NDArray, corner: Place, count: int) -> list[Patch]:
         """Fit the brightest compact sources in some [y, x] pixels, except those that are taken."""
-        found = []
-        for place in _peaks(pixels, corner, 3 * count, taken, lambda y, x: True):
+        found, core = [], slice(2 * REACH - 2, 2 * REACH + 3)
+        for place in _peaks(pixels, corner, 3 * count, self._taken, lambda y, x: True):
             around = self._read(place, 2 * REACH)[0]
-            flux = around[REACH:-REACH, REACH:-REACH].sum()
-            if abs(around.sum() - flux) < _MAX_SURROUNDINGS * flux:
+            flux, in_core = around[REACH:-REACH, REACH:-REACH].sum(), around[core, core].sum()
+            if (
+                abs(around.sum() - flux) < _MAX_SURROUNDINGS * flux
+                or in_core > _MIN_CORE * flux > 0
+            ):
                 found.append((-flux, place))
         return [self.fit(place) for _, place in sorted(found)[:count]]
 
@@ -103,56 +115,50 @@ def cosines_of(image: ImageGeometry, y: Any, x: Any) -> tuple[Any, Any]:
     return (image.size / 2 - x) * image.pixel, (y - image.size / 2) * image.pixel
 
 
-def new_directions(
-    patches: list[Patch],
+def with_new_directions(
     known: Sequence[Direction],
+    patches: list[Patch],
     wanted: int,
     faintest: float,
     image: ImageGeometry,
 ) -> list[Direction]:
-    """Choose directions from the patches that all the facets offer.
+    """Return the known directions, and then new ones, from the patches that all the facets offer.
+
+    A source that is close to a brighter one joins its direction.
 
     Args:
-        patches: Those in regions, and the brightest.
         known: The directions that there are already.
-        wanted: How many there should be that no region names.
+        patches: Those in regions, and the brightest.
+        wanted: How many directions there should be that no region names.
         faintest: The least flux of those, in Jy.
         image: The model's pixels.
     """
-    taken = [place for each in known for place in each.patches]
-    regions: dict[str, list[Patch]] = {}
-    count = sum(each.is_automatic for each in known)
+    directions, brightest = {each.name: each for each in known}, dict[str, float]()
     for patch in sorted(patches, key=lambda each: (not each.region, -each.flux, each.place)):
-        others = regions.get(patch.region, [])
+        automatic = [each for each in directions.values() if each.is_automatic]
+        near = (d.name for d in automatic if math.dist(d.patches[0], patch.place) <= _NEIGHBOURING)
+        name = patch.region or next(near, None) or unused_name(BRIGHT_PREFIX, directions)
         if patch.region:
-            least = _FAINTEST_IN_REGION * others[0].flux if others else 0
-            fits = len(others) < MAX_PATCHES and patch.flux > least
+            fits = patch.flux > _FAINTEST_IN_REGION * brightest.setdefault(name, patch.flux)
         else:
-            fits = count < wanted and patch.flux > faintest
-        if fits and not _overlaps(patch.place, taken):
-            count += not patch.region
-            names = [*regions, *(each.name for each in known)]
-            regions.setdefault(patch.region or unused_name(BRIGHT_PREFIX, names), []).append(patch)
-            taken.append(patch.place)
-    return [
-        Direction(
-            name,
-            *cosines_of(image, *own[0].place),
-            tuple(point for patch in own for point in patch.points),
-            tuple(patch.place for patch in own),
-        )
-        for name, own in regions.items()
-    ]
+            fits = patch.flux > faintest and (name in directions or len(automatic) < wanted)
+        l, m = cosines_of(image, *patch.place)
+        own = directions.get(name, Direction(name, l, m, ()))
+        taken = [place for each in directions.values() for place in each.patches]
+        if fits and len(own.patches) < MAX_PATCHES and not _overlaps(patch.place, taken):
+            points, places = own.points + patch.points, (*own.patches, patch.place)
+            directions[name] = replace(own, points=points, patches=places)
+    return list(directions.values())
 
 
 def _overlaps(place: Place, others: Sequence[Place]) -> bool:
-    return any(max(abs(place[0] - y), abs(place[1] - x)) <= 2 * REACH for y, x in others)
+    return any(max(abs(place[0] - y), abs(place[1] - x)) <= REACH for y, x in others)
 
 
 def _peaks(
     pixels: NDArray, corner: Place, count: int, taken: Sequence[Place], allowed: Callable
 ) -> Iterator[Place]:
-    """Yield the places of the brightest pixels whose patches do not overlap, in the whole image."""
+    """Yield the (y, x) in the image of the brightest pixels, none in another's patch."""
     y, x = np.nonzero(pixels > 0)
     values, y, x = pixels[y, x], y + corner[0], x + corner[1]
     order = np.flatnonzero(np.broadcast_to(allowed(y, x), y.shape))
@@ -164,7 +170,7 @@ def _peaks(
         place = taken[index] if index < len(taken) else (int(y[0]), int(x[0]))
         if index >= len(taken):
             yield place
-        apart = np.maximum(abs(y - place[0]), abs(x - place[1])) > 2 * REACH
+        apart = np.maximum(abs(y - place[0]), abs(x - place[1])) > REACH
         y, x = y[apart], x[apart]
 
 
