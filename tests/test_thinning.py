@@ -54,14 +54,14 @@ def test_it_reaches_the_noise_of_all_the_data_for_a_part_of_the_reading(client, 
     assert not client.verify(run.id) and not run.warnings
     found = quality(client, run.id, SIMULATION)
     assert found.rms < 1.2 * found.thermal and found.flux_error < 0.01
-    for cycle in run.cycles[1:4]:
-        assert cycle.data_read == pytest.approx(cycle.passes / 4, rel=0.1)
-    assert sum(cycle.passes for cycle in run.cycles[4:]) <= 4
+    assert all(cycle.data_read < 0.2 * cycle.passes for cycle in run.cycles[:4])
+    assert 2 < sum(cycle.data_read for cycle in run.cycles) <= 6
+    assert sum(cycle.weights_read for cycle in run.cycles) < 1.3
     assert run.chief_gains.startswith("residual-4")
 
 
 def test_what_it_publishes_is_of_all_the_data(client, run):
-    for product in ("psf", "dirty", "residual", "image"):
+    for product in ("psf", "residual", "image"):
         counted = client.manifest(run.id, product).counted
         assert {each.visibilities for each in counted} == {SIMULATION.visibilities}
     chunks = map(SIMULATION.chunk, range(SIMULATION.chunk_count))

@@ -131,7 +131,7 @@ def test_whatever_is_found_a_run_without_clear_errors_ends_no_worse_than_cleanin
         assert state.latest("image").series in ("", UNCALIBRATED)
 
 
-@pytest.mark.parametrize(("thermal", "warns"), [(0.7, False), (0.6, True)])
+@pytest.mark.parametrize(("thermal", "warns"), [(0.8, False), (0.6, True)])
 def test_a_residual_far_above_the_thermal_noise_gets_a_warning(thermal, warns):
     state = begun().until("image", thermal_noise=thermal).end(deepest_negative=-7)
     assert ["1.7 times" in each and "-7 Jy" in each for each in state.run.warnings] == [

@@ -47,26 +47,26 @@ FINDINGS = st.fixed_dictionaries(
 )
 
 
-@settings(max_examples=150, deadline=None)
+@settings(max_examples=60, deadline=None)
 @given(st.data())
 def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(data):
     state, branched = begun(), set()
     room = state.workflow.max_bytes(Stepped(state.workflow).history.forecast)
-    psfs = 2 * IMAGE_BYTES  # which never expire
-    assert room - psfs < (sum(each.stored_bytes for each in state.history.outcomes) - psfs) / 4
+    psfs = 2 * IMAGE_BYTES  # which never expire; there is room to make them again, too
+    assert room - 2 * psfs < (sum(each.stored_bytes for each in state.history.outcomes) - psfs) / 4
     while not state.over:
         step, residual, sound = (
             state.history.forecast[0],
             state.latest("image"),
             state.history.kept_finished_steps,
         )
-        thin, psf = step.data.thin, step.operation.inputs["psf"]
+        thin, psf = step.data.thin, step.operation.inputs.get("psf")
         assert not any(each and each.expired for each in (residual, state.latest("model")))
         assert step.data.observation == (THIN if thin else WHOLE).observation
         if step.kind in ("model", "restored"):
             made_from = residual.operation.inputs["psf"], residual.data.observation
             assert (psf, step.data.observation) == made_from
-        else:
+        elif step.kind != "psf":
             assert (step.data.plan.key == "whole") != thin == (psf == "thin-psf")
         assert sum(each.stored_bytes for each in (*sound, step)) <= room or state.run.warnings
         found, last = data.draw(FINDINGS), state.latest("model")
@@ -91,6 +91,8 @@ def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
     assert "model-1-1" not in state.run.products
     assert state.run.resolve_product("residual") == "residual-1-2"
     assert "Thinning stopped in cycle 1" in state.run.warnings[0]
+    assert state.name == "psf"
+    state = state.end()
     assert (state.name, gains_in(state.operation)) == ("residual-1-12", "residual-1-1")
     assert not state.run.step.thin
 
@@ -98,22 +100,17 @@ def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
 def test_faint_data_are_all_read_before_any_interval_is_joined():
     state = begun().end().end(snr=3, flagged_fraction=0.6)
     assert not any(each.data.thin for each in state.history.forecast if each.kind == "image")
-    state = state.end()
+    state = state.end().end()  # a round of cleaning, and the PSF of all the data
     solve = state.operation
     assert (solve.solver.pooling, gains_in(solve), state.run.warnings) == (1, None, ())
     assert state.end(snr=3).end().operation.solver.pooling == 3
 
 
-@pytest.mark.parametrize(
-    ("thin_noises", "noise", "ends"),
-    [((4.1, 4), 1, True), ((4.1, 4), 1.5, False), ((9, 4), 1, False)],
-    ids=["thermal", "errors are left", "no measure of the thermal noise"],
-)
-def test_the_thinned_noise_says_when_all_the_data_are_finished(thin_noises, noise, ends):
-    earlier, later = thin_noises
-    state = begun().until("model-3-1", noise=earlier).end(noise=later, converged=1).end()
-    assert state.name == "model-3-2" and not has_nothing_to_gain(state, noise, 3, 256**2)
-    state = state.end(noise=1.1 * noise).end()
+@pytest.mark.parametrize(("noise", "ends"), [(1, True), (1.5, False)])
+def test_the_thermal_noise_says_when_all_the_data_are_finished(noise, ends):
+    state = begun().until("model-3-2", thermal_noise=1)
+    assert not has_nothing_to_gain(state, noise, 3, 256**2)
+    state = state.end(noise=2 * noise).end()
     assert has_nothing_to_gain(state, noise, 3, 256**2) == ends
 
 

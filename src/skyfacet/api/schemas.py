@@ -13,13 +13,20 @@ from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
-from skyfacet.science.calibration import Calibration, GainSolveSetup, GainSummary, Refinement
+from skyfacet.science.calibration import (
+    Calibration,
+    GainSolveSetup,
+    GainSummary,
+    Refinement,
+    SkyCircle,
+)
 from skyfacet.science.calibration.chain import Chain
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,
     MAX_SOLVES,
     Cycle,
+    Strategy,
     default_cycles,
 )
 from skyfacet.science.deconvolution import Cleaning
@@ -398,6 +405,9 @@ class NewSelfcal(PlanRequest):
     cleaning: Cleaning = Field(default=FINAL_CLEANING, description="After the last cycle.")
     mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
     parent: Parent | None = None
+    model: Identifier | None = Field(default=None, description="The apparent sky to begin with.")
+    strategy: Strategy = Strategy()
+    regions: list[SkyCircle] = Field(default=[], description="Each gets gains of its own.")
 
     @model_validator(mode="after")
     def _check_cycles(self) -> Self:
@@ -406,6 +416,9 @@ class NewSelfcal(PlanRequest):
                 "Self-calibration makes one image, with its own model and gains: "
                 "leave out channels_out, stokes, subtract and gains."
             )
+        Refinement(directions=self.strategy.directions, regions=tuple(self.regions))
+        if self.model and self.parent:
+            raise errors.BadInputError("A branch has its parent's model: leave out --model.")
         if sum(each.cleaning.nmiter for each in self.cycles) > MAX_SOLVES:
             raise errors.BadInputError(
                 f"The cycles may have {MAX_SOLVES} major cycles in all: "
@@ -451,7 +464,8 @@ class CycleInfo(ResponseBody):
     name: str = Field(examples=["dirty", "1", "2", "final"])
     steps: list[str]
     passes: int = Field(description="Over the data, so far.")
-    data_read: float = Field(default=0.0, description="By those, where all the data once are 1.")
+    data_read: float = Field(default=0.0, description="Visibilities, where all once are 1.")
+    weights_read: float = Field(default=0.0, description="By passes that read no visibilities.")
     ended: bool
     diverged: bool = Field(description="Some or all of its steps are left out.")
     residual: str | None = Field(description="The product.")

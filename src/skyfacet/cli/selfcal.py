@@ -4,11 +4,18 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, files, jobs, outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, gains, jobs, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import cycles, wording
-from skyfacet.client.options import FinalCleaning, Running, Selecting, SolvingInCycles, Weights
+from skyfacet.client.options import (
+    FinalCleaning,
+    Running,
+    Selecting,
+    SelfcalStrategy,
+    SolvingInCycles,
+    Weights,
+)
 
 Count = Annotated[int | None, typer.Option("--cycles", help="Before the final clean. Default: 3.")]
 Each = Annotated[
@@ -18,6 +25,10 @@ Each = Annotated[
 Origin = Annotated[
     str | None,
     typer.Option("--from", metavar="RUN[:CYCLE]", help="Go on from the end of another's cycle."),
+]
+Start = Annotated[
+    str | None,
+    typer.Option("--model", metavar="MODEL", help="Begin from this apparent sky: a file or a run."),
 ]
 
 
@@ -33,11 +44,14 @@ def selfcal(
     count: Count = None,
     cycle: Each = None,
     origin: Origin = None,
+    model: Start = None,
     column: files.Column = None,
     field: files.Field = None,
     selection: Selecting,
     weighting: Weights,
     solving: SolvingInCycles,
+    strategy: SelfcalStrategy,
+    regions: gains.Regions = None,
     final: FinalCleaning,
     mask: cleaning.Mask = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
@@ -48,13 +62,14 @@ def selfcal(
     """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
 
     --nmiter, --auto-threshold, --auto-mask and --negative are for the final clean alone.
-    Without --seconds, the intervals are as short as the noise allows.
+    Without --seconds, the gains follow changes that are as fast as the noise allows.
     """
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")
+    sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
     names = files.observation_names(names, column, field)
@@ -79,6 +94,9 @@ def selfcal(
             weighting=weighting,
             mask=window,
             parent=parent,
+            model=sky,
+            strategy=strategy,
+            regions=gains.regions_in(regions, client, client.find(names)[0].name, selection),
         ).id
         if detach:
             jobs.leave(run)

@@ -13,7 +13,7 @@ from skyfacet.data.options import option_in, options_of
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
-from skyfacet.science.calibration.selfcal import Cycle, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 
 _OPTIONS = options_of(Cleaning) | options_of(Calibration)
@@ -41,7 +41,8 @@ def cycles(
     A branch has `done` cycles behind it, and goes on counting from there.
     """
     shared = {name: value for name, value in solving.items() if value is not None}
-    shared |= {name: getattr(final, name) for name in _METHOD}
+    changed = (name for name in _METHOD if getattr(final, name) != getattr(FINAL_CLEANING, name))
+    shared |= {name: getattr(final, name) for name in changed}
     defaults = enumerate(default_cycles(count, done), done + 1)
     chosen = {number: _with_settings(cycle, shared) for number, cycle in defaults}
     for text in texts:

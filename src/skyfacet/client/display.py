@@ -18,6 +18,7 @@ _WIDE = 10_000
 _CYCLE_COLUMNS = {
     "passes": ("passes", "{}"),
     "data read": ("data_read", "{:.2f}"),
+    "weights read": ("weights_read", "{:.2f}"),
     "noise (Jy/beam)": ("noise", "{:.3g}"),
     "rms / thermal": ("thermal_ratio", "{:.2f}"),
     "deepest negative": ("deepest_negative", "{:.3g}"),

@@ -34,8 +34,8 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.machine import usable_memory
-from skyfacet.science.calibration import Calibration, Refinement
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, default_cycles
+from skyfacet.science.calibration import Calibration, Refinement, SkyCircle
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.suggestion import ImageSuggestion, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
@@ -161,11 +161,15 @@ class Jobs(Api):
         weighting: Weighting = NATURAL,
         mask: AnyModel | None = None,
         parent: Parent | None = None,
+        model: Model | str | None = None,
+        strategy: Strategy | None = None,
+        regions: Sequence[SkyCircle] = (),
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
 
-        With a `parent`, it goes on from the end of one of that run's cycles.
+        With a `parent`, it goes on from the end of one of that run's cycles. With a `model`,
+        the first gains are solved against that.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names))
@@ -185,6 +189,9 @@ class Jobs(Api):
                 cleaning=cleaning,
                 mask=None if mask is None else stored(mask),
                 parent=parent,
+                model=None if model is None else stored(model),
+                strategy=strategy or Strategy(),
+                regions=list(regions),
             )
             return self._queue(new)
 

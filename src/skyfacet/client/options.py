@@ -19,7 +19,7 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 
@@ -85,6 +85,7 @@ Weights = Annotated[Weighting, OptionGroup.of(wording.weighting)]
 AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, _cleaning_if_asked, niter=None)]
 FinalCleaning = Annotated[Cleaning, OptionGroup.of(Cleaning, **vars(FINAL_CLEANING))]
 Solving = Annotated[Calibration, OptionGroup.of(Calibration)]
+SelfcalStrategy = Annotated[Strategy, OptionGroup.of(Strategy)]
 SolvingInCycles = Annotated[dict[str, Any], _shared_solve_options()]
 
 

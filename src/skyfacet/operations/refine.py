@@ -299,8 +299,9 @@ class _FacetSums:
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
         freedoms = self._refinement.amplitudes, self._refinement.imaging
+        step = self._refinement.settings.step
         with ONE_FIT:
-            return refine_fast_terms(sums, old, table.band, inside, *freedoms)
+            return refine_fast_terms(sums, old, table.band, inside, *freedoms, step)
 
     def _bandpasses(self) -> list[NDArray[np.complex64]]:
         """Return the old bandpass, and then the new one if it is being solved."""
@@ -310,7 +311,8 @@ class _FacetSums:
         if not refinement.settings.bandpass:
             return [old]
         freedoms = refinement.amplitudes, refinement.solving.calibration.normalise
-        return [old, refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)]
+        new = refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)
+        return [old, old + np.float32(refinement.settings.step) * (new - old)]
 
     def _outside_sources(self) -> tuple[Direction, ...]:
         """Return the known sources outside the image with better spectra, and then any new ones."""

@@ -74,7 +74,7 @@ class Solver:
         old, calibration = gains.read(store).gains if gains else None, solving.calibration
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
-        imaging = "image" in job.operation.makes
+        imaging = "image" in job.operation.makes or self.refinement.model_moves
         return ChainRefinement(
             job, store, self.refinement, solving, old, model.image(store), amplitudes, imaging
         )
@@ -278,6 +278,7 @@ def _statistics(gains: StoredGains) -> dict[str, float]:
         "times": len(gains.solving.intervals.times),
         "flagged_fraction": summary.flagged / summary.solutions if summary.solutions else 1.0,
         "snr": summary.snr,
+        "moved_sky": float(any(summary.shift)),
         "phase_rms": summary.phase_rms,
         "amplitude_rms": summary.amplitude_rms,
         "phase_significance": summary.phase_significance,

@@ -27,7 +27,11 @@ def _cycle_info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
         **(_residual_statistics(run, residuals) or began_with),
     }
     thermal = _thermal_noise(run, done[-1]) if done else None
-    passes = [step.observation.accepted.visibilities for step in done if step.reads_data]
+    passes, everything = [step for step in done if step.reads_data], run.observation.accepted
+    reads = {False: 0.0, True: 0.0}
+    for step in passes:
+        share = step.observation.accepted.visibilities / everything.visibilities
+        reads[step.reads_visibilities] += share
     return CycleInfo.model_validate(
         found
         | {
@@ -36,7 +40,8 @@ def _cycle_info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
             "thermal_ratio": found["rms"] / thermal if thermal and "rms" in found else None,
             "steps": [step.name for step in steps],
             "passes": len(passes),
-            "data_read": sum(passes) / run.observation.accepted.visibilities,
+            "data_read": reads[True],
+            "weights_read": reads[False],
             "ended": len(done) == len(steps),
             "diverged": len(kept) < len(done),
             "residual": residuals[-1].name if residuals else None,

@@ -15,9 +15,15 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.cleaning import for_cleaning
-from skyfacet.science.calibration import Calibration, GainSolveSetup, common_antennas, safeguards
+from skyfacet.science.calibration import (
+    Calibration,
+    GainSolveSetup,
+    Refinement,
+    common_antennas,
+    safeguards,
+)
 from skyfacet.science.calibration.gain_table import solution_dtype
-from skyfacet.science.calibration.selfcal import UNCALIBRATED
+from skyfacet.science.calibration.selfcal import MAX_BASELINE_SOLVE, SMALL_OBSERVATION, UNCALIBRATED
 from skyfacet.science.calibration.thinning import (
     MAX_THINNING,
     MIN_THINNING,
@@ -27,7 +33,7 @@ from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs, same_centre
-from skyfacet.state.artifacts import ArtifactKind, StoredImage
+from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
 from skyfacet.state.gains import gains_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
@@ -40,6 +46,7 @@ from skyfacet.workflows.image import Band
 from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
+_WIDEST_FOR_GAUSSIANS = 0.35  # radians: in wider fields, multiscale cleaning has diverged
 
 _NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
@@ -210,20 +217,22 @@ class WorkflowBuilder:
         cleanings: list[Cleaning],
         model: StoredImage | None = None,
         gains: Input | None = None,
+        extended: bool = False,
     ) -> tuple[Clean, Plan, ExtraPassWork]:
         """Build the cleaning workflow that ends with the first of `cleanings`.
 
-        With it come its passes' plan, and all the work which that has room for.
+        With it come its passes' plan, and all the work which that has room for. With
+        `extended`, that includes multiscale cleaning if there are sub-bands.
         """
         observation, source, picks = inputs.whole
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
         tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
-        multiscale = any(each.multiscale for each in cleanings)
 
         def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
             terms = max(term_count(model), *(each.terms_for(edges) for each in cleanings))
             work = duties.with_spectrum(terms, edges)
+            multiscale = any(each.multiscale for each in cleanings) or (extended and bool(edges))
             plan, resources = self._planner(source, new.image, work, None)
             planes, largest = (work.sub_bands, terms), max(tiles, default=0)
             return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
@@ -255,45 +264,105 @@ class WorkflowBuilder:
         return choose_band_edges(cleanings, channels)
 
     def _selfcal_workflow(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
-        solvings = [self._solve_setup(each.calibration) for each in new.cycles]
-        solvings = [
-            replace(solving, centred=cycle.centres(len(solving.intervals.antennas)))
-            for cycle, solving in zip(new.cycles, solvings, strict=True)
-        ]
-        duties = replace(duties_of(new), correcting=True, centring=any(s.centred for s in solvings))
-        if solvings:  # one plan serves every pass, so it needs room for the finest intervals
-            finest = max((each.intervals for each in solvings), key=len)
-            bands = max((each.intervals.bands for each in solvings), key=len)
-            duties = replace(duties, solving=replace(finest, bands=bands))
         parent = self._context.runs.get(new.parent.run) if new.parent else None
+        first = new.parent.cycle + 1 if new.parent else 1
+        inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
+        solvings = [self._solve_setup(each.calibration) for each in new.cycles]
+        sample = _thinned_data(new, inputs, solvings)
+        stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
+        model = self._find_model(new.model, new.image) if new.model else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
-        clean, plan, duties = self._clean_workflow(new, inputs, duties, cleanings)
-        thinned, comparison, first = None, None, new.parent.cycle + 1 if new.parent else 1
-        if sample := _thinned_data(new, inputs, solvings):
+        extended = (
+            new.strategy.extended and new.image.size * new.image.pixel < _WIDEST_FOR_GAUSSIANS
+        )
+        clean, plan, duties = self._clean_workflow(
+            new, inputs, duties, cleanings, model, extended=extended
+        )
+        if extended and clean.band_edges:  # only then is it fast, and does it fit points
+            clean = replace(clean, cleaning=replace(clean.cleaning, multiscale=True))
+            stages = [each.with_cleaning(multiscale=True) for each in stages]
+        thinned, comparison, max_reads = None, None, None
+        visibilities = inputs.whole.observation.accepted.visibilities
+        if sample:
             plan = self._planner(sample.source, new.image, duties, plan.layout.facet_count)[0]
             thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
-        stages = [
-            SelfcalStage(str(number), cycle, self._solver(solving))
-            for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), first)
-        ]
-        if stages and not parent and all(each.calibration.cautious for each in new.cycles):
-            comparison = SelfcalStage(
-                UNCALIBRATED, replace(new.cycles[-1], thin=False), stages[-1].solver
-            )
-        if thinned and new.cycles[-1].thin:  # a deep model cannot follow a late shift of the sky
-            solver = self._solver(replace(solvings[-1], centred=False))
-            cycle = replace(new.cycles[-1], thin=False)
-            stages.append(SelfcalStage(str(first + len(stages)), cycle, solver, closing=True))
+            channels = {c for each in self._contents() for c in new.selection.channels_of(each)}
+            max_reads = new.strategy.reads_for(len(channels))
+            if stages[-1].cycle.thin:  # so it is repeated on all the data
+                cycle, series = replace(stages[-1].cycle, thin=False), str(first + len(stages))
+                stages.append(replace(stages[-1], series=series, cycle=cycle))
+        elif stages and not (parent or model) and all(c.calibration.cautious for c in new.cycles):
+            comparison = replace(stages[-1], series=UNCALIBRATED)
+        copies = (
+            self._steps_copied_from_parent(new, parent, str(first - 1), clean) if parent else {}
+        )
         return SelfCalibrate(
             **vars(clean),
             stages=tuple(stages),
+            outliers=new.strategy.outliers,
             thinned=thinned,
+            max_reads=max_reads,
+            limit_is_firm=bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION,
             comparison=comparison,
             branch=str(first - 1) if parent else None,
-            copies=self._steps_copied_from_parent(new, parent, str(first - 1), clean)
-            if parent
-            else {},
+            copies=copies,
         )
+
+    def _stages(
+        self,
+        new: NewSelfcal,
+        solvings: list[GainSolveSetup],
+        first: int,
+        inherited: StoredGains | None,
+        thinned: bool,
+    ) -> tuple[list[SelfcalStage], ExtraPassWork]:
+        """Give each cycle its solvers, and find the work that one plan for all must have room for.
+
+        A chain of gains has one band, so once any table has several, no later cycle refines.
+        """
+        refinement = Refinement(
+            True, new.strategy.directions, tuple(new.regions), new.strategy.outside
+        )
+        one_band = not inherited or len(inherited.solving.intervals.bands) == 1
+        stages, plain, chain = list[SelfcalStage](), list[GainSolveSetup](), None
+        if inherited and inherited.chain:
+            chain = ChainSize(inherited.solving.intervals, len(inherited.chain.directions))
+        known = chain
+        for number, (cycle, solving) in enumerate(zip(new.cycles, solvings, strict=True), first):
+            one_band &= len(solving.intervals.bands) == 1
+            few = len(solving.intervals.antennas) <= MAX_BASELINE_SOLVE
+            refines = cycle.refined and one_band
+            solver = starter = refiner = None
+            if not refines or (few and not stages and not inherited):
+                plain.append(replace(solving, centred=cycle.centred and few and not thinned))
+                starter = self._solver(plain[-1])
+            if refines:
+                size = ChainSize.of(solving.intervals, [refinement], known)
+                chain = max(chain or size, size, key=lambda each: each.table_bytes)
+                solver = self._solver(solving)
+                refiner = replace(solver, refinement=refinement, table_bytes=size.table_bytes)
+            elif not (stages or inherited):  # its first residual would have no gains
+                cycle = replace(cycle, fused=False)
+            solver = refiner or starter
+            assert solver
+            stages.append(SelfcalStage(str(number), cycle, solver, starter if refines else None))
+        duties = replace(
+            duties_of(new),
+            correcting=True,
+            centring=any(each.centred for each in plain),
+            chain=chain,
+            refining=any(each.solver.refinement for each in stages),
+        )
+        if plain:
+            finest = max((each.intervals for each in plain), key=len)
+            bands = max((each.intervals.bands for each in plain), key=len)
+            duties = replace(duties, solving=replace(finest, bands=bands))
+        return stages, duties
+
+    def _inherited_gains(self, parent: Run, series: str) -> StoredGains | None:
+        step = _last_gains(parent, series)
+        manifest = step.manifest if step else None
+        return Input(None, manifest).read(self._context.store).gains if manifest else None
 
     def _steps_copied_from_parent(
         self, new: NewSelfcal, parent: Run, series: str, clean: Clean
@@ -331,16 +400,12 @@ class WorkflowBuilder:
             size = 0 if artifact == "gains" else PIXEL_BYTES * data.pixels
             observation = replace(data.observation, accepted=step.observation.accepted)
             operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
-            return operation, replace(data, observation=observation)
+            return operation, replace(data, observation=observation, thin=step.thin)
 
         backwards = sound[: sound.index(own[-1]) + 1][::-1]
         model = next(step for step in backwards if step.kind == "model")
         copies = {f"model-{series}": copy(model, "image", "model")}
-        tables = (
-            s for s in backwards if "gains" in s.makes and has_enough_unflagged_gains(s.statistics)
-        )
-        gains = next(tables, None)
-        if gains and (not gains.reads_data or safeguards.worth_applying(gains.statistics)):
+        if gains := _last_gains(parent, series):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")
         for step in sound if before.weighting == new.weighting else ():
             same_bands = tuple(step.operation.get("band_edges", ())) == clean.band_edges
@@ -444,6 +509,17 @@ class WorkflowBuilder:
     def _contents(self) -> list[Contents]:
         members = self.observation.members or [self.observation]
         return [self._context.source(each).contents for each in members]
+
+
+def _last_gains(run: Run, series: str) -> Step | None:
+    """Return the step whose gains a run was using at the end of one of its cycles, if any."""
+    sound = run.accepted_steps
+    end = max((place for place, step in enumerate(sound, 1) if step.series == series), default=0)
+    for step in reversed(sound[:end]):
+        if "gains" in step.makes and has_enough_unflagged_gains(step.statistics):
+            applied = not step.reads_data or safeguards.worth_applying(step.statistics)
+            return step if applied else None
+    return None
 
 
 def _thinned_data(

@@ -197,6 +197,7 @@ class Step:
     series: str = ""  # the cycle that it belongs to, if any
     thin: bool = False  # its observation is a sample of the run's
     reads_data: bool = True
+    reads_visibilities: bool = True  # and not only their weights and coordinates
     caches_tiles: bool = False  # a later step reads its tiles on the facet workers
     manifest: Ref | None = None
     planes: int = 1  # of its image

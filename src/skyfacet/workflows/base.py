@@ -14,7 +14,7 @@ from dataclasses import dataclass, field, replace
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
 from skyfacet.operations import describe
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
@@ -56,6 +56,10 @@ class StepOutcome:
     @property
     def kind(self) -> str:
         return self.operation.kind
+
+    @property
+    def reads_visibilities(self) -> bool:
+        return isinstance(self.operation, Reduce) and self.operation.READS_VISIBILITIES
 
     @property
     def effort(self) -> float:
@@ -187,6 +191,7 @@ def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> S
         series=outcome.series,
         thin=data.thin,
         reads_data=not isinstance(operation, PerFacet),
+        reads_visibilities=outcome.reads_visibilities,
         caches_tiles=any(each.READS_CACHED_TILES for each in readers),
     )
 

@@ -75,15 +75,21 @@ class Cleaner:
         """Clean all the data with fixed gains, until the residual converges or diverges."""
         cleaning, data = self.settings.cleaning, self.settings.data
         for place in range(cleaning.nmiter):
+            if not self.may_read_again():
+                return
             label = f"{series}-{place + 1}".removeprefix("cleaning-")
             likelihood = chance * CHANCE_OF_ANOTHER**place
             self.update_psf(series)
             round = self.minor_cycle(label, cleaning, series, likelihood)
             if round.finished and self.needs_no_residual(round):
                 return
-            self.run(f"residual-{label}", self.imaging(data), data, series, likelihood)
+            self.make_residual(f"residual-{label}", data, series, likelihood)
             if round.finished and self.is_conclusive(round) and round.statistics["converged"]:
                 return
+
+    def may_read_again(self) -> bool:
+        """Return whether the run may make another pass over all the data."""
+        return True
 
     def needs_no_residual(self, round: StepOutcome) -> bool:
         """Return whether a round of minor cycles changed nothing or diverged, so needs no new
@@ -140,6 +146,9 @@ class Cleaner:
         weighting, edges = self.settings.weighting, self.settings.band_edges
         psf = Psf(weighting=weighting, density=self.density, gains=gains, band_edges=edges)
         self.psfs[data.thin] = self.run(name, psf, data, series)
+
+    def make_residual(self, name: str, data: Dataset, series: str, chance: float = 1.0) -> None:
+        self.run(name, self.imaging(data), data, series, chance)
 
     def update_psf(self, series: str | None) -> None:
         """Make the PSF again before this series' next round, or before restoring, if need be."""

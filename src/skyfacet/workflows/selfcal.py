@@ -1,23 +1,22 @@
 """The workflow of self-calibration: cycles that clean and solve in turn. See docs/selfcal.md."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from itertools import pairwise, takewhile
+from typing import Any, NamedTuple
 
-from skyfacet.operations import Copy, ResidualAndSolve, Solve
+from skyfacet.operations import Copy, Density, Invert, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Operation
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import safeguards
 from skyfacet.science.calibration.selfcal import (
     FINAL,
-    HURRIED,
     UNCALIBRATED,
     WANTED_SNR,
     Cycle,
     intervals_to_join,
-    with_deeper_cleaning,
 )
-from skyfacet.science.calibration.thinning import thermal_noise
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepHistory, StepOutcome
@@ -43,8 +42,26 @@ SELDOM = 0.1
 SPARE_MAJOR_CYCLES = 2
 """The number of major cycles whose images are kept, besides the last of each series."""
 
-_STEADY = 1.2  # the noise of one round over that of the next, once the model has settled
+FULL_READS = 3
+"""The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
+
+LARGE_CHANGE = 0.6
+"""The first gains are refined again before any image is made, while a step changes them by more
+than this many radians."""
+
+DAMPED_STEP = 0.7
+"""The share of a refinement that is made, unless it is the first. A pass gives the same
+residual to the gains and to cleaning. An error that both can remove is then removed twice, and
+with whole steps it would change its sign for ever."""
+
+NOISY = 1.2
+"""A small observation is read beyond its limit while its residual is this far above the noise."""
+
+_MAX_FIRST_REFINEMENTS = 4
+_SHALLOW_GAIN, _DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
+_SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
+_NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong
 
 
 @dataclass(frozen=True)
@@ -54,7 +71,26 @@ class SelfcalStage:
     series: str
     cycle: Cycle
     solver: Solver
-    closing: bool = False  # it repeats a thinned last cycle on all the data, and so can hurry
+    starter: Solver | None = None  # which finds the gains that `solver` refines, if there are none
+
+    def with_cleaning(self, **changes: Any) -> "SelfcalStage":
+        cleaning = replace(self.cycle.cleaning, **changes)
+        return replace(self, cycle=replace(self.cycle, cleaning=cleaning))
+
+
+class MajorCycle(NamedTuple):
+    """One turn of the loop: a round of minor cycles, a solve and a residual."""
+
+    stage: SelfcalStage
+    place: int  # within its cycle, from 0
+
+    @property
+    def label(self) -> str:
+        return f"{self.stage.series}-{self.place + 1}"
+
+    @property
+    def chance(self) -> float:
+        return CHANCE_OF_ANOTHER**self.place
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -62,7 +98,10 @@ class SelfCalibrate(Clean):
     """Calibrate the data against their own image, and then clean them with the last gains."""
 
     stages: tuple[SelfcalStage, ...]
+    outliers: float = 0.0  # their threshold in every pass, as for `Invert`
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
+    max_reads: float | None = None  # of all the visibilities, by all the passes together
+    limit_is_firm: bool = True  # or else it gives way until the image has reached the noise
     comparison: SelfcalStage | None = None
     """The solve that follows a clean without gains. Both are left out if errors are clear."""
     branch: str | None = None  # the series of another run that this one goes on from
@@ -70,15 +109,21 @@ class SelfCalibrate(Clean):
     """The steps of a branched run that only copy its parent's results, by name."""
 
     def steps(self, history: StepHistory) -> None:
-        calibrator = SelfCalibrator(self, history)
-        calibrator.begin()
-        while calibrator.stages:
-            calibrator.cycle(calibrator.stages.pop(0))
-            if calibrator.comparison:
-                calibrator.clean_without_gains(calibrator.comparison)
-        if not calibrator.without_gains:
-            calibrator.major_cycles(FINAL, SELDOM)
-        calibrator.restore_the_better_image()
+        run = SelfCalibrator(self, history)
+        run.begin()
+        while run.stages:
+            for major_cycle in run.next_cycle():
+                round = run.clean(major_cycle)
+                if not run.accepts(round):
+                    break
+                is_last = run.has_converged(round, major_cycle)
+                if not run.solve_and_subtract(major_cycle, is_last) or is_last:
+                    break
+            if run.comparison:  # the first solve found no clear errors
+                run.clean_without_gains(run.comparison)
+        if not run.without_gains:
+            run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
+        run.restore_the_better_image()
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         residuals = [each for each in history.kept_finished_steps if each.kind == "image"]
@@ -88,11 +133,13 @@ class SelfCalibrate(Clean):
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the quota that the run reserves, allowing for old images that will be deleted.
 
-        See `expire_old_images`. One more is being written.
+        See `expire_old_images`. One more is being written, and the PSF may be made again.
         """
         models = [each for each in forecast if each.kind == "model"]
         expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
-        return super().max_bytes(forecast) - 2 * sum(each.stored_bytes for each in expiring)
+        image = next(each.stored_bytes for each in forecast if each.kind == "image")
+        freed = sum(each.stored_bytes + image for each in expiring)
+        return super().max_bytes(forecast) - freed + 2 * image
 
 
 class SelfCalibrator(Cleaner):
@@ -113,47 +160,111 @@ class SelfCalibrator(Cleaner):
         """How many solution intervals an adaptive solve joins."""
         self.without_gains = False
         """Whether the run ends with the image of cleaning alone."""
+        self.starts_afresh = False
+        """Whether the model holds large errors or is out of place, and so is to be made again."""
+        self.out_of_reads = False
+        """Whether the limit on reads has cut the final clean short."""
+
+    # The steps of the loop
 
     def begin(self) -> None:
-        """Add the steps that make the first images.
-
-        A branch copies a model and gains too, and makes a residual.
-        """
-        super().begin()
-        if self.thinned:
-            self.make_psf("thin-psf", self.thinned, None)
-        if series := self.settings.branch:
-            copies = self.settings.copies
+        """Make the weights, the PSF and the dirty image, and the residual of any first model."""
+        settings, data = self.settings, self.thinned or self.settings.data
+        if settings.weighting.needs_density:
+            density = Density(weighting=settings.weighting)
+            self.density = self.run("density", density, settings.data).result
+        self._require_psf(data, "")
+        self.run("dirty", self.imaging(data, subtracts=False), data)
+        data = self._data_for(self.stages[0]) if self.stages else settings.data
+        if series := settings.branch:
+            copies = settings.copies
             self.run(f"model-{series}", *copies[f"model-{series}"], series)
             if f"gains-{series}" in copies:
                 self.gains = self.run(f"gains-{series}", *copies[f"gains-{series}"], series).result
-            data = self._data_for(self.stages[0]) if self.stages else self.settings.data
-            self.run(f"residual-{series}", self.imaging(data), data, series)
+            self.make_residual(f"residual-{series}", data, series)
+        elif settings.model:
+            series = self.stages[0].series if self.stages else FINAL
+            if self.stages:
+                self._find_first_gains(MajorCycle(self.stages[0], -1), is_last=False)
+            self.make_residual(f"residual-{series}-0", data, series)
 
-    def cycle(self, stage: SelfcalStage) -> None:
-        """Clean, solve and image the residual, again and again until the noise stops falling."""
-        series, count = stage.series, stage.cycle.cleaning.nmiter
-        for place in range(count):
-            label, hurries = f"{series}-{place + 1}", stage.closing and place < HURRIED
-            cycle = with_deeper_cleaning(stage.cycle) if hurries else stage.cycle
-            chance = CHANCE_OF_ANOTHER**place * (SELDOM if stage.closing and not hurries else 1)
-            last = place == count - 1
+    def next_cycle(self) -> Iterator[MajorCycle]:
+        stage = self.stages.pop(0)
+        data = self._data_for(stage)
+        fits = data.thin or self._may_read(2) or not self.settings.limit_is_firm
+        return (MajorCycle(stage, place) for place in range(stage.cycle.cleaning.nmiter * fits))
 
-            round = self.minor_cycle(label, cycle.cleaning, series, chance, 1 + cycle.fused)
-            if round.finished and not self._accept_round(round):
-                return
-            if round.finished and not round.discarded:
-                last = last or self._has_converged(round, stage)
-            if not self.model:  # every round has been discarded
-                continue
-            solve = self._add_solve_step(stage, label, cycle.fused, chance)
-            if solve.finished and not self._accept_solve(solve, stage, last):
-                return
-            if not cycle.fused:
-                data = self._data_for(stage)
-                self.run(f"residual-{label}", self.imaging(data), data, series, chance)
-            if last:
-                return
+    def clean(self, major_cycle: MajorCycle) -> StepOutcome:
+        """Add a round of minor cycles on the latest residual."""
+        stage, cleaning = major_cycle.stage, major_cycle.stage.cycle.cleaning
+        if self.starts_afresh and gains_of(self.residual):
+            cleaning, self.starts_afresh = replace(cleaning, afresh=True, negative=False), False
+        self.update_psf(stage.series)
+        lag, chance = 1 + stage.cycle.fused, min(major_cycle.chance, 1)
+        return self.minor_cycle(major_cycle.label, cleaning, stage.series, chance, lag)
+
+    def accepts(self, round: StepOutcome) -> bool:
+        """Check a round of minor cycles for divergence, and return whether its cycle goes on."""
+        if not round.finished:
+            return True
+        found = round.statistics
+        if found.get("nothing_to_gain"):
+            return False
+        if _is_empty(round) and self.comparison:  # deeper cleaning may yet find a source
+            return self._leave_out_first_cycle()
+        if _is_empty(round) and round.data.thin:  # and so may all the data
+            self.stages, self.thinned = self.stages[-1:], None
+            return not self.stages
+        best = self._lowest_noise_round()
+        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
+            cause = f"it diverged, and the noise rose {rise:.1f} times"
+            return self._roll_back(best, cause, "longer intervals or a lower --mgain")
+        if _is_empty(round):
+            return self._roll_back(round, "no source is bright enough", "a lower auto_mask")
+        return True
+
+    def has_converged(self, round: StepOutcome, major_cycle: MajorCycle) -> bool:
+        """Return whether the major cycle that this round begins is the last of its cycle."""
+        stage, data = major_cycle.stage, self._data_for(major_cycle.stage)
+        if major_cycle.place == stage.cycle.cleaning.nmiter - 1:
+            return True
+        if round.finished and _is_empty(round):
+            return False
+        # After this pass, the next must leave room for those of the later cycles.
+        later = sum(self._share(self._data_for(each)) for each in self.stages if each.cycle.thin)
+        kept = FULL_READS + later if data.thin else 1
+        if not self._may_read(2 * self._share(data) + kept) and not self._needs_more(data):
+            return True
+        if not round.finished or round.discarded or round.data.thin != data.thin:
+            return False  # the cycle has yet to see its own data
+        if round is self._round_measuring_uncalibrated():
+            return False
+        rounds = self.comparable_rounds(round)
+        if not stage.solver.refinement:
+            return bool(round.statistics["converged"]) or _has_stalled(rounds)
+        is_shallow = any(each.cycle.thin == stage.cycle.thin for each in self.stages)
+        return _has_little_to_gain(rounds, self._finished_solves, is_shallow)
+
+    def solve_and_subtract(self, major_cycle: MajorCycle, is_last: bool) -> bool:
+        """Solve against the new model, and image its residual. Return whether the cycle goes on."""
+        stage, label, chance = major_cycle.stage, major_cycle.label, major_cycle.chance
+        data, fused, rounds = self._data_for(stage), stage.cycle.fused, self.rounds
+        if not self.model:  # every round has been discarded
+            return True
+        solves = not (rounds and rounds[-1] is self.history.outcomes[-1] and _is_empty(rounds[-1]))
+        starts = stage.solver.refinement and not self._has_solved
+        if solves and starts and (data.thin or self._may_read(FULL_READS)):
+            if not self._find_first_gains(major_cycle, is_last):
+                return False
+            solves = fused
+        if solves:
+            solver = self._solver_for(major_cycle)
+            solve = self._add_solve_step(major_cycle, solver, fused=fused)
+            if solve.finished and not self._accept_solve(solve, stage, is_last):
+                return False
+        if not (solves and fused):
+            self.make_residual(f"residual-{label}", data, stage.series, chance)
+        return True
 
     def clean_without_gains(self, stage: SelfcalStage) -> None:
         """Clean deeply and solve against that model, to see whether the data need gains at all."""
@@ -161,12 +272,15 @@ class SelfCalibrator(Cleaner):
         self.major_cycles(UNCALIBRATED, SELDOM)
         if self.without_gains:
             return
-        solve = self._add_solve_step(stage, UNCALIBRATED, False, SELDOM)
+        major_cycle = MajorCycle(stage, 0)
+        solver = self._solver_for(major_cycle)
+        solve = self._add_solve_step(major_cycle, solver, f"gains-{UNCALIBRATED}")
         if not solve.finished:
             return
         found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
         can_lengthen = self._lengthen_intervals(solve, stage)
-        if usable and not safeguards.worth_applying(found):
+        rms = self.rounds[-1].statistics["rms"] if self.rounds else 0.0
+        if usable and not safeguards.calibration_may_help(found, rms, self._thermal_noise):
             self._end_without_gains(
                 "the gains that it found are no larger than their own uncertainty"
             )
@@ -175,8 +289,9 @@ class SelfCalibrator(Cleaner):
         else:
             if usable:
                 self._apply_gains(solve)
-            if not (usable and safeguards.errors_are_large(found)):  # so the deep model will do
-                self.stages = [each for each in self.stages if not each.cycle.cleaning.afresh]
+            self.starts_afresh = usable and safeguards.errors_are_large(found)
+            if not self.starts_afresh:  # so the deep model will do
+                self.stages = self.stages[-1:]
 
     def restore_the_better_image(self) -> None:
         """Restore. If the gains have not improved the image, restore the one without them."""
@@ -195,36 +310,19 @@ class SelfCalibrator(Cleaner):
                 )
                 self.restore_the_better_image()
                 return
-        found, residual = image.statistics, self.residual
-        earlier = self.history.outcomes[: self.history.outcomes.index(residual) + 1]
-        alike = (each.statistics for each in earlier[::-1] if each.data.thin == residual.data.thin)
-        thermal = next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
-        if warning := safeguards.thermal_warning(found["rms"], thermal, found["deepest_negative"]):
+        solves = (e for e in self._finished_solves if e.result == gains_of(self.residual))
+        figures = next((each.statistics for each in solves), {}) | self.residual.statistics
+        figures |= {"thermal_noise": self._thermal_noise or 0}
+        if warning := safeguards.thermal_warning(image.statistics, figures, self.out_of_reads):
             self.history.warnings.append(warning)
         self.expire_old_images()
 
-    # After a round of minor cycles
+    # What cleaning asks of self-calibration
 
-    def _accept_round(self, round: StepOutcome) -> bool:
-        """Check a round of minor cycles for divergence, and return whether its cycle goes on."""
-        found = round.statistics
-        if found.get("nothing_to_gain"):
-            return False
-        if _is_empty(round) and self.comparison:  # deeper cleaning may yet find a source
-            return self._leave_out_first_cycle()
-        best = self._lowest_noise_round()
-        if (rise := found["noise"] / (best.statistics["noise"] or 1)) > NOISIER:
-            cause = f"it diverged, and the noise rose {rise:.1f} times"
-            return self._roll_back(best, cause, "longer intervals or a lower --mgain")
-        if _is_empty(round):
-            return self._roll_back(round, "no source is bright enough", "a lower auto_mask")
-        return True
-
-    def _has_converged(self, round: StepOutcome, stage: SelfcalStage) -> bool:
-        if round.data.thin and not self._data_for(stage).thin:
-            return False  # the cycle has yet to see its own data
-        ended = round.statistics["converged"] or _has_stalled(self.comparable_rounds(round))
-        return bool(ended) and round is not self._round_measuring_uncalibrated()
+    def may_read_again(self) -> bool:
+        needed = self.residual.data.thin or self._needs_more(self.settings.data)
+        self.out_of_reads = not (self._may_read(1) or needed)
+        return not self.out_of_reads
 
     def needs_no_residual(self, round: StepOutcome) -> bool:
         if round.series == UNCALIBRATED and _is_empty(round):
@@ -253,29 +351,76 @@ class SelfCalibrator(Cleaner):
         found, sigmas = before.statistics, earlier.auto_threshold
         nearly = sigmas and found["threshold"] <= 2 * sigmas * found["noise"]
         deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
-        return NoiseFloor(found["noise"], found["peak"], deep, _thermal_noise_by_thinning(rounds))
+        # With few channels, the estimate is too high until the model is complete.
+        thermal = self._thermal_noise if self.settings.thinned else None
+        return NoiseFloor(found["noise"], found["peak"], deep, thermal or 0)
 
     # Solving
 
-    def _add_solve_step(
-        self, stage: SelfcalStage, label: str, fused: bool, chance: float
-    ) -> StepOutcome:
-        deep = takewhile(lambda each: minor_cycle_settings_of(each).negative, reversed(self.rounds))
+    def _find_first_gains(self, major_cycle: MajorCycle, is_last: bool) -> bool:
+        """Solve in passes of their own, until the gains are near enough to make an image with.
+
+        Return whether the cycle goes on.
+        """
+        stage, solver = major_cycle.stage, self._solver_for(major_cycle)
+        solve = self._add_solve_step(major_cycle, stage.starter or solver)
+        if solve.finished and not self._accept_solve(solve, stage, is_last):
+            return False
+        for number in range(2, 2 + _MAX_FIRST_REFINEMENTS * bool(solver.refinement)):
+            change = solve.statistics.get("change", math.inf) if solve.finished else math.inf
+            affordable = self._may_read(self._share(solve.data) + FULL_READS)
+            if change < LARGE_CHANGE or (number > 2 and not solve.finished) or not affordable:
+                break
+            name = f"gains-{major_cycle.label}-{number}"
+            solve = self._add_solve_step(major_cycle, self._solver_for(major_cycle), name)
+            if solve.finished and not self._accept_solve(solve, stage, is_last):
+                return False
+        return True
+
+    def _solver_for(self, major_cycle: MajorCycle) -> Solver:
+        """Choose what to solve for, by how good the model has become."""
+        stage, rounds, solves = major_cycle.stage, self.rounds, self._finished_solves
+        deep = takewhile(lambda each: minor_cycle_settings_of(each).negative, reversed(rounds))
         fluxes = [each.statistics["model_flux"] for each in deep][::-1]
-        solver = replace(
-            stage.solver,
-            pooling=self.pooling if stage.cycle.adaptive else 1,
-            model_complete=stage.series == UNCALIBRATED or safeguards.model_is_complete(fluxes),
-            amplitudes_in_use=any(
-                s.statistics["amplitudes_applied"] for s in self._finished_solves[-1:]
-            ),
+        complete = stage.series == UNCALIBRATED or safeguards.model_is_complete(fluxes)
+        in_use = any(each.statistics["amplitudes_applied"] for each in solves[-1:])
+        if not (refinement := stage.solver.refinement):
+            pooling = self.pooling if stage.cycle.adaptive else 1
+            return replace(
+                stage.solver, pooling=pooling, model_complete=complete, amplitudes_in_use=in_use
+            )
+        if rounds:
+            depth = rounds[-1].statistics["threshold"] / (rounds[0].statistics["peak"] or 1)
+            complete |= depth < safeguards.SHALLOW_ENOUGH
+        # Each search sees deeper than the last, as the residual falls.
+        searches = major_cycle.place in (0, 2) or _has_found_outside_sources(solves)
+        mature = len(rounds) > 2 or stage.series == UNCALIBRATED or bool(self.settings.branch)
+        refinement = replace(
+            refinement,
+            model_moves=stage.series != UNCALIBRATED,
+            directions=refinement.directions * mature,
+            regions=refinement.regions if mature else (),
+            search=refinement.search and searches and (mature or len(rounds) > 1),
+            step=DAMPED_STEP if any("change" in each.statistics for each in solves) else 1,
         )
-        data = self._data_for(stage)
+        in_use |= bool(self.settings.branch)
+        return replace(
+            stage.solver, refinement=refinement, model_complete=complete, amplitudes_in_use=in_use
+        )
+
+    def _add_solve_step(
+        self, major_cycle: MajorCycle, solver: Solver, name: str = "", fused: bool = False
+    ) -> StepOutcome:
+        series, label = major_cycle.stage.series, major_cycle.label
+        data = self._data_for(major_cycle.stage)
+        chance = SELDOM if series == UNCALIBRATED else min(major_cycle.chance, 1)
         if fused:
+            self._require_psf(data, series)
             both = ResidualAndSolve(**vars(self.imaging(data)), solver=solver)
-            return self.run(f"residual-{label}", both, data, stage.series, chance)
-        alone = Solve(model=self.model, solver=solver)
-        return self.run(f"gains-{label}", alone, data, stage.series, chance)
+            return self.run(f"residual-{label}", both, data, series, chance)
+        outliers = self.settings.outliers
+        alone = Solve(model=self.model, solver=solver, gains=self.gains, outliers=outliers)
+        return self.run(name or f"gains-{label}", alone, data, series, chance)
 
     def _accept_solve(self, solve: StepOutcome, stage: SelfcalStage, last: bool) -> bool:
         """Apply a solve's gains if they are good, or else give the next solve more data.
@@ -287,9 +432,14 @@ class SelfCalibrator(Cleaner):
             self._lengthen_intervals(solve, stage)
             return self._leave_out_first_cycle()
         self.comparison = None
+        if stage.solver.refinement and "change" not in found:  # it only gives refinement a start
+            self.gains = solve.result if usable and safeguards.errors_are_clear(found) else None
+            self.starts_afresh = bool(self.gains and self.rounds and found.get("moved_sky"))
+            return True
         if usable:
             self._apply_gains(solve)
-        if solve.data.thin and (found["snr"] < WANTED_SNR or not usable):
+        is_faint = found["snr"] < WANTED_SNR and not stage.solver.refinement
+        if solve.data.thin and (is_faint or not usable):
             self.thinned = None
             return True
         tries_left = not last or any(each.cycle.adaptive for each in self.stages)
@@ -309,7 +459,7 @@ class SelfCalibrator(Cleaner):
         Return whether they have grown.
         """
         found, before = solve.statistics, self.pooling
-        if stage.cycle.adaptive:
+        if stage.cycle.adaptive and not stage.solver.refinement:
             self.pooling = min(
                 intervals_to_join(found["snr"], before), before * int(found["times"])
             )
@@ -369,22 +519,35 @@ class SelfCalibrator(Cleaner):
         operation, data = self.settings.copies.get(name, (operation, data))
         return super().run(name, operation, data, series, chance)
 
-    def update_psf(self, series: str | None) -> None:
-        """Give the final clean and the restoring beam the PSF of the samples that the gains keep.
+    def imaging(self, data: Dataset, subtracts: bool = True) -> Invert:
+        operation = replace(super().imaging(data), outliers=self.settings.outliers)
+        return operation if subtracts else Invert(**vars(replace(operation, model=None)))
 
-        The first PSF does for the cycles, since each major cycle corrects what it gets wrong.
+    def make_residual(self, name: str, data: Dataset, series: str, chance: float = 1.0) -> None:
+        self._require_psf(data, series)
+        super().make_residual(name, data, series, chance)
+
+    def _require_psf(self, data: Dataset, series: str) -> None:
+        """Make the first PSF of these data. That of all of them waits until the gains are known."""
+        if data.thin not in self.psfs or self.psfs[data.thin].discarded:
+            name = "thin-psf" if data.thin else "psf"
+            taken = any(each.name == name for each in self.history.outcomes)
+            self.make_psf(self._new_psf_name if taken else name, data, self.gains, series)
+
+    def update_psf(self, series: str | None) -> None:
+        """Make the PSF again if flagged gains have taken samples out of the residual.
+
+        The final clean and the restoring beam get exactly the PSF of the samples that are kept.
         """
         residual, outcomes = self.residual, self.history.outcomes
-        psf, gains = self.psfs[residual.data.thin], gains_of(residual)
-        settled = series is None or (series == FINAL and gains == self.gains)
-        if not (settled and outcomes[-1].finished) or gains_of(psf) == gains:
+        psf, gains = self.psfs.get(residual.data.thin), gains_of(residual)
+        if not (psf and outcomes[-1].finished) or gains_of(psf) == gains:
             return
-        # Gains only ever remove samples, so the same sum of weights as with none means the same.
+        is_final = series is None or (series == FINAL and gains == self.gains)
         weights = (each.statistics.get("gridded_weight", 0.0) for each in (psf, residual))
-        if gains_of(psf) or not math.isclose(*weights, rel_tol=_SAME_WEIGHT):
-            number = 1 + sum(each.name.startswith("psf") for each in outcomes)
+        if not math.isclose(*weights, rel_tol=_SAME_WEIGHT if is_final else _NEARLY_SAME_WEIGHT):
             latest = next((each.series for each in outcomes[::-1] if each.series), "")
-            self.make_psf(f"psf-{number}", residual.data, gains, latest)
+            self.make_psf(self._new_psf_name, residual.data, gains, latest)
 
     def expire_old_images(self, series: str = "") -> None:
         """Mark the oldest images that the run can no longer need for deletion, once it holds too
@@ -407,12 +570,49 @@ class SelfCalibrator(Cleaner):
         spare = [major_cycle for major_cycle in held if needed.isdisjoint(major_cycle)]
         for major_cycle in spare[: max(len(held) - kept, 0)]:
             for each in major_cycle:
-                each.expired = "image" in each.operation.makes
+                is_needed = each.name == "psf" or each in self.psfs.values()
+                each.expired = "image" in each.operation.makes and not is_needed
 
     # What has been found so far
 
     def _data_for(self, stage: SelfcalStage) -> Dataset:
         return self.thinned if self.thinned and stage.cycle.thin else self.settings.data
+
+    def _share(self, data: Dataset) -> float:
+        """Return the share of all the visibilities that a pass over these data reads."""
+        some, everything = (each.observation.accepted for each in (data, self.settings.data))
+        return some.visibilities / everything.visibilities
+
+    def _may_read(self, more: float) -> bool:
+        passes = (each for each in self.history.outcomes if each.reads_visibilities)
+        reads = sum(self._share(each.data) for each in passes)
+        return reads + more <= (self.settings.max_reads or math.inf)
+
+    def _needs_more(self, data: Dataset) -> bool:
+        """Return whether a limit on reads should give way, to bring these data to their noise."""
+        if self.settings.limit_is_firm or not (self.rounds and self._thermal_noise):
+            return False
+        last = self.rounds[-1]
+        return last.data.thin == data.thin and last.statistics["rms"] > NOISY * self._thermal_noise
+
+    @property
+    def _thermal_noise(self) -> float | None:
+        """The estimate for the data of the present residual, in Jy/beam."""
+        residual, outcomes = self.residual, self.history.outcomes
+        earlier = outcomes[: outcomes.index(residual) + 1]
+        alike = (
+            e.statistics for e in earlier[::-1] if e.finished and e.data.thin == residual.data.thin
+        )
+        return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
+
+    @property
+    def _new_psf_name(self) -> str:
+        return f"psf-{1 + sum(each.kind == 'psf' for each in self.history.outcomes)}"
+
+    @property
+    def _has_solved(self) -> bool:
+        kept = (each for each in self.history.outcomes if not each.discarded)
+        return any("gains" in each.operation.makes for each in kept)
 
     @property
     def _finished_solves(self) -> list[StepOutcome]:
@@ -453,15 +653,27 @@ def _has_stalled(rounds: list[StepOutcome]) -> bool:
     return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
 
 
-def _thermal_noise_by_thinning(rounds: list[StepOutcome]) -> float:
-    """Estimate the thermal noise from the last round on thinned data and the first on all of them.
+def _has_little_to_gain(
+    rounds: list[StepOutcome], solves: list[StepOutcome], is_shallow: bool
+) -> bool:
+    """Return whether a cycle that refines a chain of gains has stopped improving the residual.
 
-    Return 0 unless the model had settled.
+    Args:
+        rounds: Its rounds of minor cycles, each of which has measured the residual before it.
+        solves: All the run's solves.
+        is_shallow: Whether a deeper cycle follows on the same data.
     """
-    for (earlier, thin), whole in zip(pairwise(rounds), rounds[2:], strict=False):
-        noises = [each.statistics["noise"] for each in (earlier, thin, whole)]
-        changes = earlier.data.thin and thin.data.thin and not whole.data.thin
-        if changes and noises[0] < _STEADY * noises[1]:
-            less, more = (each.data.observation.accepted.weight_sum for each in (thin, whole))
-            return thermal_noise(noises[1], noises[2], float(more / less))
-    return 0.0
+    last = rounds[-1].statistics
+    if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"] and len(rounds) > 1:
+        return True
+    if len(rounds) < 2 or _has_found_outside_sources(solves):
+        return False
+    before = rounds[-2].statistics
+    gaining = last["rms"] < (_SHALLOW_GAIN if is_shallow else _DEEP_GAIN) * before["rms"]
+    return not (gaining or 2 * last["peak"] < before["peak"])
+
+
+def _has_found_outside_sources(solves: list[StepOutcome]) -> bool:
+    """Return whether the last solve found a new source outside the image."""
+    counts = [0, 0, *(each.statistics.get("outside_sources", 0) for each in solves)]
+    return counts[-1] > counts[-2]

@@ -16,6 +16,7 @@ from skyfacet.client.options import (
     FinalCleaning,
     Running,
     Selecting,
+    SelfcalStrategy,
     Solving,
     SolvingInCycles,
     Weights,
@@ -151,17 +152,19 @@ class Cluster:
         cycles: int | None = None,
         cycle: str | Sequence[str] = (),
         parent: Run | str | None = None,
+        model: Sky | None = None,
         mask: Sky | None = None,
         selection: Selecting,
         weighting: Weights,
         solving: SolvingInCycles,
+        strategy: SelfcalStrategy,
         final: FinalCleaning,
         options: Running,
     ) -> Run:
         """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
 
         Each text in `cycle` changes one cycle, as in `"2:seconds=5min"`. `parent` is the command's
-        `--from`: a run, or `"RUN:CYCLE"`, to go on from.
+        `--from`: a run, or `"RUN:CYCLE"`, to go on from. `model` is a sky to begin with.
         """
         cycle = [cycle] if isinstance(cycle, str) else cycle
         origin = parent.id if isinstance(parent, Run) else parent
@@ -181,6 +184,8 @@ class Cluster:
                 weighting=weighting,
                 mask=None if mask is None else _model(mask, "mask"),
                 parent=start,
+                model=None if model is None else _model(model),
+                strategy=strategy,
                 progress=update,
             )
         return Run(self.client, status.id)

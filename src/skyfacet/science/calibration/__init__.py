@@ -94,8 +94,12 @@ class Refinement:
     directions: int = 0  # this many of the model's brightest sources get gains of their own
     regions: tuple[SkyCircle, ...] = ()  # and so do the sources in each of these
     search: bool = False  # for bright sources outside the image
+    model_moves: bool = False  # a shift of the sky is left to the model, as when the pass images
+    step: float = 1.0  # the share of its change that is made
 
     def __post_init__(self) -> None:
+        if not 0 < self.step <= 1:
+            raise BadInputError("Give a refinement a step above 0 and no more than 1.")
         if not 0 <= self.directions <= MAX_DIRECTIONS - len(self.regions):
             raise BadInputError(f"Ask for at most {MAX_DIRECTIONS} directions and regions in all.")
 

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration import Flag, GainSummary, Span
 from skyfacet.science.calibration import antenna_sums as columns
 from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
+from skyfacet.science.calibration.centring import MIN_EXPLAINED
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -46,6 +47,7 @@ _MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
+_SHIFT_CHI_SQUARED = 25.0
 
 Complex = NDArray[np.complex128]
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
@@ -127,6 +129,7 @@ def refine_fast_terms(
     inside: list[bool],
     amplitudes: bool,
     model_moves: bool,
+    share: float = 1.0,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -136,6 +139,7 @@ def refine_fast_terms(
         band: The lowest and highest frequency, in Hz.
         inside: For each direction, whether it is inside the image.
         amplitudes: Whether amplitudes may change. Those of sources outside the image always may.
+        share: How much of the change is made.
         model_moves: Whether the same residuals will be cleaned. A shift of the sky is then left to
             the model, since if both took it the result would swing to and fro.
 
@@ -176,7 +180,10 @@ def refine_fast_terms(
     ):
         own = _centred(own + before - new[0], precision)
         new.append(_shrunk(own, precision, None if amplitudes or not in_image else was))
-    fitted = np.where(good[..., None], new, 0)
+    if model_moves:
+        new[0] = new[0] - 1j * _hidden_shift(estimate.imag, combined, shifts)
+    held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
+    fitted = np.where(good[..., None], new + held_back, 0)
 
     solutions = np.zeros(old.shape, chain_dtype(len(inside)))
     solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
@@ -329,6 +336,22 @@ def _fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Fl
     pulls = times(precisions, patterns).reshape(len(patterns), -1)
     normal = pulls @ patterns.reshape(pulls.shape).T
     return np.tensordot(np.linalg.lstsq(normal, pulls @ values.ravel(), rcond=1e-6)[0], patterns, 1)
+
+
+def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the part of the phases that only follows a model which is out of place.
+
+    It shows as delays in proportion to the antennas' places. It is believed only if it explains
+    most of the delays, since real clocks would otherwise move the sky.
+    """
+    patterns = np.array([each - _mean(each, precisions, 1) for each in patterns])
+    roots = np.sqrt(precisions[..., 1, 1]).ravel()
+    design, delays = patterns[..., 1].reshape(2, -1) * roots, phases[..., 1].ravel() * roots
+    shift = np.linalg.lstsq(design.T, delays, rcond=1e-6)[0]
+    explained = np.sum((shift @ design) ** 2)
+    excess = max(delays @ delays - np.count_nonzero(roots), explained)  # beyond their noise
+    is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
+    return np.tensordot(shift * is_real, patterns, 1)
 
 
 def _common_change(

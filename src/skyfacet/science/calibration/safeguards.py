@@ -26,14 +26,22 @@ DOMINANT_SHARE = 0.7
 SETTLED_FLUX = 0.02
 """A deep model is complete once a major cycle changes its flux by less than this fraction."""
 
+SHALLOW_ENOUGH = 0.05
+"""A model that is cleaned to this share of the dirty image's peak will do for amplitudes."""
+
 MAX_NOISE_KEPT = 0.98
 MIN_FLUX_KEPT = 0.97
 DECISIVE_NOISE = 0.5
 """The fractions of the uncalibrated image's noise and flux that `reason_to_roll_back` compares
 with."""
 
-MAX_THERMAL_RATIO = 1.5
+MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
+
+_AT_THE_NOISE = 1.1  # times the thermal noise
+_NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
+_STILL_CHANGING = 10.0
+_MUCH_INTERFERENCE = 0.02
 
 Figures = Mapping[str, float]
 """The statistics of a step, by name."""
@@ -65,7 +73,21 @@ def amplitudes_are_supported(summary: GainSummary, model_complete: bool, in_use:
 
 def worth_applying(solve: Figures) -> bool:
     """Return whether a solve's gains take away more error than they add."""
+    if "change" in solve:  # a refinement has shrunk whatever is not significant
+        return True
     return bool(solve["amplitudes_applied"]) or solve["phase_significance"] > SIGNIFICANT
+
+
+def calibration_may_help(solve: Figures, rms: float, thermal: float | None) -> bool:
+    """Return whether a solve against a deep, uncalibrated model gives any reason to go on.
+
+    A first refinement has only chosen its directions. Their gains may yet help if the residual's
+    `rms` is above the `thermal` noise.
+    """
+    if "change" not in solve:
+        return worth_applying(solve)
+    is_noisy = bool(solve["directions"] and thermal and rms > _AT_THE_NOISE * thermal)
+    return solve["change_significance"] > _NO_CHANGE or bool(solve["outside_sources"]) or is_noisy
 
 
 def errors_are_clear(solve: Figures) -> bool:
@@ -86,7 +108,8 @@ def errors_are_large(solve: Figures) -> bool:
 def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
-    It must have a lower residual and keep the flux. If it halves the residual, then it is the
+    It must have a clearly lower residual, or a lower one with half the deepest negative, and keep
+    the flux. If it halves the residual, then it is the
     uncalibrated flux that was wrong.
 
     Args:
@@ -94,7 +117,8 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures) -> str | Non
         calibrated: The same figures of the image with gains.
     """
     rms, flux = uncalibrated["rms"], uncalibrated["model_flux"]
-    if calibrated["rms"] >= MAX_NOISE_KEPT * rms:
+    fewer_rings = calibrated["deepest_negative"] > uncalibrated["deepest_negative"] / 2
+    if calibrated["rms"] >= (1 if fewer_rings else MAX_NOISE_KEPT) * rms:
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     lost_flux = calibrated["model_flux"] < flux - (1 - MIN_FLUX_KEPT) * abs(flux)
     if lost_flux and calibrated["rms"] > DECISIVE_NOISE * rms:
@@ -102,13 +126,36 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures) -> str | Non
     return None
 
 
-def thermal_warning(rms: float, thermal: float | None, deepest_negative: float) -> str | None:
-    """Return a warning if the residual is far above the thermal noise. All are in Jy/beam."""
+def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = False) -> str | None:
+    """Return a warning that says why, if the image is well above the thermal noise.
+
+    Args:
+        image: The statistics of the restored image.
+        residual: Those of its residual pass, and of the solve that gave its gains.
+        out_of_reads: Whether the limit on reads has ended the run.
+    """
+    thermal, rms, negative = residual.get("thermal_noise"), image["rms"], image["deepest_negative"]
     if not thermal or rms <= MAX_THERMAL_RATIO * thermal:
         return None
+    if out_of_reads:
+        reason = "The run has used all its reads of the data: raise --max-reads"
+    elif (rejected := residual.get("rejected_fraction", 0)) > _MUCH_INTERFERENCE:
+        reason = f"Of the samples, {rejected:.0%} were outliers, and more may be hidden: flag them"
+    elif image["peak"] > max(-3 * negative, 10 * image["noise"]):
+        reason = "Sources are left in the residual: raise --niter and --nmiter, or widen any --mask"
+    elif residual.get("change_significance", 0) > _STILL_CHANGING:
+        reason = "The gains were still changing at the end: try more --cycles"
+    elif rms > MAX_THERMAL_RATIO * image["noise"]:
+        reason = (
+            "Most of the excess is around bright sources, whose gains or spectra are not described "
+            "well enough: try more --directions or --spectral-terms"
+        )
+    else:
+        reason = (
+            "The excess is spread over the image, as it is from sky outside the image, sources too "
+            "faint to clean, or errors of single baselines: try a larger --size or a --min-uv"
+        )
     return (
         f"The residual is {rms / thermal:.1f} times the thermal noise of {thermal:.3g} Jy/beam, "
-        f"and the deepest negative peak is {deepest_negative:.3g} Jy/beam. The image is limited by "
-        "something that the model and gains do not describe, such as the sources' spectra, sky "
-        "outside the image or gains that vary with direction: try a narrower band or a wider field."
+        f"and the deepest negative peak is {negative:.3g} Jy/beam. {reason}."
     )

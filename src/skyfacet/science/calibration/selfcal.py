@@ -2,9 +2,12 @@
 
 import math
 from dataclasses import dataclass, replace
+from typing import Annotated
 
+from skyfacet.data.options import Option
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
 from skyfacet.science.deconvolution import Cleaning
 
 MAX_CYCLES = 6
@@ -21,15 +24,50 @@ WANTED_SNR = 5.0
 """The wanted signal to noise of a gain. Below it many are flagged, and the rest are 10 degrees
 off."""
 
-HURRIED = 3
-"""How many major cycles clean twice as deep, when a thinned last cycle is repeated on all the
-data."""
+MAX_BASELINE_SOLVE = 512
+"""The most antennas whose first gains come from sums for each baseline, which grow as the square.
+The errors of more average out so well that refinement can start from nothing."""
 
-MAX_CENTRED = 512
-"""The most antennas for which the sky is re-centred. The errors of more hardly move it."""
+FINAL_CLEANING = Cleaning(niter=1_000_000, mgain=0.95, auto_threshold=1, auto_mask=5)
+"""The settings of the final clean, which data that need no gains get alone."""
 
-FINAL_CLEANING = Cleaning(niter=1_000_000, auto_threshold=1, auto_mask=5)
-"""The settings of the final clean: those of plain cleaning, so data needing no gains match it."""
+SMALL_OBSERVATION = 10**11
+"""The most visibilities for which depth matters more than the default limit on reads."""
+
+_READS_BY_CHANNELS = {8192: 4.3, 2048: 6.0}
+"""The default limit on reads, by the number of channels. 4.3 of 400 TB at 20 GB/s are a day."""
+
+
+@dataclass(frozen=True)
+class Strategy:
+    """The settings of self-calibration that hold for all its cycles."""
+
+    directions: Annotated[
+        int, Option("Give this many of the brightest sources gains of their own.")
+    ] = 8
+    outside: Annotated[bool, Option("Find and subtract bright sources outside the image.")] = True
+    extended: Annotated[
+        bool, Option("Clean with Gaussians as well as points, if the band is imaged in parts.")
+    ] = True
+    outliers: Annotated[
+        float, Option("Reject samples this many times their row's median residual. 0 keeps all.")
+    ] = USUAL_THRESHOLD
+    max_reads: Annotated[
+        float | None,
+        Option("Stop at this many reads of data that are thinned. Default: from their channels."),
+    ] = None
+
+    def __post_init__(self) -> None:
+        Refinement(directions=self.directions)
+        if not (self.outliers == 0 or 2 <= self.outliers < math.inf):
+            raise BadInputError("Give a threshold for outliers of 2 or more, or 0 for none.")
+        if self.max_reads is not None and not 3 <= self.max_reads < math.inf:
+            raise BadInputError("Allow at least 3 reads.")
+
+    def reads_for(self, channels: int) -> float | None:
+        """Return the most reads of thinned data with this many channels, or None for no limit."""
+        limits = (reads for least, reads in _READS_BY_CHANNELS.items() if channels >= least)
+        return self.max_reads or next(limits, None)
 
 
 @dataclass(frozen=True)
@@ -44,30 +82,26 @@ class Cycle:
     fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
     thin: bool = True  # it reads only a part of large data: see `thinning`
-    centred: bool = False  # the gains put the sky where it truly lies: see `centring`
-
-    def centres(self, antennas: int) -> bool:
-        return self.centred and antennas <= MAX_CENTRED
+    centred: bool = False  # a solve from the start puts the sky where it truly lies: see `centring`
+    refined: bool = True  # each solve improves a chain of gains, and does not begin again
 
 
 _AMPLITUDES = Calibration("amplitude", balanced=True, cautious=True)
+_SHALLOW = replace(FINAL_CLEANING, nmiter=8, mgain=0.9, auto_threshold=3, auto_mask=7)
 _FIRST = Cycle(
-    replace(FINAL_CLEANING, nmiter=1, auto_threshold=3, auto_mask=7, negative=False),
+    replace(_SHALLOW, nmiter=1, mgain=0.8, negative=False),
     replace(_AMPLITUDES, mode="phase"),
-    fused=False,
     centred=True,
 )
-_MIDDLE = Cycle(
-    replace(_FIRST.cleaning, nmiter=12, auto_threshold=5, afresh=True), _AMPLITUDES, centred=True
-)
-_LAST = Cycle(replace(FINAL_CLEANING, nmiter=16), _AMPLITUDES, fused=False, centred=True)
+_MIDDLE = Cycle(_SHALLOW, _AMPLITUDES, centred=True)
+_LAST = Cycle(FINAL_CLEANING, _AMPLITUDES, centred=True)
 
 
 def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
     """Return the default cycles of self-calibration.
 
-    They solve for phases alone, then for amplitudes too with a fresh model, and then make a deep
-    model. `done` counts the cycles that a branched run inherits from its parent.
+    They solve for phases against the brightest sources, then for all the gains against a shallow
+    model, and then against a deep one. `done` counts the cycles that a branch inherits.
     """
     count = max(3 - done, 1) if count is None else count
     if not 0 <= count <= MAX_CYCLES:
@@ -76,15 +110,6 @@ def default_cycles(count: int | None = None, done: int = 0) -> list[Cycle]:
         _FIRST if number == 1 else _LAST if number == done + count else _MIDDLE
         for number in range(done + 1, done + count + 1)
     ]
-
-
-def with_deeper_cleaning(cycle: Cycle) -> Cycle:
-    """Return the cycle with each round cleaning as deep as two did before.
-
-    That is safe after thinned data, because what is left lay in their noise.
-    """
-    cleaning = replace(cycle.cleaning, mgain=1 - (1 - cycle.cleaning.mgain) ** 2)
-    return replace(cycle, cleaning=cleaning, fused=True)
 
 
 def intervals_to_join(snr: float, pooling: int) -> int:
