@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration import Flag, GainSummary, Span
 from skyfacet.science.calibration import antenna_sums as columns
 from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
-from skyfacet.science.calibration.centring import MIN_EXPLAINED
+from skyfacet.science.calibration.centring import FARTHEST, MIN_EXPLAINED
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -48,6 +48,7 @@ _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are f
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
+_WIDE_BAND = 1.1  # top over bottom: in a narrower one, the least delay would be a large shift
 
 Complex = NDArray[np.complex128]
 _BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
@@ -180,7 +181,7 @@ def refine_fast_terms(
     ):
         own = _centred(own + before - new[0], precision)
         new.append(_shrunk(own, precision, None if amplitudes or not in_image else was))
-    if model_moves:
+    if model_moves and band[1] > _WIDE_BAND * band[0]:
         new[0] = new[0] - 1j * _hidden_shift(estimate.imag, combined, shifts)
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
     fitted = np.where(good[..., None], new + held_back, 0)
@@ -351,7 +352,8 @@ def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Float
     explained = np.sum((shift @ design) ** 2)
     excess = max(delays @ delays - np.count_nonzero(roots), explained)  # beyond their noise
     is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
-    return np.tensordot(shift * is_real, patterns, 1)
+    hidden = np.tensordot(shift * is_real, patterns, 1)
+    return hidden * (np.std(hidden[..., 0]) < FARTHEST)
 
 
 def _common_change(
