@@ -162,6 +162,8 @@ class SelfCalibrator(Cleaner):
         """Whether the run ends with the image of cleaning alone."""
         self.starts_afresh = False
         """Whether the model holds large errors or is out of place, and so is to be made again."""
+        self.amplitudes_wait = False
+        """Whether amplitudes were tried early, and must now wait for a complete model."""
         self.out_of_reads = False
         """Whether the limit on reads has cut the final clean short."""
 
@@ -243,6 +245,8 @@ class SelfCalibrator(Cleaner):
         if not stage.solver.refinement:
             return bool(round.statistics["converged"]) or _has_stalled(rounds)
         is_shallow = any(each.cycle.thin == stage.cycle.thin for each in self.stages)
+        if self.amplitudes_wait and not (is_shallow or self._amplitudes_in_use):
+            return False
         return _has_little_to_gain(rounds, self._finished_solves, is_shallow)
 
     def solve_and_subtract(self, major_cycle: MajorCycle, is_last: bool) -> bool:
@@ -380,16 +384,14 @@ class SelfCalibrator(Cleaner):
     def _solver_for(self, major_cycle: MajorCycle) -> Solver:
         """Choose what to solve for, by how good the model has become."""
         stage, rounds, solves = major_cycle.stage, self.rounds, self._finished_solves
-        deep = takewhile(lambda each: minor_cycle_settings_of(each).negative, reversed(rounds))
-        fluxes = [each.statistics["model_flux"] for each in deep][::-1]
-        complete = stage.series == UNCALIBRATED or safeguards.model_is_complete(fluxes)
-        in_use = any(each.statistics["amplitudes_applied"] for each in solves[-1:])
+        complete = stage.series == UNCALIBRATED or self._model_is_complete
+        in_use = self._amplitudes_in_use
         if not (refinement := stage.solver.refinement):
             pooling = self.pooling if stage.cycle.adaptive else 1
             return replace(
                 stage.solver, pooling=pooling, model_complete=complete, amplitudes_in_use=in_use
             )
-        if rounds:
+        if rounds and not self.amplitudes_wait:
             depth = rounds[-1].statistics["threshold"] / (rounds[0].statistics["peak"] or 1)
             complete |= depth < safeguards.SHALLOW_ENOUGH
         # Each search sees deeper than the last, as the residual falls.
@@ -436,7 +438,9 @@ class SelfCalibrator(Cleaner):
             self.gains = solve.result if usable and safeguards.errors_are_clear(found) else None
             self.starts_afresh = bool(self.gains and self.rounds and found.get("moved_sky"))
             return True
-        if usable:
+        if self._has_doubtful_amplitudes(solve, stage):
+            self.amplitudes_wait = True
+        elif usable:
             self._apply_gains(solve)
         is_faint = found["snr"] < WANTED_SNR and not stage.solver.refinement
         if solve.data.thin and (is_faint or not usable):
@@ -449,6 +453,14 @@ class SelfCalibrator(Cleaner):
         return self._roll_back(
             model or solve, describe_flagging(found), "longer intervals or fewer bands"
         )
+
+    def _has_doubtful_amplitudes(self, solve: StepOutcome, stage: SelfcalStage) -> bool:
+        """Return whether a refinement has begun amplitudes that its model does not support."""
+        found, cautious = solve.statistics, stage.cycle.calibration.cautious
+        if not (stage.solver.refinement and cautious and found["amplitudes_applied"]):
+            return False
+        supported = self._amplitudes_in_use or self._model_is_complete or self.settings.branch
+        return not supported and found["amplitude_significance"] < safeguards.CLEAR_AMPLITUDES
 
     def _apply_gains(self, solve: StepOutcome) -> None:
         self.gains = solve.result if safeguards.worth_applying(solve.statistics) else None
@@ -606,6 +618,16 @@ class SelfCalibrator(Cleaner):
         return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
 
     @property
+    def _model_is_complete(self) -> bool:
+        deep = takewhile(lambda each: minor_cycle_settings_of(each).negative, self.rounds[::-1])
+        return safeguards.model_is_complete([each.statistics["model_flux"] for each in deep][::-1])
+
+    @property
+    def _amplitudes_in_use(self) -> bool:
+        applied = (each for each in self._finished_solves if each.result == self.gains)
+        return any(each.statistics["amplitudes_applied"] for each in applied)
+
+    @property
     def _new_psf_name(self) -> str:
         return f"psf-{1 + sum(each.kind == 'psf' for each in self.history.outcomes)}"
 
@@ -667,6 +689,8 @@ def _has_little_to_gain(
     if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"] and len(rounds) > 1:
         return True
     if len(rounds) < 2 or _has_found_outside_sources(solves):
+        return False
+    if solves and solves[-1].statistics.get("change_significance", 0) > safeguards.STILL_CHANGING:
         return False
     before = rounds[-2].statistics
     gaining = last["rms"] < (_SHALLOW_GAIN if is_shallow else _DEEP_GAIN) * before["rms"]

@@ -27,7 +27,9 @@ SETTLED_FLUX = 0.02
 """A deep model is complete once a major cycle changes its flux by less than this fraction."""
 
 SHALLOW_ENOUGH = 0.05
-"""A model that is cleaned to this share of the dirty image's peak will do for amplitudes."""
+"""A model that is cleaned to this share of the dirty image's peak will do for amplitudes,
+if they then have this significance. Weaker ones may only be sky that the model still lacks."""
+CLEAR_AMPLITUDES = 5.0
 
 MAX_NOISE_KEPT = 0.98
 MIN_FLUX_KEPT = 0.97
@@ -40,7 +42,7 @@ MAX_THERMAL_RATIO = 1.3
 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
-_STILL_CHANGING = 10.0
+STILL_CHANGING = 10.0
 _MUCH_INTERFERENCE = 0.02
 
 Figures = Mapping[str, float]
@@ -143,7 +145,7 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
         reason = f"Of the samples, {rejected:.0%} were outliers, and more may be hidden: flag them"
     elif image["peak"] > max(-3 * negative, 10 * image["noise"]):
         reason = "Sources are left in the residual: raise --niter and --nmiter, or widen any --mask"
-    elif residual.get("change_significance", 0) > _STILL_CHANGING:
+    elif residual.get("change_significance", 0) > STILL_CHANGING:
         reason = "The gains were still changing at the end: try more --cycles"
     elif rms > MAX_THERMAL_RATIO * image["noise"]:
         reason = (
