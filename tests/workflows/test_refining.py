@@ -17,6 +17,7 @@ from tests.support.workflows import REF, THIN, WHOLE, Stepped, gains_in
 
 REFINER = Solver(REF, 0, refinement=Refinement(directions=8, search=True))
 REFINED = {"change": 0.1, "change_significance": 5, "directions": 0, "outside_sources": 0}
+REFINED |= {"amplitude_significance": 0}
 
 
 def workflow(**settings) -> SelfCalibrate:
@@ -53,6 +54,18 @@ def test_no_image_is_made_while_the_first_gains_are_changing_much(change, solves
     assert [each.kind for each in first] == ["model", *["solve"] * solves, "image"]
     steps = [each.operation.solver.refinement.step for each in first[2:]]
     assert steps == [1, *[DAMPED_STEP] * (solves - 1)]
+
+
+@pytest.mark.parametrize(("significance", "kept"), [(30, True), (3, False)])
+def test_early_amplitudes_are_kept_only_if_they_are_clearly_significant(significance, kept):
+    state, flux = Stepped(workflow()), 1.0
+    while not getattr(getattr(state.operation, "solver", None), "model_complete", False):
+        state = end(state, peak=100, threshold=200 / flux, model_flux=(flux := 2 * flux))
+    name = state.name
+    state = end(state, amplitudes_applied=1, amplitude_significance=significance)
+    state = end(state, model_flux=2 * flux)
+    assert (gains_in(state.operation) == name) == kept
+    assert state.operation.solver.amplitudes_in_use == kept == state.operation.solver.model_complete
 
 
 def test_a_starting_model_gives_the_first_gains_before_anything_is_cleaned():

@@ -427,6 +427,22 @@ class NewSelfcal(PlanRequest):
         return self
 
 
+class SelfcalPlanRequest(RequestBody):
+    """A self-calibration to be planned, perhaps with more data or on another cluster."""
+
+    run: NewSelfcal
+    nodes: int | None = Field(
+        default=None,
+        ge=1,
+        le=10_000,
+        description="Plan for so many nodes, each with 4 GiB for a core and 8 GiB more.",
+    )
+    cores_per_node: int = Field(default=8, ge=1, le=1024, description="Of those nodes.")
+    terabytes: float | None = Field(
+        default=None, gt=0, le=1e4, description="Plan for an observation like it, but this long."
+    )
+
+
 NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup
 
 

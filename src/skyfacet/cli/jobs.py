@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from skyfacet.api.schemas import NewSelfcal, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
@@ -37,16 +38,38 @@ def plan(
     scale: sizing.Scale = None,
     weighting: Weights,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
+    selfcal: Annotated[bool, typer.Option("--selfcal", help="A whole self-calibration.")] = False,
+    nodes: Annotated[
+        int | None,
+        typer.Option(min=1, max=10_000, help="With --selfcal: on so many nodes of 8 cores."),
+    ] = None,
+    terabytes: Annotated[
+        float | None,
+        typer.Option(min=1e-6, max=1e4, help="With --selfcal: of a longer observation like it."),
+    ] = None,
     options: Running,
     _file: settings.File = None,
     json: Json = False,
 ) -> None:
-    """Show how a run would be laid out and what an invert would need here, without running it."""
+    """Show how a run would be laid out and what it would need, without running it."""
+    if (nodes or terabytes) and not selfcal:
+        raise BadInputError("Give --selfcal too, or leave out --nodes and --terabytes.")
     with connect_with_workers() as (client, ensure_workers):
-        client.observation(name)
+        chunks = client.observation(name).accepted.chunks
         image = sizing.geometry(client, name, size, scale)
         ensure_workers()
-        summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
+        if selfcal:
+            run = NewSelfcal(
+                owner=client.owner,
+                observation=name,
+                image=image,
+                options=options,
+                weighting=weighting,
+            )
+            request = SelfcalPlanRequest(run=run, nodes=nodes, terabytes=terabytes)
+            summary = client.estimate_selfcal(request, chunks)
+        else:
+            summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
     if json:
         print(jsonlib.dumps(summary, indent=2))
     else:

@@ -30,6 +30,7 @@ from skyfacet.api.schemas import (
     PlanRequest,
     Priority,
     RunStatus,
+    SelfcalPlanRequest,
     VerificationResult,
 )
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
@@ -185,6 +186,11 @@ class Api:
     def estimate(self, request: PlanRequest, chunks: int = 0) -> dict[str, float]:
         manner = _planning_retry_policy(chunks)
         return self._request("POST", "/plans", manner, json=request.model_dump()).json()
+
+    def estimate_selfcal(self, request: SelfcalPlanRequest, chunks: int = 0) -> dict[str, float]:
+        """Return the memory, reads and time that a self-calibration would need."""
+        manner = _planning_retry_policy(chunks)
+        return self._request("POST", "/plans/selfcal", manner, json=request.model_dump()).json()
 
     def submit(self, id: str, new: NewRun, chunks: int = 0) -> RunStatus:
         """Queue a run.

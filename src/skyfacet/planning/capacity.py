@@ -20,6 +20,12 @@ class TimeTerms(NamedTuple):
 
 SECONDS_FOR_EACH = TimeTerms(gridding=1.5, fetching=2.66e-09)
 
+USUAL_PASSES = 16
+"""About how many passes a self-calibration makes, thinned or not."""
+
+SELFCAL_PASS_COST = 6.0
+"""The cost of a pass with spectra, a chain of gains and sub-bands, over that of an invert."""
+
 
 def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
@@ -59,3 +65,39 @@ def estimate(
         "store_bytes_per_second": stored / seconds,
         "network_bytes_per_second": sent / seconds,
     }
+
+
+def estimate_selfcal(
+    plan: Mapping[str, float],
+    fold_seconds: float,
+    longer: float,
+    reads: float | None,
+    weight_reads: int,
+    nodes: int,
+    gridders: int,
+    source: Source,
+) -> dict[str, float]:
+    """Estimate a self-calibration's reads, time and memory.
+
+    Args:
+        plan: The summary of the plan for its passes.
+        fold_seconds: The part of that plan's core-seconds that does not grow with the data.
+        longer: How many times as much data there will be as were planned.
+        reads: Its limit on reads, if it has one.
+        weight_reads: Its passes that read only weights.
+        nodes, gridders, source: The cluster, and where its chunks come from.
+    """
+    reads, visibilities = reads or USUAL_PASSES, longer * plan["visibilities"]
+    gridding = longer * (plan["core_seconds"] - fold_seconds)
+    work = (SELFCAL_PASS_COST * reads + weight_reads) * gridding
+    whole = {
+        "core_seconds": work + SELFCAL_PASS_COST * USUAL_PASSES * fold_seconds,
+        "visibilities": (reads + weight_reads / 2) * visibilities,  # a weight has half the bytes
+        "exchange_bytes": (reads + weight_reads) * longer * plan["exchange_bytes"],
+    }
+    kept = ("facets", "facet_pixels", "gridder_bytes", "facet_worker_bytes")
+    return (
+        {"visibilities": visibilities, "reads": reads, "reads_of_weights": weight_reads}
+        | {name: plan[name] for name in kept}
+        | estimate({**plan, **whole}, nodes, gridders, source)
+    )

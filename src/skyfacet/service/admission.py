@@ -11,6 +11,7 @@ from skyfacet.api.schemas import (
     PlanRequest,
     Priority,
     RunOptions,
+    SelfcalPlanRequest,
 )
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
@@ -28,7 +29,7 @@ from skyfacet.state.records import Node, Provenance, Run, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
-from skyfacet.workflows import new_submission
+from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 
 _MANY_PARTS = 1000
@@ -36,6 +37,7 @@ _CUT_CHUNKS = (
     "Some chunks span so much of the uv plane that each pass reads them many times: "
     "`skyfacet regroup` makes a copy of the observation that is quicker to image."
 )
+_GIB = 2**30
 
 
 def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
@@ -121,6 +123,42 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
 
 
+def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str, float]:
+    """Plan a self-calibration without running it, and estimate its memory, reads and time."""
+    new, nodes = request.run, request.nodes
+    if nodes:
+        resources = WorkerResources(nodes * request.cores_per_node, nodes, 4 * _GIB, 8 * _GIB)
+    else:
+        resources = _resources(_known_nodes(context))
+
+    def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
+        source, image, duties, facets = arguments
+        return _plan(context, new.options, source, image, duties, facets, resources)
+
+    stored = (
+        capacity.VISIBILITY_BYTES
+        * InvertInputs(context, new).whole.observation.accepted.visibilities
+    )
+    longer = request.terabytes * 1e12 / stored if request.terabytes else 1.0
+    builder = WorkflowBuilder(context, "plan", planner, longer)
+    workflow = builder.build(new)
+    assert isinstance(workflow, SelfCalibrate)
+    plan, cleaning = (
+        Plan.decode(builder.documents.contents[ref])
+        for ref in (workflow.data.plan, workflow.cleaning_plan)
+    )
+    figures = plan.summary()
+    figures["facet_worker_bytes"] = max(plan.facet_worker_bytes, cleaning.facet_worker_bytes)
+    source = capacity.source_of(
+        builder.observation.streamed and longer == 1, context.store.remote or longer > 1
+    )
+    cluster = resources.facet_workers, resources.gridders, source
+    weights = 1 + new.weighting.needs_density
+    return {"sub_bands": max(len(workflow.band_edges) - 1, 1)} | capacity.estimate_selfcal(
+        figures, plan.fold_seconds, longer, workflow.max_reads, weights, *cluster
+    )
+
+
 def _plan(
     context: Context,
     wishes: RunOptions,
@@ -128,6 +166,7 @@ def _plan(
     image: ImageGeometry,
     duties: ExtraPassWork | None,
     facets: int | None = None,
+    cluster: WorkerResources | None = None,
 ) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
@@ -138,13 +177,13 @@ def _plan(
     chunk = weights_only if duties and not duties.subtracting else None
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
-    known = _known_nodes(context)
+    known = [] if cluster else _known_nodes(context)
     options = PlanOptions(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, WorkerResources]:
-        resources = _resources(nodes)
+        resources = cluster or _resources(nodes)
         pages = source.footprint_pages()
         plan = plan_with_parts(image, pages, resources, options, source.sampling, chunk)
         return plan, resources

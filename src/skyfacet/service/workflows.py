@@ -1,5 +1,6 @@
 """From a user's request to its workflow: finding the inputs, checking them and planning passes."""
 
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -80,7 +81,9 @@ class WorkflowBuilder:
     observation: Observation
     """The observation, or the view of several, that the run reads. It is set by `build`."""
 
-    def __init__(self, context: Context, run: str, planner: Planner) -> None:
+    def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
+        """`longer` is only for forecasts: it leaves room for so many times the dumps."""
+        self._longer = longer
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """The checksums of the model and the gains, for the run's provenance."""
@@ -268,7 +271,7 @@ class WorkflowBuilder:
         first = new.parent.cycle + 1 if new.parent else 1
         inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
         solvings = [self._solve_setup(each.calibration) for each in new.cycles]
-        sample = _thinned_data(new, inputs, solvings)
+        sample = _thinned_data(new, inputs, solvings, self._longer)
         stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
         model = self._find_model(new.model, new.image) if new.model else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
@@ -337,7 +340,9 @@ class WorkflowBuilder:
                 plain.append(replace(solving, centred=cycle.centred and few and not thinned))
                 starter = self._solver(plain[-1])
             if refines:
-                size = ChainSize.of(solving.intervals, [refinement], known)
+                times = solving.intervals.times * math.ceil(self._longer)
+                intervals = replace(solving.intervals, times=times)
+                size = ChainSize.of(intervals, [refinement], known)
                 chain = max(chain or size, size, key=lambda each: each.table_bytes)
                 solver = self._solver(solving)
                 refiner = replace(solver, refinement=refinement, table_bytes=size.table_bytes)
@@ -523,7 +528,7 @@ def _last_gains(run: Run, series: str) -> Step | None:
 
 
 def _thinned_data(
-    new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup]
+    new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup], longer: float
 ) -> ImageData | None:
     """Choose the thinned data for early self-calibration, or None if that would save too little.
 
@@ -531,7 +536,8 @@ def _thinned_data(
     """
     chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
     visibilities = inputs.whole.observation.accepted.visibilities
-    factor = min(MAX_THINNING, visibilities // (MIN_VISIBILITIES_PER_PIXEL * new.image.size**2))
+    fewest = MIN_VISIBILITIES_PER_PIXEL * new.image.size**2
+    factor = min(MAX_THINNING, int(longer * visibilities / fewest))
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
     if factor < MIN_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
         return None

@@ -6,7 +6,14 @@ from typing import Annotated
 from fastapi import APIRouter, Body, Response
 from fastapi.concurrency import run_in_threadpool
 
-from skyfacet.api.schemas import Identifier, NewRun, PlanRequest, Priority, RunStatus
+from skyfacet.api.schemas import (
+    Identifier,
+    NewRun,
+    PlanRequest,
+    Priority,
+    RunStatus,
+    SelfcalPlanRequest,
+)
 from skyfacet.service import admission
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
@@ -23,6 +30,13 @@ async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
     Refused as the run itself would be.
     """
     forecast = partial(admission.forecast, context, request)
+    return await context.planning.run(partial(context.run_in_child_process, forecast))
+
+
+@router.post("/plans/selfcal")
+async def plan_selfcal(context: Shared, request: SelfcalPlanRequest) -> dict[str, float]:
+    """Work out the memory, reads and time that a self-calibration would need."""
+    forecast = partial(admission.forecast_selfcal, context, request)
     return await context.planning.run(partial(context.run_in_child_process, forecast))
 
 
