@@ -161,7 +161,7 @@ class Jobs(Api):
         weighting: Weighting = NATURAL,
         mask: AnyModel | None = None,
         parent: Parent | None = None,
-        model: Model | SourceList | str | None = None,
+        model: AnyModel | None = None,
         strategy: Strategy | None = None,
         regions: Sequence[SkyCircle] = (),
         progress: Progress | None = None,
