@@ -28,7 +28,8 @@ def whole_dumps(simulation: Simulation) -> Iterator[Chunk]:
     for part in simulation.dumps():
         parts.append(part)
         if sum(len(each.time) for each in parts) == count:
-            dump = {name: np.concatenate([vars(p)[name] for p in parts]) for name in vars(part)}
+            names = "uvw", "time", "antenna1", "antenna2", "visibilities", "weights"
+            dump = {name: np.concatenate([vars(p)[name] for p in parts]) for name in names}
             sampling = Sampling(
                 dump["uvw"],
                 simulation.frequencies,

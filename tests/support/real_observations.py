@@ -41,7 +41,8 @@ class RealObservation:
         if not source or not Path(source).is_dir():
             pytest.skip(f"set {VARIABLE} to the folder that holds {self.name}.ms.tar.xz")
         with tarfile.open(Path(source) / f"{self.name}.ms.tar.xz") as archive:
-            archive.extractall(folder, filter="data")
+            archive.extraction_filter = getattr(tarfile, "data_filter", None)  # from Python 3.11.4
+            archive.extractall(folder)
         return folder / f"{self.name}.ms"
 
 
