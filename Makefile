@@ -80,8 +80,9 @@ $(BIN)/pip:
 	@touch $@
 
 # A stamp records that the package is installed with an extra, and its native module built.
+.venv/plain.stamp: EXTRA := [zarr]
 .venv/dev.stamp: EXTRA := [dev]
-.venv/check.stamp: EXTRA := [check]
+.venv/check.stamp: EXTRA := [check,zarr]
 .venv/%.stamp: pyproject.toml constraints.txt setup.py $(NATIVE) | $(BIN)/pip
 	$(PIP) setuptools pybind11
 	$(PIP) --no-build-isolation --editable '.$(EXTRA)'

@@ -1,5 +1,7 @@
 """Errors named for the user's problem. Each message is one sentence that says what to do."""
 
+from importlib.util import find_spec
+
 
 class SkyfacetError(Exception):
     """Base of every error that is shown to a user without a traceback."""
@@ -55,3 +57,9 @@ class UnavailableError(SkyfacetError):
     def __init__(self, message: str, retry_after: float = 1.0) -> None:
         super().__init__(message)
         self.retry_after = retry_after
+
+
+def require_zarr_extra() -> None:
+    """Refuse to go on without the optional packages for Zarr files and xarray datasets."""
+    if not (find_spec("xarray") and find_spec("zarr")):
+        raise BadInputError("This needs two optional packages: run `pip install xarray zarr`.")

@@ -1,6 +1,5 @@
 """The files that a cleaned image is written to."""
 
-import shutil
 from pathlib import Path
 from typing import Annotated
 
@@ -39,8 +38,7 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
     for path in _source_files(image):
         check_destination(path, replace=True)
     if calibrated:
-        table, plot = _gain_files(image)
-        gains.check_outputs(None if _is_gain_table(table) else table, plot)
+        gains.check_outputs(*_gain_files(image))
 
 
 def check_beam(client: Client, observation: str, primary_beam: str) -> None:
@@ -72,10 +70,7 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     write_catalogue(catalogue, client.sources(run, primary_beam))
     print(f"Wrote {catalogue}.")
     if client.status(run).chief_gains:
-        table, plot = _gain_files(image)
-        if _is_gain_table(table):  # an earlier run's, which goes the way of that run's images
-            shutil.rmtree(table)
-        gains.write_outputs(client, run, table, plot)
+        gains.write_outputs(client, run, *_gain_files(image))
 
 
 def _spectral_products(client: Client, run: str) -> dict[str, str]:
@@ -92,8 +87,4 @@ def _source_files(image: Path) -> tuple[Path, Path]:
 
 
 def _gain_files(image: Path) -> tuple[Path, Path]:
-    return beside(image, "gains", ".zarr"), beside(image, "gains", ".png")
-
-
-def _is_gain_table(path: Path) -> bool:
-    return all((path / array / "zarr.json").is_file() for array in ("gain", "snr", "flag"))
+    return beside(image, "gains", ".h5"), beside(image, "gains", ".png")

@@ -82,7 +82,7 @@ def write_outputs(
     for path in client.export_gains(run, table, product) if table else ():
         print(f"Wrote {path}.")
     if plot:
-        plot_gains(plot, client.gains(run, product))
+        plot_gains(plot, *client.gain_table(run, product).sampled(), run)
         print(f"Wrote {plot}.")
 
 

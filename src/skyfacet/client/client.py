@@ -31,6 +31,7 @@ from skyfacet.errors import (
     ConflictError,
     SkyfacetError,
     UnavailableError,
+    require_zarr_extra,
 )
 from skyfacet.store import checksum
 
@@ -217,6 +218,7 @@ class Client(Jobs):
         """Open a run's image as a lazy xarray dataset, of which only the parts that are used are
         fetched.
         """
+        require_zarr_extra()
         from skyfacet.client.lazy import lazy_dataset
         from skyfacet.client.results import RemoteImage
 
@@ -226,6 +228,7 @@ class Client(Jobs):
         """Download one of a run's tables of gains, by default the last, as [time, frequency,
         antenna].
         """
+        require_zarr_extra()
         from skyfacet.client.results import fetch_gains
 
         return fetch_gains(self, run, product)

@@ -1,15 +1,19 @@
 """A table of gains as an xarray dataset, as a Zarr group and as a picture."""
 
+from __future__ import annotations
+
 import warnings
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
-import xarray
 from numpy.typing import NDArray
 
 from skyfacet.formats.output import atomic_output, plot_format
 from skyfacet.science.calibration import Flag, SolutionIntervals
+
+if TYPE_CHECKING:
+    import xarray
 
 _MJD_ZERO = np.datetime64("1858-11-17", "us")
 _AXES = "time", "frequency", "antenna"
@@ -20,6 +24,8 @@ def gain_dataset(
     intervals: SolutionIntervals, solutions: NDArray[np.void], attributes: dict[str, Any]
 ) -> xarray.Dataset:
     """Build an xarray dataset of gains from `SOLUTION` records in the order of the intervals."""
+    import xarray  # which is optional
+
     table = solutions.reshape(len(intervals.bands), len(intervals.times), -1).swapaxes(0, 1)
     times, bands = np.array(intervals.times), np.array(intervals.bands)
     meanings = {
@@ -53,15 +59,16 @@ def write_gains(path: str | Path, gains: xarray.Dataset) -> None:
         gains.to_zarr(draft, zarr_format=3)
 
 
-def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
+def plot_gains(
+    path: str | Path, intervals: SolutionIntervals, solutions: NDArray[np.void], run: str
+) -> None:
     """Plot the gains' phase and amplitude for each antenna and interval, and save the picture."""
     from matplotlib import colormaps
     from matplotlib.figure import Figure
 
-    times, bands, antennas = (gains.sizes[axis] for axis in _AXES)
-    shown = gains.isel(time=slice(None, None, 1 + times * bands // _MAX_COLUMNS))
-    table = shown.gain.where(shown.flag == Flag.GOOD).transpose("antenna", "frequency", "time")
-    values = table.to_numpy().reshape(antennas, -1)
+    times, bands, antennas = map(len, (intervals.times, intervals.bands, intervals.antennas))
+    shown = solutions.reshape(bands, times, antennas)[:, :: 1 + times * bands // _MAX_COLUMNS]
+    values = np.where(shown["flag"] == Flag.GOOD, shown["gain"], np.nan).reshape(-1, antennas).T
     figure = Figure(figsize=(10, 7), layout="constrained")
     top, bottom = figure.subplots(2, sharex=True)
     for axes, label, pixels, colours, limits in (
@@ -80,7 +87,7 @@ def plot_gains(path: str | Path, gains: xarray.Dataset) -> None:
         figure.colorbar(picture, ax=axes, label=label)
         axes.set_ylabel("antenna")
     bottom.set_xlabel("interval in time" + (f", in each of {bands} bands" if bands > 1 else ""))
-    top.set_title(f"Gains of run {gains.attrs['run']} (green: flagged)")
+    top.set_title(f"Gains of run {run} (green: flagged)")
     with atomic_output(path, replace=True) as draft:
         figure.savefig(draft, format=plot_format(path), dpi=110)
 

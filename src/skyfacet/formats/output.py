@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, require_zarr_extra
 
 Piece = tuple[int, int, NDArray]
 """(y, x, pixels): part of an image, and where its first pixel lies."""
@@ -52,7 +52,10 @@ def format_of(path: str | Path, what: str, formats: dict[str, str]) -> str:
         endings = {format: ending for ending, format in reversed(formats.items())}
         choices = " or ".join(sorted(endings.values()))
         raise BadInputError(f"{what} cannot be written as {suffix}: name a {choices}.")
-    return formats.get(suffix) or next(iter(formats.values()))
+    found = formats.get(suffix) or next(iter(formats.values()))
+    if found == "zarr":
+        require_zarr_extra()
+    return found
 
 
 def image_format(path: str | Path) -> str:

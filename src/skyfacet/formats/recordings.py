@@ -6,6 +6,7 @@ Each is slow to import.
 from contextlib import suppress
 from pathlib import Path
 
+from skyfacet.errors import require_zarr_extra
 from skyfacet.formats.archive import VisibilityReader
 from skyfacet.formats.sorting import ChunkedFile
 
@@ -32,6 +33,7 @@ def open_chunked_file(
 
 def _reader(path: Path, column: str, field: int | str | None) -> VisibilityReader:
     if any((path / name).is_file() for name in ("zarr.json", ".zgroup")):
+        require_zarr_extra()
         from skyfacet.formats.msv4 import ProcessingSet
 
         return ProcessingSet(path, column, field)

@@ -1,9 +1,11 @@
 """An image that stays on the cluster, and the parts of it that come to a notebook."""
 
+from __future__ import annotations
+
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import numpy as np
-import xarray
 from astropy import units
 from astropy.coordinates import SkyCoord
 from astropy.io.fits import Header
@@ -17,6 +19,9 @@ from skyfacet.data import quantities
 from skyfacet.data.quantities import Written
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import image_header
+
+if TYPE_CHECKING:
+    import xarray
 
 _ALONE = ("BTYPE", "TELESCOP", "DATE-OBS", "BMAJ", "BMIN", "BPA")
 """The FITS keywords that a cut-out must copy itself, because a WCS does not carry them."""

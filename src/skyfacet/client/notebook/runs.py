@@ -1,16 +1,20 @@
 """The notebook's handle on a run."""
 
+from __future__ import annotations
+
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Self
+from typing import TYPE_CHECKING, Self
 
-import xarray
 from astropy.table import QTable
 
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.notebook.images import Image
 from skyfacet.data import quantities
 from skyfacet.data.quantities import Written
+
+if TYPE_CHECKING:
+    import xarray
 
 
 @dataclass(frozen=True)
@@ -37,7 +41,7 @@ class Run:
         """Fetch the run's present state, progress, steps, products and provenance."""
         return self.client.status(self.id)
 
-    def wait(self, timeout: "Written | None" = None) -> Self:
+    def wait(self, timeout: Written | None = None) -> Self:
         """Show a progress bar until the run is complete. Interrupting this leaves the run going.
 
         Raises `RunEndedError` if it fails or is cancelled, and `TimeoutError` after `timeout`.
