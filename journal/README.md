@@ -11,7 +11,7 @@ and what we guessed wrong.
 | **Imaging** | [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [model and residual in the workers](resident-tiles.md) |
 | **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [doing no harm to real data](do-no-harm.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md) |
 | **Real data** | [wrong answers that exited 0](wrong-answers.md) |
-| **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [losing a node in seconds](quick-failover.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md) |
+| **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [losing a node in seconds](quick-failover.md), [slow machines and repeated faults](slow-and-repeated-faults.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md) |
 | **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md), [from a file to an image in one command](one-command.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Security** | [locking every port](security.md) |

@@ -160,14 +160,14 @@ Every answer was right.
 "None" is a trial that could not start in time. At three sites (predict at 15% and 50%, ingest at 15%) the first fault
 struck during the undisturbed runs. Their figures are therefore taken from the quickest run seen at that site.
 
-What this showed, and what remains:
+What this showed at the time. [Later work](slow-and-repeated-faults.md) mended the first and third of these, and made the missing measurements.
 
 - **A slow link takes 10 to 20 s to find in an invert**, against 2 s on one machine. The likely cause is the guard against false
   alarms, since exchanges with busy peers do not count. Senders of an ingest do not avoid a slow node at all.
 - **The link rule still raised one false alarm**, on a machine that also served Ceph, while another node was cut off.
   It has not been tried again on the 32 saturated machines where it first failed.
-- **The log saved little.** After a late loss, 0 to 5 units came from logs and 67 to 80 were gridded again. The limit of 2% is the
-  likely cause, as on the first row of the table above. Writing with `O_DIRECT` from a reused buffer is the next thing to try.
+- **The log saved little.** After a late loss, 0 to 5 units came from logs and 67 to 80 were gridded again. We blamed the limit of 2%,
+  which was wrong.
 - A frozen leader cost twice what it does on one machine. Where those seconds go has not been measured.
 - A coordinator or a head that hangs while its node is well is still replaced only after 15 or 12 s. A leader that is cut off
   from the other nodes, but not from the catalog, gives way after about 30 s.

@@ -77,6 +77,8 @@ Two later changes were checked by a second independent review.
 | cdce2a2: the audit's witness counts only the present step's receipts | **Stricter, and the old test was wrong.** It counted a finished step's share, and then that step's receipts again, weighed by another step's plan. That could overstate what was saved, or stop the witness with an index out of range. The judge demands that what is saved covers what was reported, so a smaller sum can only make it fail sooner |
 | Late replies, drains, and restores with nothing to adopt | **Stricter only.** The ten earlier seeds keep their settings, and eight are added. Tests of kills now tell a facet that was read from the store from one that was adopted. A cache excuses a run on a damaged chunk in fewer cases. Planted bugs no longer raise an error of their own when a late put fails, so only a judge can catch them. All ten planted bugs are caught by the simulation, and five of them by campaigns of real processes too. No bug was found in the system |
 
+The test of pauses in every step once missed its first step, which had taken under half a second. Its run is now held back as its neighbours' are, with the same assertions.
+
 ## Assertions
 
 A script counted `assert`, `assert_*` and `pytest.raises` in each function. At 748e812, 651 tests and their helpers had 1,642, and at 47d6dc0, 890 had 2,227.
