@@ -7,6 +7,7 @@ One that got no answer may yet arrive, so nothing here counts on it having faile
 import itertools
 import time
 from collections.abc import Callable
+from dataclasses import asdict
 from functools import partial
 from random import Random
 from types import ModuleType
@@ -14,6 +15,7 @@ from types import ModuleType
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
 
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from tests.audit import nights
 from tests.audit.users import POINTING, Line, Load
 
@@ -216,6 +218,7 @@ class Astronomer:
     def submit(self, run: str, request: Line, intent: str = "") -> bool:
         options = {"facets": self._dice.choice([4, 9]), "checkpoint_seconds": 0.2}
         request |= {"owner": "x", "observation": f"n{self._seed}", "options": options}
+        request |= _within_the_formulae(request)
         return self._insist("PUT", f"/runs/{run}", request, intent=intent)["status"] == 200
 
     def _delete_soon(self, path: str, run: str) -> None:
@@ -281,3 +284,21 @@ class Astronomer:
         self._insist("DELETE", self._observation)
         self._insist("GET", f"/observations/n{self._seed}", intent="deleted")
         self._team.deleted += [f"observations/{self._id}/", *(f"runs/{run}/" for run in runs)]
+
+
+def _within_the_formulae(request: Line) -> Line:
+    """Return the settings that keep a run to what the judge can work out for itself.
+
+    That is a model with no spectrum, one table of gains at a time, and no rejected samples.
+    """
+    flat = {"spectral_terms": 1}
+    if request["kind"] != "selfcal":
+        return {"cleaning": request["cleaning"] | flat} if "cleaning" in request else {}
+    cycles = request.get("cycles") or map(asdict, default_cycles())
+    return {
+        "cleaning": request.get("cleaning", asdict(FINAL_CLEANING)) | flat,
+        "cycles": [
+            each | {"cleaning": each["cleaning"] | flat, "refined": False} for each in cycles
+        ],
+        "strategy": {"directions": 0, "outside": False, "extended": False, "outliers": 0},
+    }
