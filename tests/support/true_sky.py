@@ -13,7 +13,7 @@ from scipy.ndimage import maximum_filter
 
 from skyfacet import reference
 from skyfacet.data.sky import HALF_POWER, Beam
-from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.simulate import Simulation
 
 BRIGHT = 200.0
@@ -69,11 +69,13 @@ class TrueSky:
         blocks = [
             (c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights) for c in chunks
         ]
-        weighted = reference.weighted(blocks, size, pixel, **vars(weighting))
+        weighted = ((*block[:3], np.broadcast_to(block[3], block[2].shape)) for block in blocks)
+        if weighting != NATURAL:
+            weighted = reference.weighted(blocks, size, pixel, **vars(weighting))
         sums, variance, weights_by_band = 0.0, 0.0, dict[bytes, np.ndarray]()
         for chunk, (_, frequencies, _, weights) in zip(chunks, weighted, strict=True):
             alive = ~np.isin(chunk.sampling.antennas, simulation.dead_antennas).any(axis=1)
-            weights, own = weights[alive], chunk.weights[alive]
+            weights, own = weights[alive].astype(float), chunk.weights[alive]
             sums += weights.sum()
             variance += (weights**2 / np.where(own > 0, own, 1)).sum()
             key = frequencies.tobytes()
