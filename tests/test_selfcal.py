@@ -11,7 +11,7 @@ from playwright.sync_api import expect
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
 from tests.support.browser import browsing
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
@@ -27,7 +27,7 @@ SKIES = {
     "steady": PERFECT | GAIN_ERRORS | FEW | {"gain_seconds": 1e9},
     "faint": PERFECT | {"noise": 10, "dumps": 64},
     "amplitudes": PERFECT | {"gain_amplitude": 0.1},
-    "slight": PERFECT | {"gain_phase": 0.08, "gain_seconds": 1e9},
+    "slight": PERFECT | {"gain_phase": 0.055, "gain_seconds": 1e9},
     "empty": PERFECT | {"sources": 0},
 }
 SIMULATIONS = {name: Simulation("standin", 5, **options) for name, options in SKIES.items()}
@@ -141,11 +141,7 @@ def test_gains_that_do_not_improve_the_image_are_rolled_back(client):
     """The errors are so slight that they are significant only when all the dumps are joined."""
     flat = replace(FINAL_CLEANING, spectral_terms=1)
     chosen = cycles(3, flat, {"seconds": "24h", "refined": False})
-    run = client.wait(
-        client.selfcal(
-            "slight", IMAGE, cycles=chosen, cleaning=flat, strategy=Strategy(extended=False)
-        ).id
-    )
+    run = client.wait(client.selfcal("slight", IMAGE, cycles=chosen, cleaning=flat).id)
     assert "with gains" in run.warnings[0] and run.chief_gains is None
     assert not client.verify(run.id)
     plain = client.wait(client.invert("slight", IMAGE, cleaning=flat).id)

@@ -70,6 +70,14 @@ def test_a_point_between_pixels_is_restored_and_listed_as_it_is(place, boxes):
     assert source["width"] < 1
 
 
+def test_a_narrow_beam_restores_a_bright_point_without_a_cross_of_ripples():
+    y, x, beam = 30.45, 31.55, replace(BEAM, major=2.3, minor=2.3)
+    scene = replace(cleaned(y, x), residual=thermal_noise())
+    radii = np.hypot(*(np.indices(PSF.shape) - np.array([y, x])[:, None, None]))
+    error = restore(scene, beam, 1) - scene.residual - 0.5 ** (2 * radii / 2.3) ** 2
+    assert np.abs(error[radii > 4]).max() < 4e-4
+
+
 def test_sparse_data_are_left_to_hogbom_which_restores_such_a_point_too_faint(monkeypatch):
     monkeypatch.setattr(minor_cycles, "_SPARSE", minor_cycles.far_sidelobe(PSF) / 2)
     assert flux_error(cleaned(30.45, 31.55), 30.45, 31.55) > 0.01

@@ -8,6 +8,7 @@ import numpy as np
 from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Contents, Window
+from skyfacet.science.calibration.gain_table import ChainTable
 from tests.audit import nights
 from tests.faults.data import FREQUENCIES, Shape, observe
 
@@ -68,7 +69,7 @@ class Observation:
         self,
         briggs: bool = False,
         model: np.ndarray | None = None,
-        gains: np.ndarray | None = None,
+        gains: np.ndarray | ChainTable | None = None,
         hertz: float = 0,
         band: tuple[float, float] = (0, np.inf),
     ) -> np.ndarray:
@@ -77,14 +78,16 @@ class Observation:
         Args:
             briggs: Whether to use Briggs weights, and not natural ones.
             model: [y, x], in Jy; or [term, y, x], if it has a spectrum.
-            gains: [dump, antenna], and NaN where flagged.
+            gains: [dump, antenna], and NaN where flagged. Or a chain, which the product applies.
             hertz: The reference frequency of a model with a spectrum.
             band: The least and greatest frequencies to image.
         """
         size, pixel, blocks = self.image.size, self.image.pixel, []
         for chunk in self.chunks:
+            if isinstance(gains, ChainTable):
+                chunk = gains.correct(chunk).with_gain_factors_applied()
             sampling, values, weights = chunk.sampling, chunk.visibilities, chunk.weights
-            if gains is not None:
+            if isinstance(gains, np.ndarray):
                 errors = _errors(sampling.times, sampling.antennas, gains)
                 values, weights = values / np.nan_to_num(errors, nan=1), weights * ~np.isnan(errors)
             inside = (band[0] <= sampling.frequencies) & (sampling.frequencies <= band[1])

@@ -11,7 +11,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 from itertools import count
 from typing import TypeVar
 
@@ -32,7 +31,7 @@ from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.science.calibration.gain_table import ChainTable
 from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
-from skyfacet.science.calibration.selfcal import Cycle, default_cycles
+from skyfacet.science.calibration.selfcal import Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service import admission, views
@@ -194,7 +193,13 @@ class User:
         if kind == "refine":
             return NewSolve(model=self._model, **REFINING, **common)
         if kind == "selfcal":
-            return NewSelfcal(image=SHAPE.image, cycles=self._cycles(), cleaning=CLEANING, **common)
+            return NewSelfcal(
+                image=SHAPE.image,
+                cycles=self._cycles(),
+                cleaning=CLEANING,
+                strategy=Strategy(outliers=0, extended=False),
+                **common,
+            )
         extras = {
             "sub-bands": {"channels_out": 2},
             "briggs": {"weighting": Weighting("briggs"), "psf": True},
@@ -211,7 +216,8 @@ class User:
             short = {"niter": 100, "nmiter": 1}
             return [replace(c, cleaning=replace(c.cleaning, **short)) for c in default_cycles(2)]
         calibration = Calibration(self._random.choice(["phase", "amplitude"]), min_snr=0)
-        return [Cycle(Cleaning(niter=100, nmiter=2), calibration, self._random.random() < 0.5)]
+        fused = self._random.random() < 0.5
+        return [Cycle(Cleaning(niter=100, nmiter=2), calibration, fused, refined=False)]
 
     def _run(self, kind: str, id: str) -> None:
         request, seen = self._request(kind), dict[int, bytes]()
@@ -268,7 +274,7 @@ class User:
             "spectral-residual": (self._data.terms, REFERENCE),
         }
         model, hertz = self._read_model(run.id) if cleans else given.get(kind, (None, 0))
-        gains = self._read_gains(run.id) if run.chief_gains else None
+        gains = self._read_gains_or_chain(run.id) if run.chief_gains else None
         product = "residual" if cleans else "image"
         bands = [(each.low, each.high) for each in self._stored(run.id, product).sub_bands]
         for plane, band in enumerate([(0, np.inf), *bands]):
@@ -293,16 +299,7 @@ class User:
     def _check_chain(self, run: RunStatus, _: str) -> None:
         """Judge the last pass of a refinement, given the chain that the pass before it made."""
 
-        def read(api: Context, product: str) -> tuple[GainSolveSetup, ChainTable]:
-            stored = gains_of(api.runs, api.runs.get(run.id), product)[1]
-            table = open_gains(api.store, stored)
-            rows = [table.row(time) for time in range(len(DUMPS))]
-            parts = table.bins, table.bandpass, table.directions
-            return stored.solving, ChainTable(table.intervals, rows.__getitem__, *parts)
-
-        (solving, old), (_, new) = (
-            self._ask(partial(read, product=p)) for p in ("gains-2", "image")
-        )
+        (solving, old), (_, new) = (self._read_chain(run.id, p) for p in ("gains-2", "image"))
         errors = errors_of_pass(self._data, solving, old, new, self._read_image(run.id, "image"))
         for name, error in errors.items():
             limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
@@ -325,6 +322,20 @@ class User:
             return read_region(api.store, stored, WHOLE, WHOLE)
 
         return self._ask(read)
+
+    def _read_chain(self, id: str, product: str | None) -> tuple[GainSolveSetup, ChainTable]:
+        def read(api: Context) -> tuple[GainSolveSetup, ChainTable]:
+            stored = gains_of(api.runs, api.runs.get(id), product)[1]
+            table = open_gains(api.store, stored)
+            rows = [table.row(time) for time in range(len(DUMPS))]
+            parts = table.bins, table.bandpass, table.directions
+            return stored.solving, ChainTable(table.intervals, rows.__getitem__, *parts)
+
+        return self._ask(read)
+
+    def _read_gains_or_chain(self, id: str) -> np.ndarray | ChainTable:
+        is_chain = self._ask(lambda api: gains_of(api.runs, api.runs.get(id))[1].chain)
+        return self._read_chain(id, None)[1] if is_chain else self._read_gains(id)
 
     def _read_gains(self, id: str) -> np.ndarray:
         """Return [dump, antenna] gains, which are NaN where flagged."""

@@ -12,18 +12,29 @@ from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
-from skyfacet.science.deconvolution.subpixel import FAINTEST
+from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
 
 FAINTEST_SOURCE = 5.0
 """The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
 
 _REACH = 3  # widths of the beam, where it is 1e-11
+_CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are separate sources
+_UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
+_RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
+_RINGING_REACH = 24  # pixels
+_SEEN_SCALES = 0.33, 0.41  # turns a pixel, between which the data give way to the Gaussian
+_POINT_LIKE = 0.02  # of its flux: a source that differs more from a point is left as it is
 
 
 def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
     """Sample the restoring beam on pixels of `pixel` radians, with a peak of 1 in the middle."""
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
-    north, west = np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel
+    return _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+
+
+def _gaussian(
+    beam: Beam, north: NDArray[np.float64], west: NDArray[np.float64]
+) -> NDArray[np.float64]:
     along = north * math.cos(beam.angle) - west * math.sin(beam.angle)
     across = north * math.sin(beam.angle) + west * math.cos(beam.angle)
     return np.exp(-HALF_POWER * ((along / beam.major) ** 2 + (across / beam.minor) ** 2))
@@ -33,7 +44,40 @@ def restore(scene: BoxImages, beam: Beam, pixel: float) -> Pixels:
     """Return a box's restored image in Jy/beam: the residual plus the model convolved with the
     beam.
     """
-    return _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
+    restored = _add_convolved(scene.residual.copy(), scene.model, beam_pixels(beam, pixel))
+    if beam.minor < _UNALIASED_BEAM * pixel:
+        for patch in bright_patches(scene.model, _RINGING_POINT * scene.noise):
+            _remove_ringing(restored, scene.model, patch, beam, pixel)
+    return restored
+
+
+def _remove_ringing(
+    restored: Pixels, model: Pixels, patch: Region, beam: Beam, pixel: float
+) -> None:
+    """Give a bright point the finest scales of a true Gaussian, in place.
+
+    Pixels cannot hold a point between them on those scales, which no baseline sees. A narrow beam
+    does see them, and would restore the point with a cross of ripples.
+    """
+    offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
+    window = [offsets + (side.start + side.stop) // 2 for side in patch]
+    components = np.pad(model[patch].astype(np.float64), (len(offsets) - len(model[patch])) // 2)
+    flux = components.sum()
+    if not flux > components.max() / 2:
+        return
+    y, x = (offsets @ components.sum(axis=axis) / flux for axis in (1, 0))
+    exact = flux * _gaussian(beam, (offsets[:, None] - y) * pixel, (offsets - x) * pixel)
+    error = exact - _add_convolved(np.zeros_like(exact), components, beam_pixels(beam, pixel))
+    passed = np.clip(
+        (_SEEN_SCALES[1] - np.abs(np.fft.fftfreq(len(offsets)))) / np.ptp(_SEEN_SCALES), 0, 1
+    )
+    seen = np.fft.ifft2(np.fft.fft2(error) * np.outer(passed, passed)).real
+    if np.abs(seen).max() < _POINT_LIKE * flux:
+        inside = [
+            (each >= 0) & (each < side) for each, side in zip(window, model.shape, strict=True)
+        ]
+        place = np.ix_(*(each[kept] for each, kept in zip(window, inside, strict=True)))
+        restored[place] += (error - seen)[np.ix_(*inside)]
 
 
 def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float) -> Pixels:
@@ -101,8 +145,7 @@ def find_sources(
     )
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
-    for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
-        own = islands[region] == label
+    for region, own in _deblended(islands, restored, noise):
         places = np.argwhere(own) + [side.start for side in region]
         components, heights = scene.model[region][own].astype(np.float64), restored[region][own]
         top = np.abs(heights).argmax()
@@ -119,6 +162,26 @@ def find_sources(
             index = np.nan if indices is None else indices[tuple(places[top])]
             found.append((*(middle + corner), flux, heights[top], width, index))
     return np.array(found, SOURCE)
+
+
+def _deblended(
+    islands: NDArray[np.integer], restored: Pixels, noise: float
+) -> Iterator[tuple[Region, NDArray[np.bool_]]]:
+    """Yield each source's region and its pixels there.
+
+    The kernels of bright points between pixels are wide, and may touch. So an island with several
+    bright cores is shared among them.
+    """
+    for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
+        own = islands[region] == label
+        heights = restored[region] * own
+        level = max(_CORE_LEVEL * heights.max(), FAINTEST * noise)
+        cores, count = scipy.ndimage.label(heights > level)
+        if count < 2:
+            yield region, own
+            continue
+        nearest = cores[*scipy.ndimage.distance_transform_edt(cores == 0, None, False, True)]
+        yield from ((region, own & (nearest == core)) for core in range(1, count + 1))
 
 
 def _centroid_weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:

@@ -55,13 +55,13 @@ def refit_bright_points(
     if bands.psfs.shape[-1] // 2 <= 2 * _REACH:
         return None
     fitter, change = _PointFitter(bands, noise), np.zeros_like(bands.terms)
-    for patch in _bright_patches(model, FAINTEST * noise):
+    for patch in bright_patches(model, FAINTEST * noise):
         if mask is None or mask[patch].all():
             change[:, *patch] = fitter.change(patch)
     return change if change.any() else None
 
 
-def _bright_patches(model: Floats, level: float) -> Iterator[Patch]:
+def bright_patches(model: Floats, level: float) -> Iterator[Patch]:
     """Yield disjoint patches of the model, each centred on a local peak above `level`."""
     inside = model[_REACH:-_REACH, _REACH:-_REACH]
     for y, x in (np.argwhere(inside > level) + _REACH).tolist():
