@@ -61,8 +61,8 @@ def _remove_ringing(
     """
     offsets = np.arange(-_RINGING_REACH, _RINGING_REACH + 1)
     window = [offsets + (side.start + side.stop) // 2 for side in patch]
-    components = np.pad(model[patch].astype(np.float64), (len(offsets) - len(model[patch])) // 2)
-    flux = components.sum()
+    components = np.pad(model[patch], (len(offsets) - len(model[patch])) // 2)
+    flux = components.sum(dtype=np.float64)
     if not flux > components.max() / 2:
         return
     y, x = (offsets @ components.sum(axis=axis) / flux for axis in (1, 0))
