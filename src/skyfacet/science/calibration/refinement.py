@@ -44,6 +44,7 @@ _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
 _DELAY_SIGMAS = 5.5
 _MAX_CHANGE_FOR_BANDPASS = 0.2
+_MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
@@ -403,7 +404,9 @@ def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> f
 
     pairs = [difference(each) for each in (rest, *others)]
     at_most = min(max(excess, noise / 4) for excess, noise in pairs)
-    at_least = pairs[0][0] - _SIGNIFICANT_SIGMAS * pairs[0][1]
+    at_least = 0.0
+    if rest[1].sum() > _MIN_REST * own[1].sum():
+        at_least = pairs[0][0] - _SIGNIFICANT_SIGMAS * pairs[0][1]
     return max(at_most, at_least) if at_most < math.inf else 0.0
 
 
