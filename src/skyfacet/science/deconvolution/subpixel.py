@@ -21,6 +21,7 @@ nothing."""
 _REACH = 7  # pixels to either side that a point is spread over
 _NEAREST = 3.0  # sigmas, of a point's flux times its offset: Hogbom does well with a nearer one
 _MAX_TRIALS = 60  # of a fit, since what is not a point need not converge
+_POINT_LIKE = 0.08  # of a patch: a source that a point fits worse than this is resolved
 _PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
 _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
 
@@ -91,7 +92,8 @@ class _PointFitter:
         fitted = np.outer(bands.from_bands @ ((alone * seen).sum(1) / (seen**2).sum(1)), point)
         offset = max(abs(y), abs(x))
         is_between = offset < 1 and offset * abs(flux) > _NEAREST * self._noise
-        is_better = self._size(alone - self._dirty(fitted)) < self._size(residuals)
+        allowed = min(self._size(residuals), _POINT_LIKE * self._size(alone))
+        is_better = self._size(alone - self._dirty(fitted)) < allowed
         return (fitted - terms).reshape(-1, side, side) * (is_between and is_better)
 
     def _place(self, pixels: Floats) -> Floats:
