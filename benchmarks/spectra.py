@@ -56,11 +56,8 @@ def measure(cycle: Cycle, rounds: int, check: bool) -> None:
                 sys.exit("An answer is wrong, so these times do not count.")
             costs[name].append((seconds, core_seconds))
     flat, spectral = (np.array([*map(median, zip(*x, strict=True))]) for x in costs.values())
-    print(
-        "NOTE the spectrum takes {:.2f} times the seconds, and {:.2f} times the core-seconds".format(
-            *spectral / flat
-        )
-    )
+    wall, cores = spectral / flat
+    print(f"NOTE the spectrum takes {wall:.2f} times the seconds, {cores:.2f} the core-seconds")
 
 
 def residual_pass(cycle: Cycle, terms: int, sub_bands: int) -> tuple[str, float, float]:

@@ -20,6 +20,7 @@ _COLUMNS = (
     "Name, Type, Ra, Dec, {fluxes}, SpectralIndex, LogarithmicSI, "
     "ReferenceFrequency='{frequency}', MajorAxis, MinorAxis, Orientation"
 )
+_ROWS_AT_ONCE = 64
 _DECIMALS = 12  # of a second: baselines across the Earth need all that double precision holds
 
 
@@ -71,25 +72,24 @@ def write_components(
         reference: If the model has a spectrum, its reference frequency in Hz. The pieces are then
             [term, y, x], and the later terms are listed as an ordinary polynomial.
     """
-    wcs, numbers, frequency = (
-        _celestial_wcs(geometry, pointing),
-        count(),
-        f"{reference:.17g}" if reference else f"{pointing.frequency:.10g}",
-    )
+    wcs, written = _celestial_wcs(geometry, pointing), 0
+    frequency = f"{reference:.17g}" if reference else f"{pointing.frequency:.10g}"
     fluxes, stokes_i = ("I", "") if pointing.stokes == "I" else (f"I, {pointing.stokes}", "0,")
+    ra, dec = (separator.join(["%s%02d", "%02d", f"%02d.%0{_DECIMALS}d"]) for separator in ":.")
     with atomic_output(path, replace=True) as draft, draft.open("w") as file:
         print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
         for top, left, pixels in pieces:
             terms = pixels if reference else pixels[None]
-            used = np.logical_or.reduce(terms != 0)
-            for row in np.flatnonzero(used.any(axis=1)):
-                columns = np.flatnonzero(used[row])
-                ras, decs = wcs.pixel_to_world_values(left + columns, top + row)
-                for ra, dec, own in zip(ras, decs, terms[:, row, columns].T, strict=True):
-                    place = f"{_sexagesimal(ra % 360, 240, ':')},{_sexagesimal(dec, 3600, '.')}"
-                    slopes = ",".join(f"{term:.9g}" for term in own[1:])
-                    spectrum = f"{stokes_i}{own[0]:.9g},[{slopes}],false,{frequency}"
-                    print(f"s0c{next(numbers)},POINT,{place},{spectrum},,,", file=file)
+            slopes = ",".join(["%.9g"] * (len(terms) - 1))
+            line = f"s0c%d,POINT,{ra},{dec},{stokes_i}%.9g,[{slopes}],false,{frequency},,,\n"
+            for first in range(0, terms.shape[1], _ROWS_AT_ONCE):
+                some = terms[:, first : first + _ROWS_AT_ONCE]
+                rows, columns = np.nonzero(some.any(axis=0))
+                ras, decs = wcs.pixel_to_world_values(left + columns, top + first + rows)
+                places = *_sexagesimal(ras % 360, 240), *_sexagesimal(decs, 3600)
+                values = (each.tolist() for each in (*places, *some[:, rows, columns]))
+                file.writelines(map(line.__mod__, zip(count(written), *values)))
+                written += len(rows)
 
 
 def _celestial_wcs(geometry: ImageGeometry, pointing: Pointing) -> WCS:
@@ -98,14 +98,14 @@ def _celestial_wcs(geometry: ImageGeometry, pointing: Pointing) -> WCS:
     return WCS({k: v for k, v in keywords.items() if k[-1] in "12" or k == "LONPOLE"})
 
 
-def _sexagesimal(degrees: float, seconds_per_degree: int, separator: str) -> str:
-    """Format an angle as hours or degrees, minutes and seconds.
+def _sexagesimal(degrees: NDArray[np.float64], seconds_per_degree: int) -> list[NDArray]:
+    """Split angles into signs, hours or degrees, minutes, seconds and decimals of a second.
 
-    The arithmetic is exact, so no digit is lost.
+    Whole degrees are taken apart first, so that rounding loses no digit that the angles have.
     """
-    numerator, denominator = abs(degrees).as_integer_ratio()
-    ticks = numerator * seconds_per_degree * 10**_DECIMALS // denominator
-    seconds, fraction = divmod(ticks, 10**_DECIMALS)
-    parts = seconds // 3600, seconds // 60 % 60, seconds % 60
-    whole = separator.join(f"{part:02d}" for part in parts)
-    return f"{'-' if degrees < 0 else ''}{whole}.{fraction:0{_DECIMALS}d}"
+    fractions, whole = np.modf(np.abs(degrees))
+    unit = seconds_per_degree * 10**_DECIMALS
+    ticks = whole.astype(np.int64) * unit + (fractions * unit).astype(np.int64)
+    seconds, decimals = np.divmod(ticks, 10**_DECIMALS)
+    signs = np.where(degrees < 0, "-", "")
+    return [signs, seconds // 3600, seconds // 60 % 60, seconds % 60, decimals]

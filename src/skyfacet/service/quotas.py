@@ -95,7 +95,7 @@ class StorageUsage:
         for model, claim in self._models.claims().items():
             if only in (None, claim.owner):
                 _, image = models.get(model, (claim, None))
-                size = sum(tile.size for tile in image.tiles if tile) if image else 0
+                size = sum(tile.size for tile in set(image.tiles) if tile) if image else 0
                 if stored and model in uploads:
                     size = max(size, self._models.uploaded_bytes(model))
                 usage[claim.owner] += Usage(size, record_bytes(image))

@@ -52,6 +52,7 @@ _CUT_OFF = 1.6  # full widths from its centre, where a Gaussian is drawn no furt
 _DEPTH_PER_PIXEL = 0.012  # a round leaves this much of a Gaussian's peak for each pixel of width,
 _SHALLOWEST = 0.2  # up to this much
 _PROGRESS, _MAX_STALLED_SWEEPS = 0.9, 2  # a sweep has stalled unless the peak falls this far
+_NEAR_ENOUGH = 3.0  # times the threshold, at which stalling counts as having reached it
 _ITERATIONS_AT_ONCE = 100_000  # a second or less, after which cleaning can be stopped
 
 
@@ -272,7 +273,7 @@ class ClarkCleaner:
             threshold was reached.
         """
         most, done, lowest, stalled = self._orders.iterations, 0, math.inf, 0
-        floors: list[float] = []
+        floors, failed = list[float](), False
         while done < most:
             check()
             heights = [self._heights(state) for state in self._states]
@@ -282,6 +283,7 @@ class ClarkCleaner:
             peak = max((x for x, floor in zip(peaks, floors, strict=True) if x > floor), default=0)
             stalled = stalled + 1 if peak > _PROGRESS * lowest else 0
             if not peak or peak > 2 * lowest or stalled == _MAX_STALLED_SWEEPS:
+                failed = peak > _NEAR_ENOUGH * self._deepest_gaussian
                 break
             level, before, lowest = self._depth * peak, done, min(lowest, peak)
             for place, state in enumerate(self._states):
@@ -292,7 +294,7 @@ class ClarkCleaner:
                 lowest = math.inf
             elif level <= floors[0]:
                 break
-        reached = done < most and max(floors) <= self._deepest_gaussian
+        reached = not failed and done < most and max(floors) <= self._deepest_gaussian
         found = np.zeros((len(self._spectrum), *self._shape), np.float32)
         for state in self._states:
             if state.fluxes.any():

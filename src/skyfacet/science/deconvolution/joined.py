@@ -154,11 +154,11 @@ class JoinedBoxImages(BoxImages):
             cleaner.add(-change, spectra.in_bands)
         found, iterations, reached = cleaner.run(check)
         found = np.tensordot(np.float32(spectra.from_bands @ spectra.basis), found, 1)
-        found, own, _ = self._own_part(found, iterations, iterations < orders.iterations, cleaning)
+        found, own, _ = self._own_part(found, iterations, reached, cleaning)
         if change is not None:
             found = found + change[:, *self.box.inner]
         own = max(own, int(found.any()))
-        if cleaning.multiscale:
+        if own and cleaning.multiscale:
             self._trim_wings(found, orders.noise)
         return found, own, reached
 
