@@ -27,7 +27,7 @@ AXES = 6
 
 Floats = NDArray[np.float64]
 
-_COUNTS = 7
+_COUNTS = 8
 _BLOCK = 2**16  # footprints converted at a time, so that a vast table needs little scratch
 _STEEPEST = 1e4
 
@@ -100,6 +100,11 @@ class UvBoundingBoxes:
     @property
     def chunks(self) -> NDArray[np.floating]:
         return self.counts[6]
+
+    @property
+    def groups(self) -> NDArray[np.floating]:
+        """The number of footprints in each box. Each is of one block of channels, if need be."""
+        return self.counts[7]
 
     @property
     def may_have_rays(self) -> NDArray[np.bool_]:
@@ -231,5 +236,6 @@ def _footprints_to_boxes(
     counts = rows * np.array([channels, np.ones_like(rows), *contents])
     lows, highs = [*low, inner, directions[0], slopes[0]], [*high, outer, directions[1], slopes[1]]
     return UvBoundingBoxes(
-        np.vstack([np.negative(lows), highs]), np.vstack([counts, rows * 0 + chunks])
+        np.vstack([np.negative(lows), highs]),
+        np.vstack([counts, rows * 0 + chunks, np.ones_like(rows)]),
     )

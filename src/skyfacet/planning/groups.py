@@ -52,12 +52,16 @@ class ChunkGroups:
     visibilities: int
 
     @classmethod
-    def merge(cls, image: ImageGeometry, pages: Iterable[NDArray[np.void]]) -> Self:
+    def merge(
+        cls, image: ImageGeometry, pages: Iterable[NDArray[np.void]], narrowing: float = 0
+    ) -> Self:
         """Merge an observation's neighbouring chunks into groups, from their footprints.
 
         Args:
             image: What they will be gridded for.
             pages: The chunks' footprints in order, in arrays of any length. None is kept.
+            narrowing: For a pass with a spectrum, by what factor a group's area must be smaller
+                than otherwise. Each group is then of one block of channels.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
@@ -66,7 +70,7 @@ class ChunkGroups:
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
             order = starts = np.arange(len(batch))
             if max_size > 1:
-                order, starts = _group_neighbours(image, batch, max_size)
+                order, starts = _group_neighbours(image, batch, max_size, narrowing)
             footprints.append(_merged(batch.take(order), starts) if max_size > 1 else batch)
             sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
             chunks.append((count + order).astype(np.uint32))
@@ -120,12 +124,16 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
 
 
 def _group_neighbours(
-    image: ImageGeometry, footprints: NDArray[np.void], max_size: int
+    image: ImageGeometry, footprints: NDArray[np.void], max_size: int, narrowing: float
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""
     keys = curve_keys(image, footprints)
-    order = np.argsort(keys, kind="stable")
-    firsts = np.flatnonzero(np.diff(keys[order] >> 3 * _GROUP_BITS, prepend=-1))
+    places = keys >> 3 * _GROUP_BITS
+    # Blocks of channels are told apart by their fractional widths, as footprints have no hertz.
+    blocks = footprints["span"] * bool(narrowing)
+    order = np.lexsort((keys, blocks, places)) if narrowing else np.argsort(keys, kind="stable")
+    differs = np.diff(places[order], prepend=-1) != 0
+    firsts = np.flatnonzero(differs | (np.diff(blocks[order], prepend=0) != 0))
     ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))
     starts = np.flatnonzero(ranks % max_size == 0)
     cells = np.ones(len(starts))
@@ -133,7 +141,9 @@ def _group_neighbours(
         low = np.minimum.reduceat(footprints["low"][order, axis], starts)
         high = np.maximum.reduceat(footprints["high"][order, axis], starts)
         cells *= (high - low.astype(float)) * image.size * image.pixel
-    alone = (cells > _MAX_MERGED_CELLS).repeat(np.diff(starts, append=len(keys)))
+    alone = (cells * max(narrowing, 1) > _MAX_MERGED_CELLS).repeat(
+        np.diff(starts, append=len(keys))
+    )
     return order, np.flatnonzero(alone | (ranks % max_size == 0))
 
 

@@ -18,7 +18,7 @@ from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, c
 from skyfacet.science.calibration.outside import SAMPLE, SAMPLES
 from skyfacet.science.weighting import factors
 from skyfacet.transform.facets import BLOCK_POINTS
-from skyfacet.transform.layout import PADDED_QUANTA, Layout, fast_size
+from skyfacet.transform.layout import PADDED_QUANTA, Faceting, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
 from skyfacet.transform.rows import max_joined_samples
 from skyfacet.transform.towers import largest_tower, scratch_bytes
@@ -192,13 +192,22 @@ def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
     """Return the bytes of one facet with `slots` spectra for each sub-band, and for each term of
     its model if the pass subtracts.
     """
-    spare = pixel_bytes(layout) // 2  # for the copy that is being saved or loaded
-    plane = spare + slots * spectrum_bytes(layout)
+    planes = planes_bytes(layout, duties, slots * spectrum_bytes(layout))
+    return planes + shard_bytes(layout, duties)
+
+
+def planes_bytes(faceting: Faceting, duties: ExtraPassWork, spectra: int | None = None) -> int:
+    """Return the bytes of a facet's sub-bands and terms, given those of each one's `spectra`.
+
+    By default those are two w-planes of the whole grid, of which half is used.
+    """
+    spare = 8 * faceting.facet_size**2  # for the copy that is being saved or loaded
+    plane = spare + (16 * faceting.padded_size**2 if spectra is None else spectra)
     sums = duties.sub_bands * (plane + spare) if duties.imaging else spare
     sums += (duties.sub_bands > 1) * 2 * spare  # for the whole band's mean
     model = duties.subtracting * duties.terms * plane
-    kept = duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * layout.facet_size**2
-    return sums + model + kept + shard_bytes(layout, duties)
+    kept = duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * faceting.facet_size**2
+    return sums + model + kept
 
 
 def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: int) -> bool:
@@ -254,11 +263,6 @@ def solver_bytes(duties: ExtraPassWork) -> int:
         old = min(chain.table_bytes, 2 * solutions * chain_dtype(chain.directions).itemsize)
         refining = _INTERVALS + max(fitting, searching) + old
     return max(solving, refining)
-
-
-def pixel_bytes(layout: Layout) -> int:
-    """Return the bytes of a facet's pixels, with the copy that is being saved or loaded."""
-    return 2 * 8 * layout.facet_size**2
 
 
 def overhead_bytes(credit: int) -> int:

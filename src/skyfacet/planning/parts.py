@@ -72,7 +72,7 @@ def plan_with_parts(
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
     """
-    numbering, spare = _PartNumbering(), _resources_left(options.duties, resources)
+    numbering = _PartNumbering()
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
@@ -84,7 +84,10 @@ def plan_with_parts(
         for batch in batches([whole] if isinstance(whole, np.ndarray) else whole):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
-            split = SplitChunks.cut(found, sampling, lambda f: too_large(f, image, spare), first)
+            spare = _resources_left(options.duties, resources, float(found["span"].max()))
+            split = SplitChunks.cut(
+                found, sampling, partial(too_large, image=image, resources=spare), first
+            )
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
@@ -96,12 +99,14 @@ def plan_with_parts(
     return numbering.joined().named_in(plan)
 
 
-def _resources_left(duties: ExtraPassWork, resources: WorkerResources) -> WorkerResources:
+def _resources_left(
+    duties: ExtraPassWork, resources: WorkerResources, span: float
+) -> WorkerResources:
     """Return the resources less the gridders' memory that weighting, subtracting, gains or a
-    spectrum will use.
+    spectrum will use. `span` is the widest chunk's, as a share of its highest frequency.
     """
     share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
-    share = 1 - (1 - share) / max(duties.sub_bands, duties.terms)
+    share = 1 - (1 - share) / max(duties.image_sets(span), duties.stores / 2)
     room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
     return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
-from skyfacet.planning.boxes import AXES, SLAB, UvBoundingBoxes, chunk_boxes
+from skyfacet.planning.boxes import AXES, SLAB, Floats, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
 from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import ChunkGroups, curve_keys
@@ -32,6 +32,8 @@ _MAX_CUTS = 3
 _MAX_REFOLDING = 10  # times the rest of the pass
 _LONG_REFOLDING = 600  # seconds
 _WORTH_RECUTTING = 0.98
+_USUAL_GRIDDER = 4096 * MIB  # for which groups of chunks are sized
+_NEARLY_LEAST = 1.1  # times the least memory that any facets need
 _SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than it could save
 
 # Shares of what a gridder has to work in.
@@ -63,9 +65,11 @@ def make_plan(
     Raises:
         BadInputError: If it cannot fit in that memory. The message says how much would do.
     """
-    groups = ChunkGroups.merge(
-        image, [footprints] if isinstance(footprints, np.ndarray) else footprints
-    )
+    pages = [footprints] if isinstance(footprints, np.ndarray) else footprints
+    narrowing = 0.0
+    if options.duties.stores > 1:
+        narrowing = options.duties.image_sets(0.0) * _USUAL_GRIDDER / resources.gridder_memory
+    groups = ChunkGroups.merge(image, pages, narrowing)
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
     fit = partial(_nearest_fit, image, groups, options)
@@ -115,7 +119,7 @@ def _nearest_fit(
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
-    for faceting in candidate_facetings(image, resources, options):
+    for faceting in _with_room_for_planes(image, resources, options):
         plan = _plan_on(faceting, groups, options, resources)
         if _memory_overrun(plan, resources) <= 1:
             return plan
@@ -124,6 +128,25 @@ def _nearest_fit(
         best = plan
     assert best
     return best
+
+
+def _with_room_for_planes(
+    image: ImageGeometry, resources: WorkerResources, options: PlanOptions
+) -> list[Faceting]:
+    """List the ways to cut facets, from the first whose sub-bands and terms fit comfortably.
+
+    A facet holds all its planes, so a spectrum is shared among more workers by smaller facets.
+    """
+    found, duties = list(candidate_facetings(image, resources, options)), options.duties
+    if duties.sub_bands == duties.terms == 1:
+        return found
+    room = memory.COMFORTABLE_SHARE * (memory.SLACK * resources.facet_memory - memory.PROCESS_BYTES)
+    needs = [
+        math.ceil(each.facet_count / resources.facet_workers) * memory.planes_bytes(each, duties)
+        for each in found
+    ]
+    enough = max(room, _NEARLY_LEAST * min(needs))
+    return found[next(place for place, need in enumerate(needs) if need <= enough) :]
 
 
 def _plan_on(
@@ -206,10 +229,10 @@ class _LayoutSearch:
         # With few channels, a row's coordinates take more memory than its samples.
         # Each sub-band has a geometry and subgrid images of its own, and so has a model.
         bands = self._duties.sub_bands
-        geometries = self._duties.sub_bands_reached(float(groups.footprints["span"].max()))
-        geometries += bands > 1 and self._duties.subtracting
+        self._reached = self._duties.sub_bands_reached(float(groups.footprints["span"].max()))
+        geometries = self._reached + (bands > 1 and self._duties.subtracting)
         self._row_copies = 1 + memory.GEOMETRY_SHARE * (geometries - 1)
-        self._model_images = self._duties.subtracting * self._duties.terms / bands
+        self._model_terms = self._duties.subtracting * self._duties.terms
         rows = self._row_copies * memory.row_bytes(chunks).sum()
         samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
         samples *= self._duties.stores
@@ -236,9 +259,10 @@ class _LayoutSearch:
             self._chunks,
             gridders,
             budget.rows / self._row_copies,
-            budget.images / self._duties.sub_bands,
-            math.ceil(self._terms / self._duties.sub_bands),
+            budget.images,
+            self._terms,
             self._by_planes(layout),
+            self._sub_bands_of,
         ).cut(UnitPartition.whole(len(self._chunks)))
 
     def best(self, units: UnitPartition) -> tuple[tuple[float, ...], Layout]:
@@ -247,7 +271,7 @@ class _LayoutSearch:
     def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
-        each = each * self._duties.sub_bands
+        model_images, each = self._model_terms * each.max(), each * self._sub_bands_of(boxes)
         images = math.ceil((each + terms).max())
         credit = memory.credit_bytes(layout, each.max(), terms.max())
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
@@ -257,9 +281,7 @@ class _LayoutSearch:
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
 
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        working += int(
-            self._row_copies * memory.row_bytes(boxes).max() + self._model_images * images
-        )
+        working += int(self._row_copies * memory.row_bytes(boxes).max() + model_images)
         spare = self._room - working - 2 * images
         spare -= memory.joined_bytes(max(spare, 0))
         spare = min(max(spare, self._min_samples), self._max_samples)
@@ -360,12 +382,14 @@ class _LayoutSearch:
     def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
         # Units must leave room for the largest chunk, which cannot be divided.
-        lone_chunk = memory.image_bytes(layout, self._widest).max() * self._duties.sub_bands
+        lone_chunk = (
+            memory.image_bytes(layout, self._widest) * self._sub_bands_of(self._widest)
+        ).max()
         lone_chunk += float(self._chunks.rows.max()) * self._terms if self._terms else 0
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         credit = memory.credit_bytes(layout, images, images if self._terms else 0)
         taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        taken += (2 + self._model_images) * images
+        taken += (2 + self._model_terms / self._reached) * images
         taken += memory.joined_bytes(self._min_samples)
         least = self._min_samples + max(self._min_rows, self._room / 32)
         rest = max(self._room - taken - least, 0)
@@ -375,6 +399,10 @@ class _LayoutSearch:
         return _UnitMemoryBudget(
             least + rest - samples, images, model, (taken + least) / self._room
         )
+
+    def _sub_bands_of(self, units: UvBoundingBoxes) -> Floats:
+        """Return the most sub-bands that each unit can have subgrid images for."""
+        return np.minimum(self._duties.sub_bands, units.groups * float(self._reached))
 
     def _cost_model(self, layout: Layout, sample_bytes: float) -> CostModel:
         return CostModel(layout, sample_bytes / self._duties.stores, self._duties.lattice_copies)

@@ -15,6 +15,8 @@ from skyfacet.science.calibration.gain_sums import interval_bytes
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
+_SMALL_FACETS = 1.3
+
 
 @dataclass(frozen=True)
 class WorkerResources:
@@ -87,6 +89,15 @@ class ExtraPassWork:
         if span >= self.sub_bands * self.sub_band_span:
             return self.sub_bands
         return min(self.sub_bands, int(span / self.sub_band_span) + 2)
+
+    def image_sets(self, span: float) -> float:
+        """Return how many times a plain residual's subgrid images a chunk of this span needs.
+
+        That has three sets of them: two units' and the model's. Sub-bands also bring smaller
+        facets, which widen every subgrid.
+        """
+        sets = (2 * self.sub_bands_reached(span) + self.terms) / 3
+        return sets * (_SMALL_FACETS if self.sub_bands > 1 else 1)
 
     @property
     def stores(self) -> int:

@@ -5,6 +5,7 @@ where data are sparse and next to nothing where they are dense. So sparse region
 units, which are handed out first, and dense ones are cut small, to even out the end of a pass.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
@@ -111,6 +112,7 @@ class WorkUnitCutter:
         image_bytes: The same for its subgrid images, with its terms for gains.
         term_bytes: What each row adds to those terms.
         by_planes: Whether units must go in the order of their w-planes.
+        sub_bands: Gives how many sub-bands each unit may have subgrid images for.
     """
 
     costs: CostModel
@@ -120,6 +122,7 @@ class WorkUnitCutter:
     image_bytes: float
     term_bytes: int
     by_planes: bool
+    sub_bands: Callable[[UvBoundingBoxes], Floats | int] = lambda _: 1
 
     def cut(self, start: UnitPartition) -> UnitPartition:
         """Cut these units further, and put them in the order to hand them out."""
@@ -149,7 +152,8 @@ class WorkUnitCutter:
         return self._order_and_balance(UnitPartition.joined(finished))
 
     def _outbox_bytes(self, units: UvBoundingBoxes) -> Floats:
-        return memory.image_bytes(self.costs.layout, units) + units.rows * float(self.term_bytes)
+        images = memory.image_bytes(self.costs.layout, units) * self.sub_bands(units)
+        return images + units.rows * float(self.term_bytes)
 
     def _too_large(self, units: UvBoundingBoxes) -> NDArray[np.bool_]:
         tiles = ((units.spans[:2] + 2 * MARGIN_CELLS) / TILE + 2).prod(axis=0)
