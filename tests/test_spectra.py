@@ -125,7 +125,7 @@ def test_the_restored_images_and_indices_are_those_of_the_true_sky(client, clean
     assert np.isnan(indices).mean() > 0.9
     catalogue = QTable.read(folder / "sky-catalogue.ecsv")
     offsets = np.hypot(*(np.subtract.outer(sources[x], np.asarray(catalogue[x])) for x in "yx"))
-    assert offsets.min(axis=1).max() < 0.1
+    assert offsets.min(axis=1).max() < 0.02 and not catalogue["resolved"].any()
     listed = np.asarray(catalogue["spectral_index"])[offsets.argmin(axis=1)]
     assert listed == pytest.approx(sources["index"], abs=0.03)
 

@@ -4,11 +4,13 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
-from skyfacet.data.parts import ChunkPart
+from skyfacet.data.parts import ChunkPart, chunk_index
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import Plan, PlanOptions, WorkerResources, parts
+from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, parts
+from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
+from skyfacet.simulate import Simulation
 from tests.support.encoded_chunks import labelled, noise_chunk
 
 GIB = 2**30
@@ -106,3 +108,21 @@ def test_an_observation_with_too_many_parts_is_told_to_regroup(monkeypatch):
     monkeypatch.setattr(parts, "MAX_PARTS", 50)
     with pytest.raises(BadInputError, match="skyfacet regroup"):
         plan_for(*pushed(262, 1000, count=3))
+
+
+def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_smaller_facets() -> None:
+    simulation = Simulation("karoo", 1, dumps=1)
+    middle, width = simulation.pointing.frequency, simulation.pointing.bandwidth
+    edges = middle + width * np.linspace(-0.5, 0.5, 9)
+    duties = ExtraPassWork(weighting=True, subtracting=True, keeping=True).with_spectrum(4, edges)
+    nodes = WorkerResources(4000, 500, gridder_memory=8 * GIB, facet_memory=16 * GIB)
+
+    def sampling(member):
+        whole = simulation.sampling(chunk_index(member))
+        return member.sampling(whole) if isinstance(member, ChunkPart) else whole
+
+    options = PlanOptions(duties=duties)
+    plan = plan_with_parts(simulation.image, simulation.footprints(), nodes, options, sampling)
+    assert 64 < plan.layout.facet_count <= 500 and plan.slots >= 2
+    assert plan.gridder_bytes < nodes.gridder_memory
+    assert for_cleaning(plan, nodes, True, 0, (8, 4)).facet_worker_bytes < nodes.facet_memory

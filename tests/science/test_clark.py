@@ -54,8 +54,10 @@ def two_points() -> np.ndarray:
 @pytest.mark.parametrize("multiscale", [False, True])
 def test_each_point_gets_its_own_spectrum(multiscale: bool) -> None:
     sky = two_points()
-    orders = replace(ORDERS, mask_level=5e-4)
-    found, _, reached = clean(box_with(sky, 0 * sky), Cleaning(multiscale=multiscale), orders)
+    orders, found = replace(ORDERS, mask_level=5e-4), 0 * sky
+    for _ in range(4 if multiscale else 1):  # a round stops early if a Gaussian stands out
+        change, _, reached = clean(box_with(sky, found), Cleaning(multiscale=multiscale), orders)
+        found = found + change
     assert reached and np.abs(np.tensordot(SPECTRA.in_bands, found - sky, 1)).max() < 2e-3
 
 

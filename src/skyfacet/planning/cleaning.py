@@ -15,7 +15,7 @@ MIN_FACET = 128
 
 _LIBRARY_BYTES = 100 * memory.MIB  # radler and astropy
 _BOX_PIXEL_BYTES = {False: 80, True: 270}  # by multiscale; radler's own are 44 and 235
-_BAND_PIXEL_BYTES = {False: 50, True: 100}  # more, for each sub-band that is joined
+_JOINED_PIXEL_BYTES = 32  # for each term and one more; 20 to 24 were measured
 
 
 def for_cleaning(
@@ -35,13 +35,15 @@ def for_cleaning(
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
     facet += 8 * side**2  # the tiles of residual and model that are kept between steps
-    bands, terms = (0, 0) if planes == (1, 1) else planes
-    facet += (
-        4 * (bands + 2 * terms) * min(size, side + 2 * MARGIN) ** 2 + 4 * (bands + terms) * side**2
-    )
-    facet += 8 * bands * widest_box(side, size) ** 2  # their PSFs
-    pixel_bytes = _BOX_PIXEL_BYTES[multiscale] + bands * _BAND_PIXEL_BYTES[multiscale] + 20 * terms
-    box = pixel_bytes * widest_box(side, size) ** 2
+    widest, (bands, terms) = widest_box(side, size), planes
+    box = _BOX_PIXEL_BYTES[multiscale] * widest**2
+    if planes != (1, 1):
+        facet += 4 * (bands + 2 * terms) * min(size, side + 2 * MARGIN) ** 2
+        facet += 4 * (bands + terms) * side**2
+    if bands > 1:  # a box is then padded for its FFTs, and each facet prepares the PSFs
+        padded = (widest + min(widest, MARGIN)) ** 2
+        facet += 8 * (bands + 1) * widest**2 + (4 * bands + 8) * padded
+        box = _JOINED_PIXEL_BYTES * (terms + 1) * padded
     each = math.ceil(layout.facet_count / resources.facet_workers)
     fixed = memory.PROCESS_BYTES + _LIBRARY_BYTES + each * facet
     room = memory.SLACK * resources.facet_memory - fixed

@@ -78,16 +78,17 @@ def plan_with_parts(
         own_weights = (lambda number: weights(member(number))) if weights else None
         return trim_outlier_rows(image, found, lambda i: sampling(member(i)), own_weights)
 
+    def judge_for(batch: NDArray[np.void]) -> TooLarge:
+        spare = _resources_left(options.duties, resources, float(batch["span"].max()))
+        return lambda found: too_large(found, image, spare)
+
     def members() -> Iterator[NDArray[np.void]]:
         """Yield every chunk's footprint or its leading part's, and then those of the others."""
         others = []
         for batch in batches([whole] if isinstance(whole, np.ndarray) else whole):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
-            spare = _resources_left(options.duties, resources, float(found["span"].max()))
-            split = SplitChunks.cut(
-                found, sampling, partial(too_large, image=image, resources=spare), first
-            )
+            split = SplitChunks.cut(found, sampling, judge_for(found), first)
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
