@@ -49,8 +49,8 @@ def test_corrected_fluxes_indices_and_the_catalogue_are_those_of_the_true_sky(tm
     catalogue = QTable.read(tmp_path / "sky-catalogue.ecsv")
     assert np.count_nonzero(catalogue["flux"].value > 20 * truth.thermal) == len(sources)
     for name, true, tolerance in (
-        ("x", sources["x"], {"abs": 0.2}),
-        ("y", sources["y"], {"abs": 0.2}),
+        ("x", sources["x"], {"abs": 0.1}),
+        ("y", sources["y"], {"abs": 0.1}),
         ("flux", apparent, {"rel": 0.02}),
         ("flux_pb", truth.fluxes, {"rel": 0.02}),
         ("spectral_index_pb", sources["index"], {"abs": 0.06}),

@@ -435,7 +435,7 @@ class SelfcalPlanRequest(RequestBody):
         default=None,
         ge=1,
         le=10_000,
-        description="Plan for so many nodes, each with 4 GiB for a core and 8 GiB more.",
+        description="Plan for so many nodes, each with 8 GiB for a core and 16 GiB more.",
     )
     cores_per_node: int = Field(default=8, ge=1, le=1024, description="Of those nodes.")
     terabytes: float | None = Field(

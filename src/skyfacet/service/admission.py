@@ -127,7 +127,7 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     """Plan a self-calibration without running it, and estimate its memory, reads and time."""
     new, nodes = request.run, request.nodes
     if nodes:
-        resources = WorkerResources(nodes * request.cores_per_node, nodes, 4 * _GIB, 8 * _GIB)
+        resources = WorkerResources(nodes * request.cores_per_node, nodes, 8 * _GIB, 16 * _GIB)
     else:
         resources = _resources(_known_nodes(context))
 

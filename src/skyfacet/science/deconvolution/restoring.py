@@ -18,6 +18,8 @@ FAINTEST_SOURCE = 5.0
 """The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
 
 _REACH = 3  # widths of the beam, where it is 1e-11
+_FITS_AT_ONCE = 8192  # pixels
+_POINT_EXCESS = 0.3  # of a flux over its peak, below which a source is nearly a point
 _CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are separate sources
 _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
@@ -101,7 +103,9 @@ def index_map(
         brightness = scene.residuals[:, bright] + spectra.in_bands @ terms
         frequencies = np.array([band.frequency for band in spectra.bands])
         reference = spectra.terms.reference
-        out[bright] = spectral_indices(brightness, frequencies, spectra.shares, reference, noise)
+        blocks = np.array_split(brightness, math.ceil(bright.sum() / _FITS_AT_ONCE), axis=1)
+        fit = frequencies, spectra.shares, reference, noise
+        out[bright] = np.concatenate([spectral_indices(block, *fit) for block in blocks])
     return out
 
 
@@ -159,6 +163,11 @@ def find_sources(
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
             width = math.sqrt(2 * HALF_POWER * max(variance, 0))
+            # A bright point between pixels is spread widely, and its centroid is poor.
+            excess = max(flux / heights[top] - 1, 0)
+            if abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS:
+                middle = _peak_between_pixels(restored, places[top], middle)
+                width = min(width, scene.beam * math.sqrt(excess))
             index = np.nan if indices is None else indices[tuple(places[top])]
             found.append((*(middle + corner), flux, heights[top], width, index))
     return np.array(found, SOURCE)
@@ -182,6 +191,22 @@ def _deblended(
             continue
         nearest = cores[*scipy.ndimage.distance_transform_edt(cores == 0, None, False, True)]
         yield from ((region, own & (nearest == core)) for core in range(1, count + 1))
+
+
+def _peak_between_pixels(
+    restored: Pixels, top: NDArray[np.intp], otherwise: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the centre of the Gaussian that passes through a peak and its neighbours, if any."""
+    y, x = top
+    patch = restored[max(y - 1, 0) : y + 2, max(x - 1, 0) : x + 2] / restored[y, x]
+    if patch.shape != (3, 3) or patch.min() <= 0:
+        return otherwise
+    logs = np.log(patch, dtype=float)
+    slopes = np.array([logs[2, 1] - logs[0, 1], logs[1, 2] - logs[1, 0]]) / 2
+    twist = (logs[2, 2] - logs[2, 0] - logs[0, 2] + logs[0, 0]) / 4
+    curvature = [[logs[2, 1] + logs[0, 1], twist], [twist, logs[1, 2] + logs[1, 0]]]
+    step = np.linalg.lstsq(curvature, slopes)[0]
+    return top - step if np.abs(step).max() < 1 else otherwise
 
 
 def _centroid_weights(components: NDArray[np.float64], noise: float) -> NDArray[np.float64]:
