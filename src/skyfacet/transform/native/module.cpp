@@ -41,6 +41,8 @@ Vector in_register(Vector value) {
   asm("" : "+w"(value));
 #elif defined(__x86_64__)
   asm("" : "+x"(value));
+#else
+  value = rounded(value);
 #endif
   return value;
 }
@@ -130,7 +132,7 @@ struct Rays {
     require(table.itemsize() == sizeof(Ray) && table.flags() & py::array::c_style, "not a table of rays");
     for (const Ray& ray : *this)
       require(-(1 << 23) < ray.first && ray.first < ray.stop && ray.stop < 1 << 23 && TILE <= ray.density &&
-                  ray.density <= MAX_DENSITY && std::abs(ray.across) <= 3 && std::abs(ray.up) <= 3,
+                  ray.density <= MAX_DENSITY && std::abs(ray.across) <= 2.4 && std::abs(ray.up) <= 3,
               "a ray is out of range");
   }
 
