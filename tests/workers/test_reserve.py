@@ -3,6 +3,7 @@ import multiprocessing
 import psutil
 import pytest
 
+from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import MIB
 from skyfacet.transform.towers import scratch_bytes
 from skyfacet.workers import reserve
@@ -11,7 +12,8 @@ from tests.support.samples import Samples, band, geometry
 
 def residents(cap: int, idle: bool) -> tuple[int, int, int]:
     """The growth of a new process when it rests, when a small job comes, and after a large one."""
-    layout = Samples.scattered(geometry(64, 5), 50, band(2)).plan().layout
+    options = PlanOptions(supports=(10, 8))  # the coarsest grid, so that its scratch is small
+    layout = Samples.scattered(geometry(64, 5), 50, band(2)).plan(options).layout
     assert scratch_bytes(layout) < 16 * MIB
     process, kept = psutil.Process(), reserve.GridderMemoryReserve(cap)
     start = process.memory_info().rss

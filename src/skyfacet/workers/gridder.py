@@ -155,9 +155,10 @@ class Gridder(WorkerActor[_State]):
         # So that the job's peak is its own. An abandoned attempt may hold the core for long, but
         # restoring the reserve stops after the step that it is in.
         with self._restoring:
-            if not self._jobs and self._core.acquire(timeout=0.1):
-                self._reserve.workspace(job.layout, job.sample_bytes)
-                self._core.release()
+            pass  # not held below, since a second restoring may take the core and then wait for it
+        if not self._jobs and self._core.acquire(timeout=0.1):
+            self._reserve.workspace(job.layout, job.sample_bytes)
+            self._core.release()
         # A rewrite reads its input once, and later passes read what it has written.
         reader = CountingReader(None if isinstance(job.operation, Rewrite) else self._chunk_cache)
         source = open_source(self._store, job.observation, reader)
