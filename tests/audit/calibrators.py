@@ -32,6 +32,8 @@ class Calibrator(Astronomer):
     def work(self) -> None:
         trunk, branch = runs = [f"c{self._seed}-{number}" for number in (0, 1)]
         request = self._invert() | {"kind": "selfcal"}
+        if self._seed % 3 == 2:
+            request["strategy"] = {"outliers": 0}
         self.submit(trunk, request | self._cycles())
         followers = [self._team.spawn(self._follow, trunk, [])]
         while not _has_passed_cycle_2(self._insist("GET", f"/runs/{trunk}")["answer"]):
@@ -50,12 +52,13 @@ class Calibrator(Astronomer):
         return {"kind": "invert", "image": IMAGE, "weighting": self._dice.choice(WEIGHTINGS)}
 
     def _cycles(self) -> Line:
-        """The defaults; or cycles that are slow, one of them on all the data; or that go back."""
+        """The defaults; or slow cycles, one of them on all the data; or plain ones that go back."""
         cycles = list(map(asdict, default_cycles()))
         if self._seed % 3 == 1:
             cycles[1]["cleaning"]["mgain"] = 0.5
             cycles[self._dice.randrange(3)]["thin"] = False
         if self._seed % 3 == 2:
+            cycles = [cycle | {"refined": False} for cycle in cycles]
             cycles[2]["calibration"]["min_snr"], cycles[2]["adaptive"] = 1e9, False
         return {"cycles": cycles} if self._seed % 3 else {}
 

@@ -1,14 +1,50 @@
 """The data that a request names, and the images that the documents make of them."""
 
 from fractions import Fraction
+from typing import NamedTuple
 
 import numpy as np
 
+from skyfacet.science.calibration.outliers import find_outliers
 from tests.audit import long_nights, nights
+from tests.audit.chains import Chain
+from tests.audit.sky import REFERENCE
 from tests.audit.users import Line
 
-Table = tuple[Line, np.ndarray]
-"""What was solved for, and [band, time, antenna] gains that are NaN where flagged."""
+_DOUBT = 1e-4
+"""A residual as near as this to the threshold of outliers may fall on either side of it."""
+
+
+class Table(NamedTuple):
+    solving: Line
+    gains: np.ndarray  # [band, time, antenna], NaN where flagged; of a chain, only the first term
+    chain: Chain | None
+    tiles: list[bytes]
+
+
+class Model(NamedTuple):
+    sources: nights.Sources
+    reference: float = REFERENCE
+
+    def predicted(self, samples: nights.Samples, size: int) -> np.ndarray:
+        return nights.predicted(samples, self.sources, size, self.reference)
+
+
+class Outliers(NamedTuple):
+    of_gains: np.ndarray
+    of_images: np.ndarray
+    doubtful: np.ndarray
+
+
+class Pixels(NamedTuple):
+    right: np.ndarray
+    scale: np.ndarray  # what the error is relative to: the model's image, if that is larger
+    doubt: float  # the most that doubtful outliers could change a pixel
+
+    def beside(self, out: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Two arrays whose relative difference is the error of `out`."""
+        misses = out - self.right
+        return self.scale + misses - misses.clip(-self.doubt, self.doubt), self.scale
 
 
 class Data:
@@ -23,33 +59,71 @@ class Data:
         self.samples = nights.selected(self.everything, request.get("selection", {}))
         self.bands = nights.sub_bands(self.samples, request.get("channels_out", 1))
         self._weighting = request.get("weighting", {})
+        self.shifted = "centre" in request.get("selection", {})
+        selfcal = request["kind"] == "selfcal"
+        self.outliers = request.get("strategy", {}).get("outliers", 3.6) if selfcal else 0
         weight = float(Fraction(thinned["accepted"]["exact_weight_sum"])) if thinned else 0
         self._thinned = long_nights.thinned_chunks(self.seed, weight) if thinned else []
 
     def is_read(self, samples: nights.Samples, step: Line) -> np.ndarray:
         return np.isin(samples["chunk"], self._thinned) | (not step["thin"])
 
-    def image(
+    def images(
         self,
         bands: list[nights.Samples],
         step: Line,
-        model: nights.Sources,
+        model: Model,
         table: Table | None,
         y: np.ndarray,
         x: np.ndarray,
-    ) -> tuple[np.ndarray, np.ndarray]:
-        """The right pixels, and those that the error is relative to: the model's, if larger.
+        spans: list[tuple[float, float]],
+    ) -> list[Pixels]:
+        """The image of each span of frequencies.
 
-        Thinned data keep the weights that they have among all the data.
+        Thinned data and sub-bands keep the weights that they have among all the data.
         """
         weights = np.concatenate([nights.weights(b, self._weighting, self.size) for b in bands])
         read = self.is_read(samples := np.concatenate(bands), step)
         samples, weights = samples[read], weights[read]
-        values, subtracted = samples["value"], nights.predicted(samples, model, self.size)
+        values, subtracted = samples["value"], model.predicted(samples, self.size)
         if table:
-            places, gains = nights.intervals(samples, table[0]["intervals"]), table[1]
-            values = values / (gains[*places, samples["p"]] * gains[*places, samples["q"]].conj())
-        terms = [values - subtracted, subtracted]
-        terms = np.array([np.ones(len(samples))] if step["kind"] == "psf" else terms)
-        images = nights.image_sums(samples, terms * weights, self.size, y, x) / weights.sum()
-        return images[0], max(images, key=np.linalg.norm)
+            places, gains = nights.intervals(samples, table.solving["intervals"]), table.gains
+            errors = gains[*places, samples["p"]] * gains[*places, samples["q"]].conj()
+            weights *= ~np.isnan(errors)
+            values = (
+                table.chain.corrected(samples)
+                if table.chain
+                else values / np.nan_to_num(errors, nan=1)
+            )
+        residuals, doubts = values - subtracted, np.zeros(len(samples))
+        if self.outliers and step["kind"] != "psf":
+            known = subtracted if step["name"] != "dirty" else None
+            outliers = self.find_outliers(samples, residuals, known)
+            residuals, doubts = residuals * ~outliers.of_images, abs(residuals) * outliers.doubtful
+        terms = np.array([residuals**0] if step["kind"] == "psf" else [residuals, subtracted])
+        fringes, found = nights.fringes(samples, self.size, y, x).conj(), []
+        for low, high in spans:
+            own = weights * (low <= samples["frequency"]) * (samples["frequency"] <= high)
+            own /= own.sum() or 1
+            images = (terms * own @ fringes).real
+            found.append(Pixels(images[0], max(images, key=np.linalg.norm), doubts @ own))
+        return found
+
+    def find_outliers(
+        self, samples: nights.Samples, residuals: np.ndarray, model: np.ndarray | None
+    ) -> Outliers:
+        """By the product's own rule, applied to the audit's residuals of each whole chunk."""
+        assert self.long
+        shape, found = (-1, *long_nights.night(self.seed)[0].shape), []
+        chunks, residuals = samples.reshape(shape), residuals.reshape(shape)
+        models = [None] * len(chunks) if model is None else model.reshape(shape)
+        for factor in (1, 1 - _DOUBT, 1 + _DOUBT):
+            each = [
+                find_outliers(
+                    own, chunk["weight"], sky, chunk["metres"][:, 0], self.outliers * factor
+                )
+                for chunk, own, sky in zip(chunks, residuals, models, strict=True)
+            ]
+            found.append(np.array([[e.samples, e.samples | e.rows[:, None]] for e in each]))
+        usual, more, fewer = found
+        return Outliers(usual[:, 0].ravel(), usual[:, 1].ravel(), (more != fewer).any(1).ravel())

@@ -45,7 +45,8 @@ INTENTS = {
 
 def made(status: Line) -> list[str]:
     """The images that a run has finished, whether or not it still keeps them."""
-    return status["products"] + [step["name"] for step in status["steps"] if step["expired"]]
+    kept = [product for product in status["products"] if ":" not in product]
+    return kept + [step["name"] for step in status["steps"] if step["expired"]]
 
 
 class Judge:
@@ -149,9 +150,9 @@ class Judge:
         unfinished = [s["start"] for s in statuses if s["answer"]["state"] != "complete"]
         for early in self._got("GET", f"{path}/manifest") + self._got("GET", f"{path}/tiles/0"):
             self._hold(early["end"] > max(unfinished, default=0), "results imply complete", early)
-        chunks = sky.observation(seed)
+        chunks = [sky.shifted(each, sky.centre(seed))[0] for each in sky.observation(seed)]
         if kind == "predict":
-            self._predictions_are_whole(path, seed, chunks, last["state"] == "complete")
+            self._predictions_are_whole(path, seed, last["state"] == "complete")
         if last["state"] != "complete":
             return
         self._counts_are_exact(path, kind, chunks, last)
@@ -160,6 +161,8 @@ class Judge:
             self.evidence[f"complete runs with {mishap}"] += last["statistics"][mishap] > 0
         if kind == "invert":
             self._image_is_right(path, seed, chunks)
+        sizes = (line["size"] for line in self._events["weighed"] if line["run"] == last["id"])
+        self.evidence["packed predicts"] += 0 < max(sizes, default=0) < 7 * last["visibilities"]
 
     def _counts_are_exact(self, path: str, kind: str, chunks: list[sky.Samples], last: Line):
         sent = {"chunks": len(chunks), "visibilities": sum(c.values.size for c in chunks)}
@@ -205,12 +208,14 @@ class Judge:
     def _image_is_right(self, path: str, seed: int, chunks: list[sky.Samples]) -> None:
         image = self._image(path)
         y, x = sky.telling_pixels(seed, sky.SIZE, 300)
-        self._close("invert", path, image[y, x], sky.dirty(chunks, sky.SIZE, sky.PIXEL, y, x))
+        right = sky.dirty(chunks, sky.SIZE, sky.PIXEL, y, x)
+        self._close("shifted " * bool(sky.centre(seed)) + "invert", path, image[y, x], right)
 
-    def _predictions_are_whole(self, path: str, seed: int, chunks: list, complete: bool) -> None:
-        listings, model = self._got("GET", f"{path}/predicted"), sky.sources(seed, sky.SIZE)
+    def _predictions_are_whole(self, path: str, seed: int, complete: bool) -> None:
+        listings, model = self._got("GET", f"{path}/predicted"), sky.model(seed)
         got, right = [], []
-        for index, chunk in enumerate(chunks):
+        for index, stored in enumerate(sky.observation(seed)):
+            chunk, turns = sky.shifted(stored, sky.centre(seed))
             reads = self._got("GET", f"{path}/predicted/{index}")
             there = reads + [each for each in listings if index in each["answer"]]
             absent = self._got("GET", f"{path}/predicted/{index}", 404)
@@ -221,9 +226,10 @@ class Judge:
             self._hold(stays and same, "predicted chunks stay the same", (path, index))
             if reads:
                 got.append(sky.decode_values(self._body(reads[0])).ravel())
-                right.append(sky.predicted(chunk, sky.SIZE, sky.PIXEL, *model).ravel())
+                right.append((sky.predicted(chunk, sky.SIZE, sky.PIXEL, *model) / turns).ravel())
         if any(each.any() for each in right):
-            self._close("predict", path, np.concatenate(got), np.concatenate(right))
+            kind = "shifted " * bool(sky.centre(seed)) + "spectral " * sky.is_fine(seed) + "predict"
+            self._close(kind, path, np.concatenate(got), np.concatenate(right))
 
     def _close(self, kind: str, path: str, out: np.ndarray, right: np.ndarray) -> None:
         error = sky.error(out, right)

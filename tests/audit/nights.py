@@ -8,6 +8,7 @@ from functools import lru_cache
 from typing import Any
 
 import numpy as np
+from ducc0 import wgridder
 
 from tests.audit import sky
 
@@ -29,6 +30,8 @@ SAMPLE = np.dtype(
     [("metres", "f8", 3), ("frequency", "f8"), ("value", "c16"), ("weight", "f8")]
     + [(name, "i8") for name in ("chunk", "window", "channel", "dump", "p", "q")]
 )
+
+_MOST_SUMMED = 50
 
 Samples = np.ndarray
 """Of `SAMPLE`, in any shape."""
@@ -83,7 +86,7 @@ def selected(samples: Samples, selection: dict[str, Any]) -> Samples:
     kept = np.isin(samples["window"], selection.get("windows", (0, 1)))
     for name in ("channel", "dump"):
         kept &= np.isin(samples[name], range(*selection.get(f"{name}s", (0, 99))))
-    return samples[kept]
+    return shifted(samples[kept], selection["centre"]) if "centre" in selection else samples[kept]
 
 
 def sub_bands(samples: Samples, count: int) -> list[Samples]:
@@ -111,17 +114,49 @@ def weights(samples: Samples, weighting: dict[str, Any], size: int) -> np.ndarra
     return natural / divisors[weighting.get("scheme", "natural")][cell] * taper
 
 
-def image_sums(
-    samples: Samples, weighted: np.ndarray, size: int, y: np.ndarray, x: np.ndarray
+def fringes(samples: Samples, size: int, y: np.ndarray, x: np.ndarray) -> np.ndarray:
+    """[sample, pixel], the visibilities of 1 Jy in each pixel."""
+    return np.exp(1j * sky.phases(_wavelengths(samples), size, PIXEL, y, x))
+
+
+def predicted(
+    samples: Samples, model: Sources, size: int, reference: float = sky.REFERENCE
 ) -> np.ndarray:
-    """Not yet divided by the sum of the weights."""
-    return (weighted @ np.exp(-1j * sky.phases(_wavelengths(samples), size, PIXEL, y, x))).real
+    """The model's fluxes are [source], or [term, source] about `reference` Hz."""
+    y, x, terms = *model[:2], np.atleast_2d(model[2]).astype("f8")
+    if len(y) <= _MOST_SUMMED or samples.ndim > 1:
+        each = fringes(samples, size, y, x) @ terms.T
+    else:
+        each = np.stack([_degridded(samples, (y, x, term), size) for term in terms], axis=-1)
+    powers = sky.powers(samples["frequency"], len(terms), reference)
+    return (each * powers).sum(axis=-1) * _on_grid(samples)
 
 
-def predicted(samples: Samples, model: Sources, size: int) -> np.ndarray:
-    y, x, fluxes = model
-    phases = sky.phases(_wavelengths(samples), size, PIXEL, y, x)
-    return np.exp(1j * phases) @ fluxes.astype("f8") * _on_grid(samples)
+def _degridded(samples: Samples, model: Sources, size: int) -> np.ndarray:
+    """By ducc0, for a model with too many pixels to sum. A few samples are summed as a check."""
+    (y, x, fluxes), pixels = model, np.zeros((size, size))
+    pixels[x, y], kept = fluxes, np.flatnonzero(_on_grid(samples))
+    values, few = np.zeros(len(samples), complex), kept[:: len(kept) // 8]
+    values[kept] = wgridder.dirty2vis(
+        uvw=_wavelengths(samples[kept]) * [1, -1, 1],
+        freq=np.array([sky.LIGHT]),
+        dirty=pixels,
+        pixsize_x=PIXEL,
+        pixsize_y=PIXEL,
+        epsilon=1e-11,
+        do_wgridding=True,
+        divide_by_n=False,
+    )[:, 0]
+    misses = values[few] - fringes(samples[few], size, y, x) @ fluxes
+    assert abs(misses).max() <= 1e-9 * abs(fluxes).sum()
+    return values
+
+
+def shifted(samples: Samples, direction: list[float]) -> Samples:
+    moved = samples.copy()
+    moved["metres"] = samples["metres"] @ sky.rotation(direction)
+    moved["value"] *= np.exp(2j * np.pi * (_wavelengths(samples) - _wavelengths(moved))[..., 2])
+    return moved
 
 
 def intervals(samples: Samples, axes: dict[str, Any]) -> tuple[np.ndarray, np.ndarray]:

@@ -1,8 +1,8 @@
 """Wide-field data, the documented wire format, and the two defining sums in float64."""
 
 import struct
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import numpy as np
@@ -11,6 +11,12 @@ LIGHT = 299_792_458.0
 SIZE = 1900
 PIXEL = np.radians(32) / SIZE
 CHUNKS = 48
+DIRECTION, ELSEWHERE = (1.0, -0.5), (1.04, -0.47)
+"""The phase centre of all the data, and the one that some runs shift them to."""
+REFERENCE = 0.94 * LIGHT
+"""Of the models with spectra, in Hz."""
+FINE_SEEDS = 600_000
+"""The first of the 100,000 seeds in each million that are `is_fine`."""
 
 
 @dataclass(frozen=True)
@@ -54,6 +60,34 @@ def decode_values(body: bytes) -> np.ndarray:
     return np.frombuffer(body, "<c8", rows * channels, start).reshape(rows, channels)
 
 
+def is_fine(seed: int) -> bool:
+    """Such data have narrow channels, whose predictions can be packed. Their model has spectra."""
+    return 0 <= seed % 10**6 - FINE_SEEDS < 100_000
+
+
+def centre(seed: int) -> tuple[float, float] | None:
+    return ELSEWHERE if is_fine(seed) and seed % 2 else None
+
+
+def rotation(direction: Sequence[float]) -> np.ndarray:
+    """The matrix that turns a row of uvw from the data's phase centre to another."""
+
+    def axes(right_ascension: float, declination: float) -> np.ndarray:
+        cos, sin = np.cos(right_ascension), np.sin(right_ascension)
+        east = np.array([-sin, cos, 0])
+        towards = np.array([cos, sin, np.tan(declination)]) * np.cos(declination)
+        return np.array([east, np.cross(towards, east), towards])
+
+    return axes(*DIRECTION) @ axes(*direction).T
+
+
+def shifted(chunk: Samples, direction: Sequence[float] | None) -> tuple[Samples, np.ndarray]:
+    """The chunk with another phase centre, and the factors by which its values were turned."""
+    uvw = chunk.uvw @ rotation(direction) if direction else chunk.uvw
+    turns = np.exp(2j * np.pi * np.outer((chunk.uvw - uvw)[:, 2], chunk.frequencies / LIGHT))
+    return replace(chunk, uvw=uvw, values=chunk.values * turns), turns
+
+
 @lru_cache(8)
 def observation(seed: int) -> list[Samples]:
     """Noise, with w as large as u. Chunk 0 is wholly off the grid, and chunk 1 wholly flagged.
@@ -67,6 +101,9 @@ def observation(seed: int) -> list[Samples]:
         if index == CHUNKS - 1:
             rows, channels = rows + 1400, 24
         frequencies = np.sort(random.uniform(0.9, 1, channels))[:: random.choice([1, -1])] * LIGHT
+        if is_fine(seed):
+            rows, channels = rows // 8, min(8 * channels, 150)
+            frequencies = frequencies[0] * (1 + 5e-5 * np.arange(channels))
         uvw = (random.uniform(-1, 1, 3) + random.uniform(-0.06, 0.06, (rows, 3))) * edge
         uvw[:, 0] += 3 * edge * (index == 0)
         weights = random.integers(0, 33, (rows, random.choice([1, channels]))) / 8 * (index != 1)
@@ -99,6 +136,21 @@ def sources(seed: int, size: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     return y, x, np.random.default_rng(seed).normal(size=len(y)).astype("f4")
 
 
+def model(seed: int) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    y, x, fluxes = sources(seed, SIZE)
+    return y, x, with_spectra(fluxes) if is_fine(seed) else fluxes
+
+
+def with_spectra(fluxes: np.ndarray) -> np.ndarray:
+    """[term, source], where the later terms matter as much as the first."""
+    return np.array([fluxes, 8 * np.roll(fluxes, 1), -64 * np.roll(fluxes, 2)])
+
+
+def powers(frequencies: np.ndarray, terms: int, reference: float = REFERENCE) -> np.ndarray:
+    """[..., term]"""
+    return (frequencies[..., None] / reference - 1) ** np.arange(terms)
+
+
 def dirty(chunks: Iterable[Samples], size: int, pixel: float, y: np.ndarray, x: np.ndarray):
     total, weight = np.zeros(len(y)), 0.0
     for chunk in chunks:
@@ -112,8 +164,10 @@ def dirty(chunks: Iterable[Samples], size: int, pixel: float, y: np.ndarray, x: 
 
 
 def predicted(chunk: Samples, size: int, pixel: float, y, x, fluxes) -> np.ndarray:
-    phase = phases(chunk.wavelengths(), size, pixel, y, x)
-    return np.exp(1j * phase) @ fluxes.astype("f8") * chunk.on_grid(pixel)
+    """`fluxes` are [source], or [term, source]."""
+    phase, terms = phases(chunk.wavelengths(), size, pixel, y, x), np.atleast_2d(fluxes)
+    each = np.exp(1j * phase) @ terms.T.astype("f8") * powers(chunk.frequencies, len(terms))
+    return each.sum(axis=-1) * chunk.on_grid(pixel)
 
 
 def error(out: np.ndarray, right: np.ndarray) -> float:

@@ -7,17 +7,14 @@ One that got no answer may yet arrive, so nothing here counts on it having faile
 import itertools
 import time
 from collections.abc import Callable
-from dataclasses import asdict
 from functools import partial
 from random import Random
 from types import ModuleType
 
 import numpy as np
-from xxhash import xxh3_128_hexdigest as digest
 
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from tests.audit import nights
-from tests.audit.users import POINTING, Line, Load
+from tests.audit.users import POINTING, Line, Load, upload
 
 IMAGE = {"size": nights.SIZE, "pixel": nights.PIXEL}
 WEIGHTINGS = (
@@ -122,6 +119,8 @@ class Astronomer:
     """One observation's life: ingest, a run or two, and deletion."""
 
     NIGHTS: ModuleType = nights
+    TERMS: int | None = 1  # of the models that it cleans; None leaves them to the service
+    REFINED = False  # whether its self-calibration solves for chains of gains
 
     def __init__(self, team: Team, token: str, seed: int) -> None:
         self._team, self._seed, self._dice = team, seed, Random(seed)
@@ -131,7 +130,7 @@ class Astronomer:
 
     def work(self) -> None:
         self.upload_model(self._model)
-        programmes = self._imaging, self._solving, self._cleaning, self._branching
+        programmes = self._programmes()
         *first, last = programmes[self._seed // 2 % len(programmes)]()
         runs = [f"t{self._seed}-{number}" for number in range(len(first) + 1)]
         needs = [self._observation]
@@ -153,6 +152,9 @@ class Astronomer:
         if accepted and keep:
             self._team.kept.append(runs[-1])
 
+    def _programmes(self) -> list[Callable[[], list[Line]]]:
+        return [self._imaging, self._solving, self._cleaning, self._branching]
+
     def _imaging(self) -> list[Line]:
         dice, request = self._dice, self._invert()
         request |= {"psf": dice.random() < 0.5, "channels_out": dice.choice([1, 1, 2, 3])}
@@ -171,14 +173,16 @@ class Astronomer:
 
     def _cleaning(self) -> list[Line]:
         cleaning = {"niter": self._dice.choice([60, 300]), "nmiter": 4, "gain": 0.3, "mgain": 0.6}
-        cleaning["threshold"] = self._dice.choice([0, 0.3])
+        cleaning |= {"threshold": self._dice.choice([0, 0.3]), "spectral_terms": self.TERMS}
         return [self._invert() | {"cleaning": cleaning}]
 
     def _branching(self) -> list[Line]:
         """Self-calibration, and then a branch from its first cycle, perhaps with other weights."""
         dice, cleaning = self._dice, {"niter": 80, "nmiter": 2, "gain": 0.3, "mgain": 0.6}
+        cleaning["spectral_terms"] = self.TERMS
         cycles = [
             {
+                "refined": self.REFINED,
                 "cleaning": cleaning | {"nmiter": dice.choice([1, 2])},
                 "calibration": {"mode": mode, "min_snr": 0},
                 "fused": dice.random() < 0.5,
@@ -186,8 +190,9 @@ class Astronomer:
             for mode in ("phase", "amplitude")
         ]
         if dice.random() < 0.3:  # every gain is flagged, so the cycle is left out
-            cycles[1] |= {"calibration": {"min_snr": 1e9}, "adaptive": False}
+            cycles[1] |= {"calibration": {"min_snr": 1e9}, "adaptive": False, "refined": False}
         trunk = self._invert() | {"kind": "selfcal", "cleaning": cleaning, "cycles": cycles[:1]}
+        trunk["strategy"] = {"outliers": 0}
         branch = trunk | {"cycles": cycles[1:], "parent": {"run": f"t{self._seed}-0", "cycle": 1}}
         return [trunk, branch | dice.choice([{}, {"weighting": dice.choice(WEIGHTINGS)}])]
 
@@ -208,17 +213,11 @@ class Astronomer:
         return id
 
     def upload_model(self, id: str) -> Line:
-        y, x, fluxes = nights.sources(self._seed)
-        pixels, path = np.zeros((nights.SIZE, nights.SIZE), "<f4"), f"/models/{id}"
-        pixels[y, x] = fluxes
-        self._insist("POST", f"{path}/tiles?tile={nights.SIZE}&dtype=float32", pixels.tobytes())
-        new = {"geometry": IMAGE, "pointing": POINTING, "tile": nights.SIZE, "dtype": "float32"}
-        return self._insist("PUT", path, new | {"tiles": [digest(pixels.tobytes())]})
+        return upload(self._insist, id, IMAGE, nights.sources(self._seed))
 
     def submit(self, run: str, request: Line, intent: str = "") -> bool:
         options = {"facets": self._dice.choice([4, 9]), "checkpoint_seconds": 0.2}
-        request |= {"owner": "x", "observation": f"n{self._seed}", "options": options}
-        request |= _within_the_formulae(request)
+        request = {"owner": "x", "observation": f"n{self._seed}", "options": options} | request
         return self._insist("PUT", f"/runs/{run}", request, intent=intent)["status"] == 200
 
     def _delete_soon(self, path: str, run: str) -> None:
@@ -284,21 +283,3 @@ class Astronomer:
         self._insist("DELETE", self._observation)
         self._insist("GET", f"/observations/n{self._seed}", intent="deleted")
         self._team.deleted += [f"observations/{self._id}/", *(f"runs/{run}/" for run in runs)]
-
-
-def _within_the_formulae(request: Line) -> Line:
-    """Return the settings that keep a run to what the judge can work out for itself.
-
-    That is a model with no spectrum, one table of gains at a time, and no rejected samples.
-    """
-    flat = {"spectral_terms": 1}
-    if request["kind"] != "selfcal":
-        return {"cleaning": request["cleaning"] | flat} if "cleaning" in request else {}
-    cycles = request.get("cycles") or map(asdict, default_cycles())
-    return {
-        "cleaning": request.get("cleaning", asdict(FINAL_CLEANING)) | flat,
-        "cycles": [
-            each | {"cleaning": each["cleaning"] | flat, "refined": False} for each in cycles
-        ],
-        "strategy": {"directions": 0, "outside": False, "extended": False, "outliers": 0},
-    }

@@ -7,14 +7,18 @@ from pathlib import Path
 import numpy as np
 
 from tests.audit import long_nights, nights, sky
-from tests.audit.expected import Data, Table
-from tests.audit.judge import MISHAPS, Judge, made
+from tests.audit.chains import Chain
+from tests.audit.expected import Data, Model, Table
+from tests.audit.judge import MISHAPS, TOLERANCE, Judge, made
 from tests.audit.users import Line
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
-NO_SOURCES = np.zeros((3, 0), int)
+NO_MODEL = Model(np.zeros((3, 0), int))
 SIGNIFICANT, DOMINANT_SHARE, SETTLED_FLUX = 2, 0.7, 0.02
 """The thresholds of "Safeguards" in docs/selfcal.md."""
+
+TWIN_TOLERANCE = 1e-4
+"""A refinement's sums are in single precision, and its fit magnifies their rounding."""
 
 STEPS_AFTER_A_PAUSE = 2
 """The one under way, and one that may begin before the coordinator has read of the pause."""
@@ -39,7 +43,7 @@ class TeamJudge(Judge):
         ends = {"complete", "cancelled"} if self._routes["POST", f"{path}/cancel"] else {"complete"}
         self._hold(last["state"] in ends, "runs end", last)
         self._hold(last["owner"].startswith("user"), "a run is its token's", last)
-        traits = [key for key in ("cleaning", "parent", "gains") if key in request]
+        traits = [key for key in ("cleaning", "parent", "gains", "refinements") if key in request]
         self.evidence[" ".join([last["state"], request["kind"], *traits])] += 1
         passes = [s for s in last["steps"] if s["statistics"].get("gridded_visibilities")]
         for mishap in MISHAPS:
@@ -89,8 +93,9 @@ class TeamJudge(Judge):
         stages = [(line, _stages(line["answer"])) for line in statuses]
         for read in self._routes["GET", f"{path}/manifest"]:
             name = read["path"].rpartition("=")[2]
-            before = {each.get(name) for s, each in stages if s["end"] < read["start"]}
-            after = {each.get(name) for s, each in stages if s["start"] > read["end"]}
+            step = name.partition(":")[0]
+            before = {each.get(step) for s, each in stages if s["end"] < read["start"]}
+            after = {each.get(step) for s, each in stages if s["start"] > read["end"]}
             if read["status"] == 200:
                 kept = None not in after and "expired" not in before
                 kept &= first.setdefault(name, read["answer"]) == read["answer"]
@@ -109,20 +114,33 @@ class TeamJudge(Judge):
             ends = {(step["kind"], *step["name"].split("-")[1:2]): step for step in sound}
             lost = [step["name"] for step in ends.values() if step["expired"]]
             self._hold(not lost, "the end of each cycle is kept", (path, lost))
-        self.evidence["images expired"] += len(made(status)) - len(status["products"])
+        self.evidence["images expired"] += sum(step["expired"] for step in status["steps"])
         for count in self._events["tiles"]:
             if path == f"/runs/{count['run']}":
-                manifests = (self._reads(f"{path}/manifest", name) for name in status["products"])
-                named = sum(sum(map(bool, m[0]["answer"]["image"]["tiles"])) for m in manifests)
+                images = (self._stored(path, name) for name in status["products"])
+                named = sum(sum(map(bool, image["tiles"])) for image in images)
                 self._hold(count["stored"] <= named, "only products take space", (count, named))
+
+    def _stored(self, path: str, product: str) -> Line:
+        return self._reads(f"{path}/manifest", product)[0]["answer"]["image"]
+
+    def _planes(self, path: str, product: str) -> list[str]:
+        """The whole band; and then its terms, or its sub-bands and any indices."""
+        image = self._stored(path, product)
+        count = (image["terms"] or {"count": len(image["sub_bands"])})["count"] + image["has_index"]
+        return [product, *(f"{product}:{plane + 1}" for plane in range(count))]
 
     def _results_are_right(self, path: str, request: Line, last: Line) -> None:
         thinned = self._reads(f"{path}/manifest", "thin-psf")
         data = Data(request, thinned[0]["answer"] if thinned else None)
         uploaded = request.get("subtract") or request.get("model")
-        model: nights.Sources | None = nights.sources(data.seed) if uploaded else NO_SOURCES
+        model: Model | None = self._uploaded(uploaded, data.seed) if uploaded else NO_MODEL
         applied = table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
         finished = made(last) + last["gain_tables"]
+        cycles = request.get("cycles", [{}]) if request["kind"] == "selfcal" else []
+        refines = any(cycle.get("refined", True) for cycle in cycles)
+        images = [s for s in last["steps"] if s["kind"] == "image" and not s["discarded"]]
+        sound: list[Table | None] = [None]
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
             if step["discarded"]:
@@ -139,54 +157,99 @@ class TeamJudge(Judge):
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind != "solve":
                 applied = table
+                # Refining cycles may set new gains aside, by rules that are not checked here.
+                choices = [table, *sound[::-1]] if refines else [table]
+                if refines and last["state"] == "complete" and step is images[-1]:
+                    choices = [last["chief_gains"] and self._table(path, last["chief_gains"])]
                 if model is not None:
-                    self._pass_is_right(path, step, data, model, applied)
+                    applied = self._pass_is_right(path, step, data, model, choices)
             if name in last["gain_tables"] and not step["discarded"]:
                 found = self._table(path, name)
-                if np.isnan(found[1]).all() and found[0]["calibration"]["min_snr"] >= 1e9:
+                if np.isnan(found.gains).all() and found.solving["calibration"]["min_snr"] >= 1e9:
                     continue
-                if model is not None:
-                    self._gains_are_right(path, step, data, model, found)
-                self._amplitudes_follow_the_rules(path, step, last)
-                table = found if _stands_out(step["statistics"]) else None
+                if data.parent and "snr" not in step["statistics"]:
+                    self._gains_are_the_parents(path, data.parent, found)
+                if found.chain:
+                    self.evidence["chains with directions"] += bool(found.chain.directions)
+                else:
+                    if model is not None:
+                        self._gains_are_right(path, step, data, model, found)
+                    self._amplitudes_follow_the_rules(path, step, last)
+                always = found.chain or request["kind"] == "solve"
+                table = found if always or _stands_out(step["statistics"]) else None
+                sound.append(found)
+        if request.get("refinements") and path.endswith("-1") and last["state"] == "complete":
+            self._twins_agree(path, path[:-1] + "0", data)
         if request["kind"] == "selfcal" and last["state"] == "complete":
-            chief = self._table(path, last["chief_gains"])[1] if last["chief_gains"] else None
-            same = np.array_equal(chief, applied and applied[1])
+            chief = self._table(path, last["chief_gains"]).gains if last["chief_gains"] else None
+            same = chief is applied or _same(chief, applied and applied.gains)
             self._hold(same, "a run names the gains that made its image", path)
             if data.long:  # their gain errors are twenty times the noise of one sample
                 self._hold(chief is not None, "self-calibration corrects clear errors", path)
         if request["kind"] == "invert" and "cleaning" in request:
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
-            kept = len(model[0]) <= done <= request["cleaning"]["niter"]
-            self._hold(kept, "cleaning keeps to its iterations", (path, len(model[0]), done))
+            kept = len(model.sources[0]) <= done <= request["cleaning"]["niter"]
+            self._hold(kept, "cleaning keeps to its iterations", (path, done))
+
+    def _uploaded(self, id: str, seed: int) -> Model:
+        y, x, fluxes = nights.sources(seed)
+        spectral = "terms" in self._routes["PUT", f"/models/{id}"][0]["sent"]
+        return Model((y, x, sky.with_spectra(fluxes) if spectral else fluxes))
+
+    def _twins_agree(self, path: str, other: str, data: Data) -> None:
+        """The same refinements of the same data give the same chain, whatever befell either."""
+        ours, theirs = (self._table(run).chain.corrected(data.samples) for run in (path, other))
+        error = sky.error(ours, theirs)
+        self.worst["twin chain"] = max(self.worst["twin chain"], error)
+        self._hold(error <= TWIN_TOLERANCE, "chains do not depend on faults", (path, error))
+
+    def _gains_are_the_parents(self, path: str, parent: str, table: Table) -> None:
+        names = self._got("GET", parent)[-1]["answer"]["gain_tables"]
+        same = (table.tiles == self._table(parent, each).tiles for each in names)
+        self._hold(any(same), "a branch copies gains of its parent", path)
 
     def _pass_is_right(
-        self, path: str, step: Line, data: Data, model: nights.Sources, table: Table | None
-    ) -> None:
+        self, path: str, step: Line, data: Data, model: Model, tables: list[Table | None]
+    ) -> Table | None:
+        """Judge the whole band and each sub-band. Returns the one of `tables` that was applied."""
         name, psf = step["name"], step["kind"] == "psf"
         bands = [data.bands[int(name[:4])]] if name[:4].isdigit() else data.bands
         read = [band[data.is_read(band, step)] for band in bands]
         self._counts_are_of(path, name, data.everything, read)
         y, x = sky.telling_pixels(data.seed, data.size, 100)
-        right, scale = data.image(bands, step, model, table, y, x)
-        out = self._image(path, name)[y, x]
-        label = "psf" if psf else "residual" if len(model[0]) else "image"
-        self._close(
-            "thinned " * step["thin"] + label, f"{path} {name}", scale + (out - right), scale
-        )
+        sub_bands = self._stored(path, name)["sub_bands"]
+        spans = [(0, np.inf), *((each["low"], each["high"]) for each in sub_bands)]
+        outs = [self._image(path, plane)[y, x] for plane in self._planes(path, name)]
+        trials = []
+        for table in tables:
+            rights = data.images(bands, step, model, table, y, x, spans)
+            pairs = [right.beside(out) for right, out in zip(rights, outs, strict=True)]
+            trials.append((sky.error(*pairs[0]), table, pairs))
+            if trials[-1][0] <= TOLERANCE:
+                break
+        _, table, pairs = min(trials, key=lambda trial: trial[0])
+        label = "psf" if psf else "residual" if len(model.sources[0]) else "image"
+        label = "thinned " * step["thin"] + "chained " * bool(table and table.chain) + label
+        for plane, pair in enumerate(pairs):
+            if pair[1].any() or outs[plane].any():
+                self._close(label + " sub-band" * bool(plane), f"{path} {name}:{plane}", *pair)
+        self.evidence["shifted passes"] += data.shifted
+        self.evidence["passes with outliers"] += "rejected_fraction" in step["statistics"]
+        return table
 
     def _gains_are_right(
-        self, path: str, step: Line, data: Data, model: nights.Sources, table: Table
+        self, path: str, step: Line, data: Data, model: Model, table: Table
     ) -> None:
-        (solving, found), name = table, step["name"]
-        if data.parent and "snr" not in step["statistics"]:
-            names = self._got("GET", data.parent)[-1]["answer"]["gain_tables"]
-            same = (np.array_equal(found, self._table(data.parent, each)[1]) for each in names)
-            self._hold(any(same), "a branch copies gains of its parent", path)
-            if data.long:  # the parent may have solved on another part of the data
-                return
+        solving, found, name = table.solving, table.gains, step["name"]
+        if data.parent and "snr" not in step["statistics"] and data.long:
+            return  # the parent may have solved on another part of the data
         samples = data.samples[data.is_read(data.samples, step)]
-        values = nights.predicted(samples, model, data.size)
+        values = model.predicted(samples, data.size)
+        if data.outliers:  # such a run's plain solves all begin from no gains
+            outliers = data.find_outliers(samples, samples["value"] - values, values)
+            if outliers.doubtful.any():
+                return
+            samples["weight"] *= ~outliers.of_gains
         right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]
         for figure, value in nights.significances(samples, values, solving, right).items():
@@ -237,16 +300,20 @@ class TeamJudge(Judge):
         for counted in self._reads(f"{path}/manifest", name)[0]["answer"]["counted"]:
             self._hold(sent.items() <= counted.items(), "counts are exact", (path, counted, sent))
 
-    def _components(self, path: str, name: str) -> nights.Sources:
-        pixels = self._image(path, name)
-        y, x = np.nonzero(pixels)
-        return y, x, pixels[y, x]
+    def _components(self, path: str, name: str) -> Model:
+        whole, *terms = (self._image(path, plane) for plane in self._planes(path, name))
+        pixels = np.array(terms or [whole])
+        y, x = np.nonzero(pixels.any(axis=0))
+        form = self._stored(path, name)["terms"] or {"reference": sky.REFERENCE}
+        self.evidence["models with spectra"] += bool(terms)
+        return Model((y, x, pixels[:, y, x]), form["reference"])
 
     def _restored_is_right(self, path: str, last: Line, size: int) -> None:
         sound = {step["kind"]: step["name"] for step in last["steps"] if not step["discarded"]}
-        model = self._components(path, sound["model"]) if "model" in sound else NO_SOURCES
-        beam = self._reads(f"{path}/manifest", "image")[0]["answer"]["image"]["beam"]
-        y, x = (np.clip([*model[k], *model[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
+        pixels = self._image(path, sound["model"]) if "model" in sound else np.zeros((1, 1))
+        model, beam = (*pixels.nonzero(), pixels[pixels != 0]), self._stored(path, "image")["beam"]
+        places = [each[:: 1 + len(each) // 500] for each in model[:2]]
+        y, x = (np.clip([*places[k], *places[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
         right = self._image(path, sound["image"])[y, x] + nights.beam_sums(model, beam, y, x)
         self._close("restored image", path, self._image(path, "image")[y, x], right)
 
@@ -257,9 +324,15 @@ class TeamJudge(Judge):
             reads = self._reads(f"{path}/gains/{index}", info["product"])
             self._hold(len({each["answer"] for each in reads}) == 1, "gains stay the same", path)
             tiles.append(self._body(reads[0]))
-        rows = np.frombuffer(b"".join(tiles), SOLUTION)
+        chain = Chain(info, tiles) if info["chain"] else None
+        rows = chain.rows if chain else np.frombuffer(b"".join(tiles), SOLUTION)
         gains = np.where(rows["flag"], np.nan, rows["gain"]).astype(complex)
-        return info["solving"], gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
+        gains = gains.reshape(len(axes["bands"]), len(axes["times"]), -1)
+        return Table(info["solving"], gains, chain, tiles)
+
+
+def _same(gains: np.ndarray | None, others: np.ndarray | None) -> bool:
+    return gains is not None and others is not None and np.array_equal(gains, others, True)
 
 
 def _stages(status: Line) -> dict[str, str]:

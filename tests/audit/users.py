@@ -29,6 +29,27 @@ IMAGE = {"size": sky.SIZE, "pixel": sky.PIXEL}
 Line = dict[str, Any]
 
 
+def upload(
+    insist: Callable[..., Line],
+    id: str,
+    image: Line,
+    sources: tuple[np.ndarray, np.ndarray, np.ndarray],
+    centre: Sequence[float] | None = None,
+) -> Line:
+    """Upload a model of one tile, or of one for each term if the fluxes are [term, source]."""
+    (y, x, fluxes), size, tiles = sources, image["size"], []
+    for term in np.atleast_2d(fluxes):
+        pixels = np.zeros((size, size), "<f4")
+        pixels[y, x] = term
+        insist("POST", f"/models/{id}/tiles?tile={size}&dtype=float32", pixels.tobytes())
+        tiles.append(digest(pixels.tobytes()))
+    direction = dict(zip(("right_ascension", "declination"), centre or sky.DIRECTION, strict=True))
+    new = {"geometry": image, "pointing": POINTING | direction, "tile": size, "dtype": "float32"}
+    if fluxes.ndim > 1:
+        new["terms"] = {"reference": sky.REFERENCE, "count": len(fluxes)}
+    return insist("PUT", f"/models/{id}", new | {"tiles": tiles})
+
+
 class Record:
     """One JSON line for each event. Binary answers are kept beside it, by checksum."""
 
@@ -82,6 +103,10 @@ class Load:
         self.employ(self._archive, seeds[0])
         for url in self.urls:
             self.spawn(self._watch, url)
+
+    def start_fine_imagers(self, seed: int, count: int) -> None:
+        for user in range(count):
+            self.employ(self._image, itertools.count(seed * 10**6 + sky.FINE_SEEDS + user * 1001))
 
     def finish(self, seconds: float) -> None:
         """Wait for the users, then read all that was ever accepted or made once more."""
@@ -251,17 +276,15 @@ class Load:
         self._ingest(seed, 0.4)
 
     def upload(self, seed: int, y: np.ndarray, x: np.ndarray, fluxes: np.ndarray) -> None:
-        model = np.zeros((sky.SIZE, sky.SIZE), "<f4")
-        model[y, x] = fluxes
-        self.insist("POST", f"/models/m{seed}/tiles?tile={sky.SIZE}&dtype=float32", model.tobytes())
-        new = {"geometry": IMAGE, "pointing": POINTING, "tile": sky.SIZE, "dtype": "float32"}
-        self.insist("PUT", f"/models/m{seed}", new | {"tiles": [digest(model.tobytes())]})
+        upload(self.insist, f"m{seed}", IMAGE, (y, x, fluxes), sky.centre(seed))
 
     def _image(self, seed: int) -> None:
         self._ingest(seed, 0)
-        self.upload(seed, *sky.sources(seed, sky.SIZE))
+        self.upload(seed, *sky.model(seed))
         dice = random.Random(seed)
         kinds = [{"kind": "invert", "image": IMAGE}, {"kind": "predict", "model": f"m{seed}"}]
+        if centre := sky.centre(seed):
+            kinds[0]["selection"], kinds[1]["centre"] = {"centre": centre}, centre
         for kind in dice.sample(kinds, 2):
             options = {
                 "facets": dice.choice([4, 9, 16]),
@@ -294,12 +317,21 @@ class Load:
         self.insist("POST", f"{path}/verify")
         manifest = self.insist("GET", f"{path}/manifest")
         if run.startswith("predict"):
+            self._weigh(run)
             self.insist("GET", f"{path}/predicted")
             for index in range(sky.CHUNKS):
                 self.insist("GET", f"{path}/predicted/{index}")
         elif manifest["status"] == 200:
             for index in range(len(manifest["answer"]["image"]["tiles"])):
                 self.insist("GET", f"{path}/tiles/{index}")
+
+    def _weigh(self, run: str) -> None:
+        """Note the size of a prediction in the store, which shows whether it was packed."""
+        with suppress(SkyfacetError):
+            receipts = self._catalog.scan(f"predicted/{run}/").values()
+            indices = (self._intact(json.loads(each.value)["index"]) for each in receipts)
+            refs = (ref for index in indices if index for ref in json.loads(index)["refs"])
+            self.record.note("weighed", run=run, size=sum(ref["size"] for ref in refs))
 
     def _read_everything(self) -> None:
         for run in self._runs:

@@ -50,6 +50,7 @@ def campaign(
     astronomers: AuditCount = AuditUsers.astronomers,
     calibrators: AuditCount = AuditUsers.calibrators,
     pushers: AuditCount = AuditUsers.pushers,
+    specialists: AuditCount = AuditUsers.specialists,
     aim: Annotated[
         str, typer.Option(help="With 'predict', faults wait for a predict to be part saved.")
     ] = AuditUsers.aim,
@@ -83,9 +84,8 @@ def campaign(
     shape = CROWDED if crowded else Shape()
     if crowded:
         setup = replace(setup, facet_memory=str(tight_cap(shape, nodes)))
-    everyone = Users(
-        users, shape, AuditUsers(imagers, astronomers, calibrators, pushers, aim) if audit else None
-    )
+    team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, aim)
+    everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = _new_folder(out)
     _conclude(folder, plan.run(folder))
@@ -106,6 +106,7 @@ def load(
     astronomers: AuditCount = AuditUsers.astronomers,
     calibrators: AuditCount = AuditUsers.calibrators,
     pushers: AuditCount = AuditUsers.pushers,
+    specialists: AuditCount = AuditUsers.specialists,
     pixels: int = 1024,
     chunks: int = 100,
     rows: Annotated[int, typer.Option(help="Of a typical chunk, with 16 channels.")] = 200,
@@ -115,7 +116,7 @@ def load(
     if audit and not catalog:
         raise typer.BadParameter("Give --catalog, or else --no-audit.")
     folder, address = _new_folder(out), Address(parse_urls(url), token)
-    team = AuditUsers(imagers, astronomers, calibrators, pushers) if audit else None
+    team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists) if audit else None
     backends = open_store(store, create=False), open_catalog(catalog) if audit else None
     work = Load(folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, *backends)
     work.start()

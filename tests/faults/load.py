@@ -17,6 +17,7 @@ from skyfacet.store import Store
 from tests.audit.calibrators import start_calibrators
 from tests.audit.push_judge import PushJudge
 from tests.audit.pushers import start_pushers
+from tests.audit.specialists import start_specialists
 from tests.audit.team import Team
 from tests.audit.users import Record
 from tests.faults.checker import Verdict, check
@@ -33,6 +34,7 @@ class AuditUsers:
     astronomers: int = 3
     calibrators: int = 2
     pushers: int = 2
+    specialists: int = 2
     aim: str = "(?!predict)"  # faults wait until a run whose id matches has saved some of its work
 
 
@@ -72,6 +74,7 @@ class Load:
             self.team.start_team(self._seed, audit.astronomers)
             start_calibrators(self.team, self._seed, audit.calibrators)
             start_pushers(self.team, self._seed, audit.pushers)
+            start_specialists(self.team, self._seed, audit.specialists)
         self.workload.start()
 
     def await_saved_work(self, seconds: float) -> None:
