@@ -10,6 +10,8 @@ Rounding the result to single precision takes 6e-8. `planning/faceting.py` share
 | condensing | 0.1 | 4.4e-8 | the number of nodes |
 | the window, and condensing's magnifying of the others | what is left | 2.3e-7 | W, by a fitted rule |
 
+Condensing has since gone, and the kernel along w now has 0.305: see [the ninth tap](inner-loops.md#nine-taps).
+
 ## The worst case
 
 Noise and dense models err by under 1e-7, because errors average over pixels. Predicting one source in
