@@ -115,22 +115,25 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
         ],
         "weights": [
             Job(
-                "wedge weights", f"weights_and_gains wedge {ONE_NODE} --solve-seconds 3600", 300, 25
-            ),
-            Job(
                 "wedge on 2",
                 "whole_commands wedge --nodes 1 --cores-per-node 2 --rounds 3",
-                300,
+                400,
                 42,
             ),
-            Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 150, 7),
+            Job(
+                "wedge weights",
+                f"weights_and_gains wedge --set size=2896 {ONE_NODE} --solve-seconds 3600",
+                400,
+                13,
+            ),
+            Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 400, 7),
         ],
         "wsclean": [beside_wsclean(32, 450, 31), beside_wsclean(8, 450, 31)],
         "ingest": [Job("ingest", f"ingest cored {ONE_NODE} --ingests 3", 400, 31)],
         "all-cores": [
             beside_ducc("cored", 150, rounds=1, cores=32),
-            beside_ducc("wedge", 200, rounds=1, cores=32),
-            beside_ducc("standin", 220, rounds=1, cores=32),
+            beside_ducc("wedge", 260, rounds=1, cores=32),
+            beside_ducc("standin", 330, rounds=1, cores=32),
         ],
         "stages": [
             *(stages(preset) for preset in ("standin", "wide", "wedge", "cored")),
