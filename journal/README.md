@@ -7,7 +7,7 @@ and what we guessed wrong.
 |---|---|
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
 | **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [units](units.md), [units in polar terms](polar-units.md) |
-| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
+| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
 | **Imaging** | [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [model and residual in the workers](resident-tiles.md) |
 | **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [doing no harm to real data](do-no-harm.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md) |
 | **Real data** | [wrong answers that exited 0](wrong-answers.md) |
@@ -18,5 +18,5 @@ and what we guessed wrong.
 | **Words** | [docstrings and names that a stranger can read](plain-words.md) |
 | **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md) |
-| **At scale** | [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md) |
+| **At scale** | [the large runs on true input](large-runs.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md) |
 | **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [one driver for real faults](one-fault-driver.md), [campaigns in the simulation](simulation-campaigns.md), [a review of the fault tests](review-of-the-fault-tests.md), [loose ends](loose-ends.md), [bad records and wrong stores](bad-records-and-wrong-stores.md), [what may be deleted](what-may-be-deleted.md) |

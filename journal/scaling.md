@@ -1,6 +1,6 @@
 # Scaling out
 
-The results are in [docs/scaling.md](../docs/scaling.md). These are all the runs, in order.
+The results are on [a page of their own](scaling-before-time-order.md). These are all the runs, in order.
 
 | where | code | run | outcome |
 |---|---|---|---|

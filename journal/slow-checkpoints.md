@@ -44,7 +44,7 @@ we stopped the gateway for 38 s, and no peak passed 2,310 MiB.
 
 That helps a little. The cure is to give the store what the checkpoints need. With a gateway on each of
 48 machines, a checkpoint took 20 s, and a lost facet resumed from its own
-([docs/scaling.md](../docs/scaling.md)).
+([the figures](scaling-before-time-order.md)).
 
 ## Not tried
 

@@ -1,0 +1,47 @@
+# Packing predicted visibilities
+
+## The problem
+
+A predict computes a visibility in about 25 ns, and then writes 8 bytes. Into Ceph with three copies, on separate machines, those
+cost 16 CPU seconds a GB, which is 130 ns, and 16 bytes cross the network. So the store is five sixths of a predict.
+
+## The options
+
+| form | bytes a visibility | against |
+|---|---|---|
+| plain, in three copies | 8, and 16 over the network | |
+| plain, in two copies, since a predict can be repeated | 8, and 8 over the network | a complete run is promised to be durable, and nothing would repeat it |
+| plain, in a second pool with a 4+2 code | 8, and 10 over the network | it needs seven machines, and reads at half the rate ([Ceph](ceph.md)) |
+| 24-bit integers with a scale for each row | 6 | it saves only a quarter |
+| the transform's own nodes along each ray | about a third of 8, by an earlier estimate | a reader would need the run's layout, the rows' coordinates and the native resampler, and every change to the transform would change a stored format |
+| **each row's coefficients in a Slepian basis** | 3.1 to 4.4 | 12 to 17 ns to pack, 5 to 8 ns to unpack, and a larger error |
+
+Only the first and the last were built. Both of the last two rest on one fact: a model lies within its image, so a row's visibilities
+change only so fast from channel to channel. The last uses it after the transform, and knows nothing of it.
+
+The bandwidth comes from the geometry, for a source in a corner, and not from the data. A basis fitted to the data would be far smaller
+for a model of a few points, which is what our largest benchmarks use, and would have flattered them.
+
+Each chunk is unpacked and compared with the original before it is written. One that differs by more than 0.4 of the run's accuracy,
+in the L2 norm or at its peak, is written plain. So uneven channels, samples off the grid and steep spectra cost bytes, and never accuracy.
+A chunk that would keep over 70% of its size is not tried, which leaves out long baselines and data with few channels.
+
+`python -m benchmarks.packing PRESET --sources N --chunks 30`, on one core of a busy machine:
+
+| | sources | bytes a visibility | ns to pack, with the comparison | to unpack | chunks left plain | worst error of a chunk |
+|---|---|---|---|---|---|---|
+| `karoo` | 12 | 3.3 | 15 | 7.2 | 2 of 30 | 1.1e-7 |
+| | 1, in a corner | 3.1 | 17 | 8.2 | 1 | 3.1e-7 |
+| `wedge` | 12 | 3.8 | 12 | 6.1 | 5 | 1.0e-7 |
+| | 1 | 3.5 | 14 | 6.7 | 3 | 2.1e-7 |
+| `standin` | 12 | 4.4 | 13 | 5.3 | 10 | 1.0e-7 |
+| | 1 | 4.1 | 12 | 5.1 | 8 | 2.9e-7 |
+
+Writing to a local folder costs 1 ns a visibility, so a directory store is never packed.
+
+## What went wrong
+
+The first tolerance was a fixed 1.5e-7, which suits the finest accuracy that a user may ask for. Every chunk of a lone source then
+failed it, from the rounding of single-precision coefficients alone. The operation now carries the run's accuracy.
+
+Two machines with different linear algebra libraries may unpack a sample differently in its last bit.
