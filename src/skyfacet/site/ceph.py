@@ -68,7 +68,7 @@ _SETTINGS = {
     "osd_scrub_auto_repair": "true",
     # Monitors share a disk that is meant to be nearly filled by the OSD's file.
     "mon_data_avail_warn": 5,
-    "mon_data_avail_crit": 1,
+    "mon_data_avail_crit": 0,  # it is in whole percent, and 1% of such a disk is ample
     "osd_pool_default_pg_autoscale_mode": "off",
     "mon_max_pg_per_osd": 1000,
     "mgr_initial_modules": "",

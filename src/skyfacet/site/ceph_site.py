@@ -88,9 +88,11 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def prepare(self, keys: Keys) -> None:
         """Make the two pools and the nodes' user. Running it again changes nothing."""
         admin = _wait_for(lambda: self.connect(keys, 10), "Ceph's monitors have no quorum")
+        # Ceph refuses a pool with far more placement groups than the OSDs that it has can take.
+        enough = max(self.width, math.ceil(len(self.osds) / 2))
         _wait_for(
-            lambda: admin.monitor_command("osd stat")["num_up_osds"] >= self.width,
-            f"Fewer than {self.width} of Ceph's OSDs are up",
+            lambda: admin.monitor_command("osd stat")["num_up_osds"] >= enough,
+            f"Fewer than {enough} of Ceph's OSDs are up",
         )
         index = ceph.index_pool(self.pool)
         copies, _, parity = self.redundancy.partition("+")

@@ -9,6 +9,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
@@ -33,23 +34,37 @@ HEALTH_SECONDS = 3.0
 """The timeout for the store's report of its health, well within that of a Prometheus scrape."""
 
 _UNIT_BYTES = 4 * 2**20
+_LARGE_BYTES = 2**19
 _TOO_SLOW = "The store did not answer in time: check its servers."
 
 
 class _TypicalRequestTime:
     """The usual time of a request: the lower quartile of recent ones, which one slow
     server spares.
+
+    A large request takes as long as the link needs for all the bytes that are under way. A small
+    one tells nothing about that, so the two kinds are remembered apart.
     """
 
     def __init__(self) -> None:
-        self._seconds_per_unit = deque([0.1], maxlen=32)
+        self._seconds_per_unit = {large: deque([0.1], maxlen=32) for large in (False, True)}
+        self._lock, self._bytes_under_way = threading.Lock(), 0
 
-    def add(self, seconds: float, size: int) -> None:
-        self._seconds_per_unit.append(seconds / (1 + size / _UNIT_BYTES))
-
-    def of(self, size: int) -> float:
-        recent = sorted(self._seconds_per_unit.copy())
-        return recent[len(recent) // 4] * (1 + size / _UNIT_BYTES)
+    @contextmanager
+    def timing(self, size: int) -> Iterator[float]:
+        """Time a request, and give the seconds that it should take."""
+        with self._lock:
+            self._bytes_under_way += size
+            large = size >= _LARGE_BYTES
+            units = 1 + (self._bytes_under_way if large else size) / _UNIT_BYTES
+            recent, started = self._seconds_per_unit[large], time.monotonic()
+            expected = sorted(recent)[len(recent) // 4] * units
+        try:
+            yield expected
+        finally:
+            with self._lock:
+                self._bytes_under_way -= size
+                recent.append((time.monotonic() - started) / units)
 
 
 class HedgedStore:
@@ -74,12 +89,14 @@ class HedgedStore:
         if size > MAX_HEDGED_BYTES:
             return self._routes[0].put(key, *parts)
         data = b"".join(parts)  # the caller may reuse its memory while the loser still runs
-        return self._race(lambda store: store.put(key, data), size, self._writes)
+        with self._writes.timing(size) as expected:
+            return self._race(lambda store: store.put(key, data), size, expected)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         if length is None or length > MAX_HEDGED_BYTES:
             return self._routes[0].get(key, length, start)
-        return self._race(lambda store: store.get(key, length, start), length, self._reads)
+        with self._reads.timing(length) as expected:
+            return self._race(lambda store: store.get(key, length, start), length, expected)
 
     def keys(self, prefix: str) -> Iterator[str]:
         return self._routes[0].keys(prefix)
@@ -97,27 +114,24 @@ class HedgedStore:
             raise UnavailableError(_TOO_SLOW)
         return race.result()
 
-    def _race(self, request: Callable[[Store], T], size: int, usual: _TypicalRequestTime) -> T:
-        started, expected = time.monotonic(), usual.of(size)
+    def _race(self, request: Callable[[Store], T], size: int, expected: float) -> T:
+        started = time.monotonic()
         hedge_at = started + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * expected)
         deadline = started + max(
             MIN_DEADLINE_SECONDS + size / _UNIT_BYTES, DEADLINE_FACTOR * expected
         )
         race = HedgedRequest(request)
         race.start(self._routes[0])
-        try:
-            while not race.wait(min(hedge_at, deadline)):
-                if time.monotonic() >= deadline:
-                    raise UnavailableError(_TOO_SLOW)
-                if self._reserve(size):
-                    race.start(self._routes[1])
-                    race.when_all_have_ended(lambda: self._release(size))
-                    hedge_at = deadline
-                else:
-                    hedge_at = time.monotonic() + MIN_HEDGE_SECONDS
-            return race.result()
-        finally:
-            usual.add(time.monotonic() - started, size)
+        while not race.wait(min(hedge_at, deadline)):
+            if time.monotonic() >= deadline:
+                raise UnavailableError(_TOO_SLOW)
+            if self._reserve(size):
+                race.start(self._routes[1])
+                race.when_all_have_ended(lambda: self._release(size))
+                hedge_at = deadline
+            else:
+                hedge_at = time.monotonic() + MIN_HEDGE_SECONDS
+        return race.result()
 
     def _reserve(self, size: int) -> bool:
         with self._lock:
