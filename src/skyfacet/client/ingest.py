@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import socket
 import sys
+import threading
 import time
 from bisect import bisect_right
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
@@ -63,7 +64,8 @@ SEVERAL_SENDERS = "files-of-several-senders"
 _CHUNKS_PER_BATCH = 32
 _MIN_FILES_FOR_POOL = 4
 _POLL_SECONDS = 5.0  # at least, between two questions about the other senders' progress
-_POLL_REST = 100  # times as long as the last such question took
+_POLL_REST = 20  # times as long as the last such question took, for each sender
+_PROBED_GAPS = 32
 _PROGRESS_STEPS = 10**6
 
 
@@ -325,7 +327,7 @@ def ingest(
     try:
         destinations = _declare_all(api, observations, source)
         report = _IngestProgressReporter(api, destinations, source, progress)
-        with closing(_send_all(api, destinations, source, processes, nearby)) as counts:
+        with report, closing(_send_all(api, destinations, source, processes, nearby)) as counts:
             for count in counts:
                 report.add(count)
     except BadInputError as error:
@@ -339,7 +341,7 @@ def ingest(
             f"{str(error).rstrip('.')}; the chunks already sent are kept, so repeat the command "
             f"to resume, or discard them with {commands}."
         ) from error
-    return [_seal_if_complete(api, each, source) for each in observations]
+    return [_seal_if_complete(api, each, source, report.gap_ends(each)) for each in observations]
 
 
 def nearby_urls(nodes: Sequence[NodeInfo], senders: int) -> tuple[str, ...]:
@@ -348,7 +350,8 @@ def nearby_urls(nodes: Sequence[NodeInfo], senders: int) -> tuple[str, ...]:
     That saves each chunk one trip over the network. Fewer senders do better to use every node.
     """
     urls = {node.url: node.host for node in nodes if node.url}
-    if senders < len(set(urls.values())):
+    # A node with no cores is there to lead, and is not expected to have a sender.
+    if senders < len({node.host for node in nodes if node.url and node.cores} or {*urls.values()}):
         return ()
     return tuple(url for url, host in urls.items() if _is_this_machine(host))
 
@@ -360,10 +363,20 @@ def _is_this_machine(host: str) -> bool:
     return False
 
 
-def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) -> ObservationInfo:
-    """Seal the observation if every sender's chunks have arrived, and return it either way."""
+def _seal_if_complete(
+    api: Api, observation: ObservationInfo, source: Source, doubtful: Iterable[int]
+) -> ObservationInfo:
+    """Seal the observation if every sender's chunks have arrived, and return it either way.
+
+    The `doubtful` chunks are asked for first, since that costs far less than a list of all.
+    """
     if source.is_whole:
         return api.seal(observation, source.chunk_count)
+    try:
+        for index in doubtful:
+            api.chunk_checksum(observation, index)
+    except NotFoundError:
+        return observation  # whoever sends that chunk will come here afterwards
     found = api.ingest_progress(observation)
     count = found.deliveries[-1].indices.stop if found.deliveries else source.chunk_count
     if len(found.deliveries) < observation.senders or found.received != [(0, count)]:
@@ -372,8 +385,10 @@ def _seal_if_complete(api: Api, observation: ObservationInfo, source: Source) ->
 
 
 class _IngestProgressReporter:
-    """A reporter of a whole ingest's progress, which polls the service for other
-    senders' chunks.
+    """A reporter of a whole ingest's progress.
+
+    While it is entered, a thread asks the service about other senders' chunks. An answer can take
+    seconds, for which the sending must not wait.
     """
 
     def __init__(
@@ -385,7 +400,37 @@ class _IngestProgressReporter:
         there = (each.received.count(source.indices) for each in destinations)
         self._ours = 0 if source.files else sum(there)
         self._others = 0.0  # in units of one sender's whole delivery to one observation
-        self._next_poll = 0.0
+        self._latest: dict[str, IngestProgress] = {}  # by the observation's id
+        self._ended = threading.Event()
+
+    def __enter__(self) -> None:
+        if not self._source.is_whole:
+            self._poll()
+            threading.Thread(target=self._keep_polling, name="progress", daemon=True).start()
+
+    def __exit__(self, *_: object) -> None:
+        self._ended.set()
+
+    def gap_ends(self, observation: ObservationInfo) -> list[int]:
+        """Return the last chunks of the longest runs that were missing at the latest look."""
+        if (found := self._latest.get(observation.id)) is None:
+            return []
+        count = found.deliveries[-1].indices.stop if found.deliveries else self._source.chunk_count
+        edges = [0, *chain.from_iterable(found.received), count]
+        gaps = sorted(map(range, edges[::2], edges[1::2]), key=len, reverse=True)
+        return [gap[-1] for gap in gaps[:_PROBED_GAPS] if gap]
+
+    def _keep_polling(self) -> None:
+        """Ask less often the more senders there are, so that together they cost little."""
+        senders, took = self._source.machines, 0.0
+        while not self._ended.wait(max(_POLL_SECONDS, _POLL_REST * senders * took)):
+            began = time.monotonic()
+            self._poll()
+            took = time.monotonic() - began
+
+    def _poll(self) -> None:
+        with suppress(SkyfacetError):  # the sending will meet it too, if it matters
+            self._others = sum(map(self._sent_by_others, self._destinations))
 
     def add(self, count: int) -> None:
         self._ours += count
@@ -394,11 +439,6 @@ class _IngestProgressReporter:
             return None
         if source.is_whole:
             return self._progress(self._ours, source.chunk_count * observations)
-        if (began := time.monotonic()) >= self._next_poll:
-            with suppress(UnavailableError):
-                self._others = sum(map(self._sent_by_others, self._destinations))
-            took = time.monotonic() - began
-            self._next_poll = began + max(_POLL_SECONDS, _POLL_REST * took)
         share = (self._ours / source.chunk_count + self._others) / source.sender.of / observations
         return self._progress(round(share * _PROGRESS_STEPS), _PROGRESS_STEPS)
 
@@ -408,7 +448,7 @@ class _IngestProgressReporter:
         Each sender weighs the same, since the size of one that has not begun is unknown.
         """
         found, source = self._api.ingest_progress(destination.observation), self._source
-        received = _ReceivedChunks(found)
+        self._latest[destination.observation.id], received = found, _ReceivedChunks(found)
         deliveries = [each.indices for each in found.deliveries] or [range(source.chunk_count)]
         ours = received.count(_shifted(source.indices, destination.numbering.first_chunk))
         everyone = sum(received.count(each) / len(each) for each in deliveries)
