@@ -74,7 +74,9 @@ def invert(
     name: str,
     repeats: int = 1,
     seconds: Annotated[float, typer.Option(help="Go on repeating for at least so long.")] = 0,
+    at_once: Annotated[int, typer.Option(help="Keep so many runs in the queue.")] = 1,
     weight: str = "natural",
+    facets: Annotated[int | None, typer.Option(help="Overrule the planner.")] = None,
     checkpoint_seconds: float = CHECKPOINT_SECONDS,
 ) -> None:
     """Invert a simulated observation, and check its counts. `sample` checks its pixels.
@@ -83,14 +85,19 @@ def invert(
     source's pixel is checked.
     """
     with Client() as client:
-        cycle = _cycle(client, name, RunOptions(checkpoint_seconds=checkpoint_seconds))
+        options = RunOptions(facets=facets, checkpoint_seconds=checkpoint_seconds)
+        cycle = _cycle(client, name, options)
         image, weighting = cycle.simulation.image, wording.weighting(weight)
         plan = client.plan(name, image, cycle.options, weighting=weighting)
         say(figures(plan))
         submit = partial(client.invert, name, image, cycle.options, weighting=weighting)
         began, records = time.monotonic(), list[Record]()
-        while len(records) < repeats or time.monotonic() < began + seconds:
-            records.append(_measure(cycle, plan, submit))
+
+        def keep_submitting(_: int) -> None:
+            while len(records) < repeats or time.monotonic() < began + seconds:
+                records.append(_measure(cycle, plan, submit))
+
+        list(in_threads(keep_submitting, range(at_once), at_once))
         say(cycle.timing(f"mean of {len(records)}", (time.monotonic() - began) / len(records)))
         for record in records:  # only now, so that the passes follow each other at once
             _require_exact_counts(cycle, record)
