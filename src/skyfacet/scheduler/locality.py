@@ -6,7 +6,7 @@ chunks and not of units, and a unit's home is the node that has had the most of 
 """
 
 import heapq
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
@@ -95,25 +95,53 @@ class UnitQueuesByNode:
         self._queues = defaultdict[str | None, list[tuple[float, int]]](list)
         self._begun = 0
         self._begun_by: dict[str, int] = {}  # the count when each node last began a unit
+        self._begun_at: dict[str, float] = {}  # and the time
+        self._waiting = Counter[str | None]()  # units, by their home
+        self._nodes = len(set(homes.values()))
 
     def add(self, unit: int) -> None:
         heapq.heappush(self._queues[self._homes.get(unit)], (self._turns[unit], unit))
+        self._waiting[self._homes.get(unit)] += 1
 
-    def begun(self, node: str) -> None:
+    def remove(self, unit: int) -> None:
+        self._waiting[self._homes.get(unit)] -= 1
+
+    def begun(self, node: str, now: float) -> None:
         self._begun = self._begun_by[node] = self._begun + 1
+        self._begun_at[node] = now
 
-    def choose(self, first: int, node: str, gridders: int, is_open: Callable[[int], bool]) -> int:
-        """Choose a unit for a gridder on this node.
+    def choose(
+        self,
+        first: int,
+        node: str,
+        gridders: int,
+        is_open: Callable[[int], bool],
+        now: float,
+        patience: float,
+    ) -> int | None:
+        """Choose a unit for a gridder on this node, or None if it had better wait.
 
-        That is the node's own next unit, or a unit with no home if its turn comes sooner. It is
-        `first`, the next unit of the whole pass, if there are none of those or if its home lags.
+        That is the node's own next unit, or a unit with no home if its turn comes sooner. Reading
+        from the store takes several times as long, so another node's unit is taken only from a
+        node that has more waiting than it has gridders. It is `first`, the next unit of the whole
+        pass, if that unit's home lags, or has begun nothing for `patience` seconds.
         """
         home = self._homes.get(first)
         if home is None or self._begun - self._begun_by.get(home, 0) > LAGGING_ROUNDS * gridders:
             return first
-        queues = self._queues[node], self._queues[None]
-        for queue in queues:
-            while queue and not is_open(queue[0][1]):
-                heapq.heappop(queue)
-        turn, unit = min((queue[0] for queue in queues if queue), default=(0.0, first))
+        found = self._next_of(node, is_open) + self._next_of(None, is_open)
+        if not found:
+            if self._is_strict or now > self._begun_at.setdefault(home, now) + patience:
+                return first
+            [(busiest, waiting)] = self._waiting.most_common(1)
+            if waiting * self._nodes <= gridders or not (found := self._next_of(busiest, is_open)):
+                return None
+        turn, unit = min(found)
         return first if self._is_strict and turn > self._turns[first] + gridders else unit
+
+    def _next_of(self, home: str | None, is_open: Callable[[int], bool]) -> list[tuple[float, int]]:
+        """Return the turn and the number of a home's next unit, in a list that may be empty."""
+        queue = self._queues[home]
+        while queue and not is_open(queue[0][1]):
+            heapq.heappop(queue)
+        return queue[:1]

@@ -239,7 +239,12 @@ class Schedule(ABC):
         _, unit = self._pending[0]
         if self._by_home:
             crowd = gridders or len(self._by_gridder)
-            unit = self._by_home.choose(unit, gridder.node, crowd, self._is_open)
+            pace = self._seconds_taken / self._cost_done if self._cost_done else OVERDUE
+            patience = 1 + pace * self.cost / self.plan.unit_count
+            chosen = self._by_home.choose(unit, gridder.node, crowd, self._is_open, now, patience)
+            if chosen is None:
+                return None
+            unit = chosen
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
         in_time = self._seconds_until_finished(unit, gridder) * gridders <= self._pending_cost
@@ -262,7 +267,7 @@ class Schedule(ABC):
         self.counts["units_speculated"] += unit in self._by_unit and not adopted
         self._dequeue(unit)
         if self._by_home:
-            self._by_home.begun(gridder.node)
+            self._by_home.begun(gridder.node, now)
         self.running[attempt.id] = attempt
         self._by_gridder[gridder].append(attempt)
         self._by_unit.setdefault(unit, []).append(attempt)
@@ -355,6 +360,8 @@ class Schedule(ABC):
         if unit in self._is_pending:
             self._is_pending.remove(unit)
             self._pending_cost -= self.plan.costs[unit]
+            if self._by_home:
+                self._by_home.remove(unit)
 
     def _overdue_unit(self, now: float) -> int | None:
         """Return a unit whose only attempt is overdue, so that it can be tried elsewhere too.

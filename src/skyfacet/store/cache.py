@@ -68,8 +68,8 @@ class CacheDisk(Protocol):
     def read(self, group: str, name: str, size: int) -> memoryview | None:
         """Return up to `size` bytes of an entry, or None if there is no such entry."""
 
-    def write(self, group: str, name: str, data: memoryview) -> None:
-        """Add or replace an entry, if there is room for it."""
+    def write(self, group: str, name: str, data: memoryview) -> bool:
+        """Add or replace an entry if there is room for it, and return whether there was."""
 
 
 def node_disk() -> CacheDisk | None:
@@ -96,14 +96,13 @@ class ChunkCache:
 
         return self._reads.run(read, size)
 
-    def add(self, key: str, start: int, data: memoryview, expected: str) -> None:
-        """Add a range of an object to the cache.
+    def add(self, key: str, start: int, data: memoryview, expected: str) -> bool:
+        """Add a range of an object to the cache, and return whether it is known to be there.
 
         The caller waits, so that the data stay within its budget of memory.
         """
-        self._writes.run(
-            partial(self._disk.write, *_cache_entry_name(key, start, expected), data), len(data)
-        )
+        write = partial(self._disk.write, *_cache_entry_name(key, start, expected), data)
+        return bool(self._writes.run(write, len(data)))
 
 
 class CountingReader:
@@ -121,7 +120,7 @@ class CountingReader:
         for place, (size, expected) in enumerate(ranges):
             if cache and (data := cache.get(key, starts[place], size, expected)) is not None:
                 found[place] = data
-        stored = 0
+        stored = uncached = 0
         if missing := [place for place in range(len(ranges)) if place not in found]:
             span = slice(missing[0], missing[-1] + 1)
             found |= enumerate(
@@ -129,14 +128,18 @@ class CountingReader:
             )
             stored = sum(sizes[span])
         for place in missing:
-            if cache:
-                cache.add(key, starts[place], found[place], ranges[place][1])
+            if not (cache and cache.add(key, starts[place], found[place], ranges[place][1])):
+                uncached += sizes[place]
         with self._lock:
+            self._counts["uncached_bytes"] += uncached
             self._counts.update(cache_read_bytes=sum(sizes) - stored, store_read_bytes=stored)
         return [found[place] for place in range(len(ranges))]
 
     def take_counts(self) -> dict[str, int]:
-        """Return the bytes that have been read since the last call, by their origin."""
+        """Return the bytes that have been read since the last call, by their origin.
+
+        `uncached_bytes` are those that came from the store and could not be kept.
+        """
         with self._lock:
             counts, self._counts = self._counts, Counter()
         return dict(counts)
@@ -208,13 +211,13 @@ class CacheFolder:
                 os.utime(self._root / group)
         return buffer[: min(count, size)].data
 
-    def write(self, group: str, name: str, data: memoryview) -> None:
+    def write(self, group: str, name: str, data: memoryview) -> bool:
         path, size = self._root / group / name, _whole_blocks(len(data))
         self._make_private_root()
         with suppress(FileNotFoundError):  # a damaged entry is replaced in the room that it has
             size = max(size - path.stat().st_size, 0)
         if not self._reserve(group, size):
-            return
+            return False
         temporary = path.with_suffix(f".{secrets.token_hex(8)}")
         try:
             with _open_directly(temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL) as descriptor:
@@ -224,6 +227,7 @@ class CacheFolder:
             temporary.unlink(missing_ok=True)
             self._reserve(group, -size)
             raise
+        return True
 
     def _make_private_root(self) -> None:
         self._root.mkdir(0o700, parents=True, exist_ok=True)

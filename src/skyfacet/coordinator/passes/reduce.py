@@ -2,6 +2,7 @@
 
 import asyncio
 import pickle
+from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
@@ -107,7 +108,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             result = await self._call_gridder(attempt, Gridder.grid, hosts, attempt.unit)
         self._reports[attempt.unit] = result.report
         self.schedule.counts.update(result.read)
-        if self._holders:
+        read = Counter(result.read)
+        # A node whose cache is full must not displace one that does hold these chunks.
+        kept = 2 * read["uncached_bytes"] <= read["cache_read_bytes"] + read["store_read_bytes"]
+        if self._holders and kept:
             chunks, whole = self.schedule.plan.unit(attempt.unit), self.operation.READS_VISIBILITIES
             self._holders.record(chunks, attempt.gridder.node, whole)
         self.schedule.on_unit_gridded(attempt, result, self._now())
