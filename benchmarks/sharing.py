@@ -3,7 +3,7 @@
 Each has their own token. One queues large runs, a few keep many small ones queued, and the rest
 submit one now and then. All the while each asks for a run's status twice a second, and lists the
 queue every five, with thousands of old runs in the catalog. Every answer is checked.
-It uses the cluster at SKYFACET_URL, with no old runs, or else starts one here.
+It uses the cluster at SKYFACET_URL, which must be new, or else starts one here.
 """
 
 import argparse

@@ -104,3 +104,20 @@ def test_reading_only_weights_does_not_displace_a_holder() -> None:
         holders.record(ORDER, node, whole)
         assert holders.homes(one_unit, "abc") == {0: home}
     assert holders.homes(one_unit, "ac") == {0: "a"}
+
+
+def test_a_unit_is_left_for_its_home_unless_that_has_a_backlog_or_falls_silent() -> None:
+    queues = locality.UnitQueuesByNode({0: "a", 1: "a", 2: "a", 3: "b"}, [0, 1, 2, 3], False)
+    waiting = {0, 1, 2}
+    for unit in waiting:
+        queues.add(unit)
+
+    def for_b(now: float) -> int | None:
+        return queues.choose(min(waiting), "b", 4, waiting.__contains__, now, patience=10)
+
+    assert for_b(0) == 0  # three wait for two gridders
+    waiting.remove(0)
+    queues.remove(0)
+    assert for_b(1) is None
+    queues.begun("a", 5)
+    assert [for_b(14), for_b(16)] == [None, 1]

@@ -283,10 +283,11 @@ class _CacheDisk:
             data = self._entries[name] = random.choice([bytes(damaged), data[:-1], another])
         return memoryview(bytearray(data[:size]))
 
-    def write(self, group: str, name: str, data: memoryview) -> None:
+    def write(self, group: str, name: str, data: memoryview) -> bool:
         self._misbehave()
-        if random.random() < 0.95:
+        if has_room := random.random() < 0.95:
             self._entries[name] = bytes(data)
+        return has_room
 
     def _misbehave(self) -> None:
         chance = random.random()

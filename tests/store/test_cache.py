@@ -40,7 +40,7 @@ def hits(
         ranges = [(len(section), checksum(section)) for section in sections]
         assert list(map(bytes, reader(store, key, 6, ranges))) == sections
     counts = reader.take_counts()
-    assert sum(counts.values()) == chunks * CHUNK
+    assert counts["cache_read_bytes"] + counts["store_read_bytes"] == chunks * CHUNK
     return counts["cache_read_bytes"] / CHUNK
 
 
@@ -158,3 +158,12 @@ def test_a_disk_that_hangs_is_waited_for_once(
         mended.set()
     assert any(hits(shared) == 3 for _ in range(100))
     assert len(calls) == 1
+
+
+def test_a_reader_says_how_much_it_could_not_keep(tmp_path: Path) -> None:
+    store, data = MemoryStore(), bytes(4096)
+    reader = CountingReader(ChunkCache(CacheFolder(tmp_path, len(data)), 2))
+    for name, uncached in (("fits", 0), ("too-many", len(data)), ("fits", 0)):
+        store.put(key := f"observations/a/chunks/{name}", data)
+        reader(store, key, 0, [(len(data), checksum(data))])
+        assert reader.take_counts()["uncached_bytes"] == uncached

@@ -99,6 +99,18 @@ def test_a_store_that_is_slow_for_everything_is_soon_not_asked_twice(objects, mo
     assert store.hedges == at_first
 
 
+def test_a_large_request_is_allowed_time_for_those_ahead_of_it_whatever_small_ones_took():
+    usual, size = hedged._TypicalRequestTime(), 16 * 2**20
+    with usual.timing(size) as first, usual.timing(size) as second:
+        assert second > 1.5 * first
+    usual = hedged._TypicalRequestTime()
+    for _ in range(32):
+        with usual.timing(100):
+            pass
+    with usual.timing(size) as after_small_ones:
+        assert after_small_ones == first
+
+
 def test_deletes_are_never_sent_twice(objects):
     slow, other = Route(objects, is_open=False), Route(objects, is_open=True)
     threading.Timer(0.3, slow.open.set).start()
