@@ -33,6 +33,9 @@ REST = 2.0
 """After a checkpoint, its worker begins no other for this many times as long as that one took.
 A facet takes no units while it is folded, so a short interval could otherwise stop the stream."""
 
+MIN_REPLAY_SECONDS = 5.0
+"""However few units are gridded again, it takes about so long."""
+
 FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
 average. If a slow store were asked for all at once, it would finish none for a long time."""
@@ -369,8 +372,17 @@ class InvertSchedule(Schedule):
                 self.counts["facets_moved"] += 1
                 self._moved.add(incarnation.facet)
                 self.facets.away.add(incarnation.facet)
-                self._leaving[incarnation] = now + (now - self._saved_at[incarnation.facet])
+                self._leaving[incarnation] = now + self._replay_seconds(incarnation.facet, now)
                 self._leave(incarnation, now)
+
+    def _replay_seconds(self, facet: int, now: float) -> float:
+        """Estimate how long it would take to make a facet's unsaved work again.
+
+        A facet that has fallen behind has only a part of what was gridded since it was saved.
+        """
+        age, saved = now - self._saved_at[facet], self._units_saved[facet]
+        share = (self._units_in[facet] - saved) / max(max(self._units_in) - saved, 1)
+        return min(age, max(MIN_REPLAY_SECONDS, share * age))
 
     def _leave(self, incarnation: FacetIncarnation, now: float) -> None:
         if not (self.facets.is_current(incarnation) and self._is_unsaved(incarnation.facet)):

@@ -28,6 +28,9 @@ OVERDUE = 3.0
 
 FACET_FAILURES = 4
 SHUN_SECONDS = 120.0  # doubled each time
+HOSTS_PER_MOVE = 4
+"""Several facets may be on the move at once, but only one for each so many hosts."""
+
 STORE_PAUSE = 1.0
 REBALANCE_SECONDS = 5.0
 NEARLY_STREAMED = 0.9
@@ -408,9 +411,15 @@ class Schedule(ABC):
         # Those that take the facets become busier, which must not make them the next to go.
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
         foreseen = sluggish if few and self.fraction_processed < NEARLY_STREAMED else ()
-        for host in (*self.cuts.cut_off(gridders, now), laggard, *foreseen):
-            if host and host in hosts and not self.facets.away:
-                demand = self.demand(now, hosts[host])
+        cut_off = self.cuts.cut_off(hosts, gridders, now)
+        for host in (*cut_off, laggard, *foreseen):
+            away = [each for each in self.facets.current.values() if each.facet in self.facets.away]
+            # The pass waits for every move, so among many hosts those that are cut off go together.
+            joins = host in cut_off and HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
+            if host and host in hosts and (joins or not self.facets.away):
+                if any(each.host == host for each in away):
+                    continue
+                demand = self.demand(now, [*hosts[host], *away])
                 if assign_facets_to_workers(
                     demand, others, workers - {host, *demand.shunned, *sluggish}
                 ):

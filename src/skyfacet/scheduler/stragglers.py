@@ -1,7 +1,7 @@
 """Finding who holds a pass back: a slow facet worker, or a worker or node that is cut off."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from statistics import median
 
 from skyfacet.scheduler.messages import Worker
@@ -9,6 +9,9 @@ from skyfacet.scheduler.messages import Worker
 STARVED_SHARE = 0.25
 SLOWER = 3.0
 FIRST_BENCH, LONGEST_BENCH = 10.0, 120.0
+COMPLAINING_NODES = 8
+"""A facet is moved once so many more nodes cannot reach it than cannot reach the median one."""
+
 SLUGGISH, PROBES, PEERS = 4.0, 3, 3
 """A worker is slow if it takes this many times the median, in so many probes, among so many
 peers."""
@@ -119,7 +122,8 @@ class BrokenConnections:
     alive.
 
     Every unit must reach every facet, so one of the two has to step aside. That is the gridder,
-    which holds nothing, unless half of all gridders have the same complaint.
+    which holds nothing, unless half of all gridders have the same complaint, or many more nodes
+    have it of this facet worker than of most.
     """
 
     def __init__(self) -> None:
@@ -135,11 +139,19 @@ class BrokenConnections:
     def excluded_gridders(self, gridder: Worker, now: float) -> bool:
         return gridder in self._until and any(now < end for end in self._until[gridder].values())
 
-    def cut_off(self, gridders: int, now: float) -> list[Worker]:
-        complaints = Counter(
-            host for hosts in self._until.values() for host, end in hosts.items() if now < end
-        )
-        return [host for host, count in complaints.most_common() if 2 * count >= gridders]
+    def cut_off(self, hosts: Collection[Worker], gridders: int, now: float) -> list[Worker]:
+        """Return those of the `hosts` of facets that should step aside, the worst first."""
+        complaints: dict[Worker, list[Worker]] = {host: [] for host in hosts}
+        for gridder, ends in self._until.items():
+            for host in ends.keys() & complaints.keys():
+                complaints[host] += [gridder] * (now < ends[host])
+        nodes = {host: len({each.node for each in own}) for host, own in complaints.items()}
+        many = median(nodes.values() or [0]) + COMPLAINING_NODES
+        return [
+            host
+            for host, own in sorted(complaints.items(), key=lambda each: -len(each[1]))
+            if own and (2 * len(own) >= gridders or nodes[host] >= many)
+        ]
 
     def forget(self, worker: Worker) -> None:
         """Forget a worker's failed connections, because it has died or holds no facets any more."""

@@ -1,0 +1,58 @@
+"""On a large cluster, facets behind bad links move soon and together, and others stay."""
+
+import numpy as np
+
+from skyfacet.scheduler.invert import MIN_REPLAY_SECONDS, InvertSchedule
+from skyfacet.scheduler.messages import (
+    DeliveryReport,
+    UnitCoreTime,
+    UnitGriddedReport,
+    Worker,
+)
+from tests.support.plans import GIB, plan_of
+
+HOSTS = [Worker(f"host{number:03}", f"n{number}", 4 * GIB) for number in range(100)]
+GRIDDERS = [Worker(f"gridder{number:03}", f"n{number}", 4 * GIB) for number in range(100)]
+FACETS, UNITS = 16, 100
+
+
+def inverting() -> InvertSchedule:
+    schedule = InvertSchedule(plan_of(units=UNITS, facets=FACETS), (), 1e6, 0.0)
+    schedule.place({host: [facet] for facet, host in enumerate(HOSTS[:FACETS])})
+    for incarnation in list(schedule.facets.current.values()):
+        schedule.on_facet_loaded(incarnation, np.zeros(UNITS, bool))
+    return schedule
+
+
+def moved_after(complaints: dict[Worker, int]) -> set[int]:
+    schedule = inverting()
+    for host, count in complaints.items():
+        for gridder in GRIDDERS[-count:]:
+            schedule.cuts.report(gridder, host, 0.0)
+    schedule.move_facets_off_slow_worker([], set(HOSTS), len(GRIDDERS), 1.0)
+    return schedule.facets.away
+
+
+def test_hosts_that_a_tenth_of_the_nodes_cannot_reach_lose_their_facets_together() -> None:
+    assert moved_after({HOSTS[1]: 10, HOSTS[4]: 12, HOSTS[7]: 9, HOSTS[9]: 3}) == {1, 4, 7}
+
+
+def test_only_a_quarter_of_the_facets_move_at_once_and_the_worst_go_first() -> None:
+    assert moved_after({HOSTS[facet]: 10 + facet for facet in range(6)}) == {2, 3, 4, 5}
+
+
+def test_nodes_that_reach_no_host_move_no_facet() -> None:
+    assert not moved_after(dict.fromkeys(HOSTS[:FACETS], 20))
+
+
+def test_a_facet_that_is_far_behind_waits_little_for_its_checkpoint() -> None:
+    schedule = inverting()
+    for unit in range(50):
+        attempt = schedule.begin(unit, GRIDDERS[unit], 0.0)
+        schedule.on_unit_gridded(attempt, UnitGriddedReport(1, 1, 1, 1, UnitCoreTime()), 1.0)
+        for host in HOSTS[bool(unit) : FACETS]:  # the first takes only one unit
+            for offer in schedule.take_offers(host):
+                schedule.on_offer_delivered(host, DeliveryReport(offer, [*offer.facets]), 1.0)
+    schedule.move_facets_off_workers([schedule.facets.current[facet] for facet in (0, 1)], 60.0)
+    schedule.tick(61 + MIN_REPLAY_SECONDS)
+    assert schedule.facets.homeless == {0}
