@@ -1,6 +1,6 @@
-"""Fit the factors of skyfacet.planning.capacity to recorded inverts, and try them on the others.
+"""Fit the factors of skyfacet.planning.capacity to recorded inverts, and try them on others.
 
-Planning and replayed work are left out. Each group of like runs is also predicted from the rest.
+Planning is left out. Each group of like runs is also predicted from a fit to no run of its preset.
 """
 
 from itertools import groupby
@@ -15,8 +15,7 @@ from benchmarks.at_scale import Record
 from skyfacet.planning import capacity
 
 RECORDS = Path("docs/figures/scaling.jsonl")
-FITTED_NODES = 32
-"""Stored runs on more nodes than this are kept out of the fit, to check it."""
+HELD_OUT = RECORDS.with_name("scaling-held-out.jsonl")
 
 
 def read_inverts(path: Path = RECORDS) -> list[Record]:
@@ -24,19 +23,19 @@ def read_inverts(path: Path = RECORDS) -> list[Record]:
     return [run for run in records if run.kind == "invert"]
 
 
-def is_fitted(run: Record) -> bool:
-    return run.generated or run.nodes <= FITTED_NODES
-
-
 def terms_of(run: Record) -> capacity.TimeTerms:
-    source = capacity.source_of(run.generated, remote=True)
-    return capacity.time_estimate_terms(run.plan, run.nodes, run.cores, source)
+    fetched = run.statistics["store_read_bytes"]
+    read = fetched + run.statistics["cache_read_bytes"]
+    return capacity.time_estimate_terms(run.plan, run.nodes, run.cores, read, fetched)
 
 
 def seconds_of(run: Record) -> float:
-    found = run.statistics
-    replayed = found["units_replayed"] / (found["units_replayed"] + run.plan["units"])
-    return run.seconds - run.planning_seconds - replayed * found["stream_seconds"]
+    """Of the run's last pass, which is the one that its plan describes."""
+    earlier = list(run.steps.values())[:-1]
+    phases = (
+        step[f"{phase}_seconds"] for step in earlier for phase in ("load", "stream", "finish")
+    )
+    return run.seconds - run.planning_seconds - sum(phases)
 
 
 def fit(runs: list[Record]) -> capacity.TimeTerms:
@@ -46,22 +45,26 @@ def fit(runs: list[Record]) -> capacity.TimeTerms:
     return capacity.TimeTerms(*(nnls(rows / scales, np.ones(len(runs)))[0] / scales).tolist())
 
 
-def main(records: Path = RECORDS) -> None:
-    def kind(run: Record) -> tuple[str, int, int]:
-        return run.preset, run.nodes, run.cores
+def kind_of(run: Record) -> tuple[str, int, str, str]:
+    terms = terms_of(run)
+    origin = "store" if 2 * terms.fetching > terms.reading else "caches"
+    size = f"{run.plan['visibilities']:.1e}"
+    return run.preset, run.nodes, size, "generated" if run.generated else origin
 
-    runs = sorted(read_inverts(records), key=kind)
-    fitted = list(filter(is_fitted, runs))
-    for (preset, nodes, cores), group in groupby(runs, kind):
-        own = list(group)
-        measured = np.median([seconds_of(run) for run in own])
-        shipped = np.dot(capacity.SECONDS_FOR_EACH, terms_of(own[0]))
-        unseen = np.dot(fit([run for run in fitted if run not in own]), terms_of(own[0]))
-        print(
-            f"{preset} on {nodes} nodes, {cores} cores: {measured:.0f} s; estimated {shipped:.0f} s"
-            f" ({shipped / measured - 1:+.0%}); from the others {unseen / measured - 1:+.0%}"
-        )
-    print(fit(fitted))
+
+def main(records: Path = RECORDS, held_out: Path = HELD_OUT) -> None:
+    fitted = read_inverts(records)
+    factors = fit(fitted)
+    for title, runs in (("fitted", fitted), ("held out", read_inverts(held_out))):
+        for kind, group in groupby(sorted(runs, key=kind_of), kind_of):
+            own, unlike = list(group), fit([run for run in fitted if run.preset != kind[0]])
+            seconds = ", ".join(f"{seconds_of(run):.1f}" for run in own)
+            errors = [
+                ", ".join(f"{np.dot(each, terms_of(r)) / seconds_of(r) - 1:+.0%}" for r in own)
+                for each in (factors, unlike)
+            ]
+            print(f"{title}: {kind}: {seconds} s; {errors[0]}; without its preset {errors[1]}")
+    print(factors)
 
 
 if __name__ == "__main__":

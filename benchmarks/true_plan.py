@@ -28,6 +28,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.simulate.presets import TRUE_DUMPS
 
 GIB = 2**30
+STORED_BYTES = 12.2  # for a visibility, with its weight and its share of the coordinates
 
 
 @cache
@@ -99,7 +100,9 @@ def main() -> None:
         seconds, cpu, peak = time.monotonic() - began, time.process_time() - cpu, peak_memory()
 
     figures = plan.summary()
-    print_figures(figures | capacity.estimate(figures, nodes, cluster.gridders, "network"))
+    print_figures(
+        figures | capacity.estimate(figures, nodes, cluster.gridders, "network", STORED_BYTES)
+    )
     print(
         f"Planned in {seconds:.0f} s ({cpu:.0f} s of CPU) and {peak / 1e9:.2f} GB. "
         "The median unit takes "

@@ -78,7 +78,7 @@ Most of that cost is for each entry, and these entries average 0.5 MB:
 | 16 MB | 0.27 | 0.11 |
 
 Reserving room in the ledger for many entries at once, and appending small entries to shared files,
-are the next things to try. Nothing has been measured on separate machines yet.
+are the next things to try. [On separate machines](large-runs.md#units-that-wandered), the rule for taking another node's units had to change.
 
 ## Faults
 

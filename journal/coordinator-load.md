@@ -1,6 +1,6 @@
 # The coordinator's load on 500 nodes
 
-The aim is half a core. **It is missed while the stream is at full speed: 0.56 to 0.63.**
+The aim is half a core. **It is missed while the stream is at full speed: 0.56 to 0.63**, and [later](#later-4000-gridders-in-the-simulation) 0.6 to 1.0.
 
 ## Where the time goes
 
@@ -48,3 +48,19 @@ most: at 8 ms a unit the coordinator is no cheaper for each than before. Memory 
 
 Merging a gridder's finished units into one offer. It would divide the calls of the coordinator and of
 every facet worker without lengthening units, at the price of a ledger entry for several at once.
+
+## Later: 4,000 gridders in the simulation
+
+`python -m tests.simulation.scale` has 500 nodes of 8 gridders, 16 facets and 120 units a second. It leaves out Ray's own cost for each call.
+
+| | calls to collect | pings | cores |
+|---|---|---|---|
+| before, under a profiler | 115,544 | 17,012 | 0.77 |
+| calls to facet workers paced among over 200 gridders; only facets' hosts pinged often | 1,638 | 5,667 | 0.43 |
+| and all gridders looked over every 2 s, not four times a second | 1,634 | 5,699 | **0.26** |
+
+The price is that among 500 nodes, one that holds no facet is pinged only every 18 s, so its loss is noticed that much later. Up to 32 nodes nothing changes.
+
+**On 500 real machines the aim is still missed**: 0.3 to 0.5 of a core while idle, and 0.6 to 1.0 in a pass of about 45 units a second.
+On 32 machines it took 0.58, and on 63 it took 0.5 to 0.7, so the cost hardly depends on the size. In a profile on 63, half of the event loop's
+busy samples were in Ray's making of a call, and few in our decisions. Fewer calls for each unit, or a cheaper transport, is what remains.

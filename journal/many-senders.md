@@ -57,7 +57,25 @@ finished, so every row stayed in the catalog. They now take runs.
 
 ## On 32 machines
 
-[docs/scaling.md](../docs/scaling.md#ingest-from-many-machines) has the setting. The machines' network is a tunnel on their own cores.
+The machines' network is a tunnel on their own cores.
+Each machine had 6 cores, a node, one of Ceph's OSDs, and its own Measurement Set of 8 dumps, with two correlations, in its page cache.
+The observation was `karoo` with 64 antennas: 256 dumps in five minutes, 16,000 channels, 65,536 pixels and a w depth of 205.
+That is 8.3e9 visibilities, or 66 GB. Each line is one run.
+
+| senders | store | seconds | MB/s a node | bytes over the network for each visibility |
+|---|---|---|---|---|
+| 4 | three copies | 37.7 | 55 | 34 |
+| 32 | three copies | 67.4 | 31 | 38 |
+
+So 32 machines kept **56% of the rate a node, and the aim of 80% is missed**. [The cause was found later](#the-cause).
+
+The same data then went into a 4+2 erasure code, and one machine lost its power a quarter of the way through. The other
+senders finished in 50 to 80 s. Its own sender was run again, and resumed.
+
+| then | seconds | error, by direct sums | counts |
+|---|---|---|---|
+| invert | 142, of which 70 after a restart that the journal explains | 4.0e-8 at 648 pixels of all 64 facets | exact |
+| predict | 103 | 4.6e-8, from points in every facet | exact |
 
 **Choosing the data.** The first choice was 175 antennas over four hours. Its plan had 11 w-planes, of which a facet worker could hold one,
 and 1.3e6 core-seconds, nearly all spent changing planes. Fewer antennas do not make the towers cheaper; a shorter observation does.
@@ -87,3 +105,23 @@ In the predict, a facet worker peaked at 7,367 MiB where the plan said 6,228. Th
 where the plan counted two: the leader had been spared its own ([that is mended](quick-failover.md)). Two facets also moved with no fault. The likely cause is the
 rule that relieves a slow facet worker, but no log was kept. A worker that takes over facets may exceed the plan's figure, though never its cap.
 The OSD of the machine that lost power kept its unsynced writes, so this tried the senders and the service, and not Ceph's durability.
+
+## The cause
+
+Later, 63 machines ingested 172 GB of `wedge` in 198 s, and towards the end the store took 150 MB/s in all while half of the senders
+had yet to finish. We looked at every sender's stack at one moment. Of the 32 that were left, 12 were waiting for the answer about
+the other senders' progress, and 4 for the same answer before sealing.
+
+That answer lists every row of the chunk table that is still in the catalog. A page leaves the catalog only when it is full, and with many
+senders nearly none is until the end. So its cost grows with the senders, and so does the number who ask. Worse, it was asked in the loop that
+feeds the sending processes, which ran dry meanwhile. Our guesses about the network and the copies were wrong.
+
+| change | why |
+|---|---|
+| a thread asks, and rests for 20 times the last answer's time for each sender | sending never waits, and all senders together take a twentieth of one server |
+| a sender that has finished asks for the last chunk of each gap that it knows of, and lists all only if they are there | all but the last find a gap with one small request |
+| a node with no cores is not expected to have a sender | one leader among 63 senders had made them all spread their requests, which adds a trip over the network |
+
+The same ingest then took 111 s, with each machine sending 116 MB/s of the 141 that its network carried with nothing else running.
+The first run also met a pool whose placement groups were still splitting, and [needless second attempts](large-runs.md#second-attempts-in-a-burst),
+so not all of the gain is from these three changes. The comparison of 4 and 32 machines, from Measurement Sets, has not been repeated.

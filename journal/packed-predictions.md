@@ -45,3 +45,15 @@ The first tolerance was a fixed 1.5e-7, which suits the finest accuracy that a u
 failed it, from the rounding of single-precision coefficients alone. The operation now carries the run's accuracy.
 
 Two machines with different linear algebra libraries may unpack a sample differently in its last bit.
+
+## On separate machines
+
+Ceph with three copies, from submit to complete. The plain runs are of the same code with packing switched off, and came second.
+
+| | packed, s | plain, s | error, packed and plain |
+|---|---|---|---|
+| `wedge`, 86 GB, on 63 machines of 4 cores | 17.0 | 26.6 | 1.1e-7, 5.9e-8 |
+| half of `standin`, 8.2 GB, on five of 8 | 19.4 | 30.1 | 9.2e-8, 5.8e-8 |
+
+Two more plain runs on the five took 23.8 and 28.9 s, so single runs differ by a quarter. Another packed run on the 63 took 27.6 s, while
+files were being copied to all the machines, and only its counts were checked.

@@ -60,7 +60,7 @@ def test_a_major_cycle(tmp_path):
         plan = json.loads(shell.run(f"plan obs {IMAGE} --facets 4 --json"))
         assert (plan["facets"], plan["nodes"], plan["cores"]) == (4, 2, 2)
         read = plan["store_bytes_per_second"] * plan["estimated_seconds"]
-        assert read == pytest.approx(8 * plan["visibilities"])
+        assert 8 < read / plan["visibilities"] < 32  # with weights and coordinates
         assert re.search(r"\nstore +[\d.]+ .?B/s\n", shell.run(f"plan obs {IMAGE}"))
 
         shell.run(f"invert obs {IMAGE} --facets 4 --checkpoint-seconds 1 -o dirty.fits")

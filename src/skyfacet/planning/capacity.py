@@ -15,16 +15,11 @@ Source = Literal["generated", "folder", "network"]
 
 class TimeTerms(NamedTuple):
     gridding: float  # the plan's core-seconds, for each gridder
-    fetching: float  # bytes that each node reads over the network
+    reading: float  # bytes that each node reads, from anywhere
+    fetching: float  # those of them that come over the network
 
 
-SECONDS_FOR_EACH = TimeTerms(gridding=1.5, fetching=2.66e-09)
-
-USUAL_PASSES = 16
-"""About how many passes a self-calibration makes, thinned or not."""
-
-SELFCAL_PASS_COST = 6.0
-"""The cost of a pass with spectra, a chain of gains and sub-bands, over that of an invert."""
+SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 
 
 def source_of(streamed: bool, remote: bool) -> Source:
@@ -32,13 +27,10 @@ def source_of(streamed: bool, remote: bool) -> Source:
 
 
 def time_estimate_terms(
-    plan: Mapping[str, float], nodes: int, gridders: int, source: Source
+    plan: Mapping[str, float], nodes: int, gridders: int, read_bytes: float, fetched_bytes: float
 ) -> TimeTerms:
     """Compute the terms of the estimate of an invert's time, from a `Plan.summary`."""
-    return TimeTerms(
-        gridding=plan["core_seconds"] / gridders,
-        fetching=(source == "network") * VISIBILITY_BYTES * plan["visibilities"] / nodes,
-    )
+    return TimeTerms(plan["core_seconds"] / gridders, read_bytes / nodes, fetched_bytes / nodes)
 
 
 def estimate(
@@ -46,19 +38,26 @@ def estimate(
     nodes: int,
     gridders: int,
     source: Source,
-    factors: TimeTerms = SECONDS_FOR_EACH,
+    visibility_bytes: float = VISIBILITY_BYTES,
 ) -> dict[str, float]:
     """Estimate an invert's time, memory and data rates on a cluster of this size.
 
-    Memory and rates are for the whole cluster, and the rates are means over the pass.
+    `visibility_bytes` is what a visibility takes in the store, with its weight and coordinates.
+    Memory and rates are for the whole cluster, and the rates are means over a first pass. For a
+    store across the network there is also the time of a later pass, from the nodes' caches.
     """
-    found = time_estimate_terms(plan, nodes, gridders, source)
-    seconds = sum(term * factor for term, factor in zip(found, factors, strict=True))
-    stored = (source != "generated") * VISIBILITY_BYTES * plan["visibilities"]
-    sent = plan["exchange_bytes"] + (source == "network") * stored
+    stored = (source != "generated") * visibility_bytes * plan["visibilities"]
+    fetched = (source == "network") * stored
+
+    def seconds_if(fetched_bytes: float) -> float:
+        terms = time_estimate_terms(plan, nodes, gridders, stored, fetched_bytes)
+        return sum(term * factor for term, factor in zip(terms, SECONDS_FOR_EACH, strict=True))
+
+    seconds, sent = seconds_if(fetched), plan["exchange_bytes"] + fetched
     hosts = min(nodes, plan["facets"])
     return {
         "estimated_seconds": seconds,
+        **({"estimated_cached_seconds": seconds_if(0)} if fetched else {}),
         "nodes": nodes,
         "cores": gridders,
         "memory_bytes": gridders * plan["gridder_bytes"] + hosts * plan["facet_worker_bytes"],

@@ -120,7 +120,9 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     plan, resources = _plan(context, request.options, chunks, image, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)
     figures = plan.summary()
-    return figures | capacity.estimate(figures, resources.facet_workers, resources.gridders, source)
+    each = observation.chunk_bytes / max(observation.accepted.visibilities, 1)
+    cluster = resources.facet_workers, resources.gridders
+    return figures | capacity.estimate(figures, *cluster, source, each or capacity.VISIBILITY_BYTES)
 
 
 def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str, float]:
