@@ -175,7 +175,8 @@ def test_each_file_is_known_again_after_it_is_moved_flagged_and_given_a_model(
 def test_senders_keep_to_their_own_machine_only_when_every_machine_has_one():
     hosts = "127.0.0.1", "203.0.113.201", "203.0.113.202"  # of a range kept for documentation
     nodes = [NodeInfo.model_construct(host=host, url=f"http://{host}:1", cores=1) for host in hosts]
-    nodes.append(NodeInfo.model_construct(host="203.0.113.203", url="http://leader:1", cores=0))
+    leader = NodeInfo.model_construct(host="203.0.113.203", url="http://leader:1", cores=0)
+    assert nearby_urls([*nodes, leader], senders=3) == (nodes[0].url,)
     assert nearby_urls(nodes, senders=2) == ()
     assert nearby_urls(nodes, senders=3) == (nodes[0].url,)
 

@@ -21,6 +21,12 @@ class TimeTerms(NamedTuple):
 
 SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 
+USUAL_PASSES = 16
+"""About how many passes a self-calibration makes, thinned or not."""
+
+SELFCAL_PASS_COST = 6.0
+"""The cost of a pass with spectra, a chain of gains and sub-bands, over that of an invert."""
+
 
 def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
