@@ -7,7 +7,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import WorkerResources
-from skyfacet.science.deconvolution.minor_cycles import MARGIN, widest_box
+from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE, MARGIN, widest_box
 from skyfacet.transform.layout import FACET_QUANTA, Layout
 
 MIN_FACET = 128
@@ -30,7 +30,7 @@ def for_cleaning(
     The result's `slots` are the boxes that a worker may clean at once. `largest_tile` is in bytes.
     `planes` are the residual's sub-bands and the model's terms.
     """
-    layout = _with_cleanable_facets(plan.layout)
+    layout = _with_cleanable_facets(plan.layout, MIN_FACET if planes == (1, 1) else LARGEST_CORE)
     size, side = layout.image.size, layout.facet_size
     # A residual, a model and a mask with their margins; then a tile that is read, or the result.
     facet = 9 * min(size, side + 2 * MARGIN) ** 2 + max(largest_tile + 4 * side**2, 16 * side**2)
@@ -68,14 +68,15 @@ def for_cleaning(
     )
 
 
-def _with_cleanable_facets(layout: Layout) -> Layout:
+def _with_cleanable_facets(layout: Layout, least: int) -> Layout:
     """Return a layout whose facets are large enough to clean, with fewer of them if need be.
 
     Near the horizon the transform needs many small facets. One that is a few beams across is too
     small to measure the noise in, and its share of the iterations is too small to clean with.
+    Joined cleaning transforms each box with its margin, so there small ones also waste much time.
     """
     size = layout.image.size
-    side = max(size // MIN_FACET, 2) if size >= MIN_FACET else 1
+    side = max(size // least, 2) if size >= MIN_FACET else 1
     if layout.facets_per_axis <= side:
         return layout
     return replace(layout, facets_per_axis=side, quantum=math.ceil(size / (FACET_QUANTA * side)))
