@@ -1,5 +1,6 @@
 """Self-calibration through the service: against the true sky, under faults, and when it fails."""
 
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -10,6 +11,7 @@ from playwright.sync_api import expect
 
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.client.cycles import cycles
+from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
@@ -242,3 +244,26 @@ def test_the_page_shows_each_cycle(cluster, default):
         rows = page.locator(".card", has_text="Dynamic range").locator("tbody tr")
         expect(rows).to_have_count(5)
         expect(rows.last).to_contain_text(f"{default.cycles[-1].dynamic_range:,.0f}")
+
+
+def test_a_starting_model_calibrates_data_whose_own_image_shows_nothing(client):
+    options = PERFECT | {"gain_phase": 150, "gain_seconds": 1, "dumps": 8}
+    simulation = Simulation("standin", 6, **options)
+    client.simulate("standin", "scrambled", seed=6, options=options)
+    rough = 0.7 * simulation.model(slice(None), slice(None))
+    start = Model.from_array(rough * (rough > 0.5 * rough.max()), IMAGE.pixel)
+    run = client.wait(client.selfcal("scrambled", simulation.image, model=start).id)
+    after, (y, x, fluxes) = quality(client, run.id, simulation), simulation.sky.points
+    assert client.image(run.id, "dirty").max() < 0.3 * fluxes.max()
+    assert after.rms < 1.3 * after.thermal
+    assert client.image(run.id)[y, x] == pytest.approx(fluxes, rel=0.03)
+
+
+def test_a_plan_gives_the_reads_and_time_of_a_longer_run_on_more_nodes(cluster, tmp_path):
+    shell = Shell(cluster.home, tmp_path)
+    flags = "plan drifting --size 256 --scale 28.125asec --selfcal --json"
+    here, there = (json.loads(shell.run(flags + more)) for more in ("", " --nodes 50"))
+    longer = json.loads(shell.run(f"{flags} --nodes 50 --terabytes 0.0001"))
+    assert (here["nodes"], there["nodes"], there["cores"]) == (2, 50, 400)
+    assert there["estimated_seconds"] < min(here["estimated_seconds"], longer["estimated_seconds"])
+    assert longer["visibilities"] == pytest.approx(1.25e7) and here["sub_bands"] > 1

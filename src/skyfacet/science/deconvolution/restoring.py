@@ -24,8 +24,9 @@ _CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are s
 _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
-_SEEN_SCALES = 0.33, 0.41  # turns a pixel, between which the data give way to the Gaussian
-_POINT_LIKE = 0.02  # of its flux: a source that differs more from a point is left as it is
+_SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
+_MAX_TRIALS = 24
+_POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
 
 
 def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
@@ -67,13 +68,20 @@ def _remove_ringing(
     flux = components.sum(dtype=np.float64)
     if not flux > components.max() / 2:
         return
-    y, x = (offsets @ components.sum(axis=axis) / flux for axis in (1, 0))
-    exact = flux * _gaussian(beam, (offsets[:, None] - y) * pixel, (offsets - x) * pixel)
-    error = exact - _add_convolved(np.zeros_like(exact), components, beam_pixels(beam, pixel))
-    passed = np.clip(
-        (_SEEN_SCALES[1] - np.abs(np.fft.fftfreq(len(offsets)))) / np.ptp(_SEEN_SCALES), 0, 1
+    drawn = _add_convolved(np.zeros_like(components), components, beam_pixels(beam, pixel))
+    passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
+
+    def error_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
+        north, west = (offsets[:, None] - point[1]) * pixel, (offsets - point[2]) * pixel
+        return point[0] * _gaussian(beam, north, west) - drawn / flux
+
+    def seen_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
+        return np.fft.ifft2(np.fft.fft2(error_of(point)) * np.outer(passed, passed)).real
+
+    fit = scipy.optimize.least_squares(
+        lambda point: seen_of(point).ravel(), [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS
     )
-    seen = np.fft.ifft2(np.fft.fft2(error) * np.outer(passed, passed)).real
+    error, seen = flux * error_of(fit.x), flux * seen_of(fit.x)
     if np.abs(seen).max() < _POINT_LIKE * flux:
         inside = [
             (each >= 0) & (each < side) for each, side in zip(window, model.shape, strict=True)
