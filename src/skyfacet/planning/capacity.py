@@ -24,8 +24,12 @@ SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 USUAL_PASSES = 16
 """About how many passes a self-calibration makes, thinned or not."""
 
-SELFCAL_PASS_COST = 6.0
-"""The cost of a pass with spectra, a chain of gains and sub-bands, over that of an invert."""
+SELFCAL_PASS_COST = 5.0
+"""The cost of predicting spectra and imaging sub-bands, over that of an invert."""
+
+CHAIN_SECONDS = 1.4e-7
+"""Of a core, for each visibility, to apply and refine a chain of gains. With the two figures above,
+it gives the 270 ns that such a pass took on a crowded machine: see journal/recipe.md."""
 
 
 def source_of(streamed: bool, remote: bool) -> Source:
@@ -95,6 +99,7 @@ def estimate_selfcal(
     reads, visibilities = reads or USUAL_PASSES, longer * plan["visibilities"]
     gridding = longer * (plan["core_seconds"] - fold_seconds)
     work = (SELFCAL_PASS_COST * reads + weight_reads) * gridding
+    work += CHAIN_SECONDS * reads * visibilities
     whole = {
         "core_seconds": work + SELFCAL_PASS_COST * USUAL_PASSES * fold_seconds,
         "visibilities": (reads + weight_reads / 2) * visibilities,  # a weight has half the bytes
