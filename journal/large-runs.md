@@ -1,6 +1,6 @@
 # The large runs on true input
 
-[docs/scaling.md](../docs/scaling.md) has the results. This page has every run, and the five things that they made us change.
+[docs/scaling.md](../docs/scaling.md) has the results. This page has every run, and what they made us change.
 The runs took 536 core-hours. Several sites ran side by side, so they may have shared hosts and the network between them.
 
 ## Inverts of `wedge` on 63 machines
@@ -56,8 +56,10 @@ Ingest, with its generating, took 55 to 95 s.
 The predict is no faster than it was on SeaweedFS with two copies, on other such machines, although it writes half the bytes. Its gridders are busy for a fifth of the time,
 and each machine sends about 125 MB/s, where the network alone gave 320. For the first 8 to 15 s hardly a unit is durable. We did not find why.
 
-**A bug that is not fixed:** after the store had been full for four minutes, some of the predict's gridders passed their memory cap and were killed.
-They were replaced, and the run went on waiting. The copy that the store makes of each write, for a second attempt, is not in a gridder's plan, and may be the cause.
+**A leak.** After the store had been full for four minutes, some of the predict's gridders passed their memory cap and were killed.
+They were replaced, and the run went on waiting. A failed write to Ceph left its bytes in a cycle of references through its error, which only Python's
+collector frees. That is mended and has a test, but the full store has not been tried again, so it may not be the only cause.
+The copy that the store makes of each write, for a second attempt, is still not in a gridder's plan.
 
 ## Two things that only a large Ceph site showed
 

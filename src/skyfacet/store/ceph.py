@@ -25,7 +25,7 @@ import socket
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Self, TypeVar
@@ -376,10 +376,7 @@ def _map_concurrently(function: Callable[[T], U], items: Iterable[T], threads: i
     items = list(items)
     if len(items) <= 1:
         return list(map(function, items))
+    # Results come in order, and the first error cancels the calls that have not begun. The
+    # executor's own `map` leaves no cycle through the error, which would keep the items' bytes.
     with ThreadPoolExecutor(threads, "ceph") as pool:
-        futures = [pool.submit(function, item) for item in items]
-        for failed in wait(futures, return_when="FIRST_EXCEPTION").done:
-            if error := failed.exception():
-                pool.shutdown(cancel_futures=True)
-                raise error
-    return [future.result() for future in futures]
+        return list(pool.map(function, items))
