@@ -83,6 +83,10 @@ If only the rest of the sky does, the gain is noisy: the rest had a signal to no
 | by the median of its significant differences from all others | one faint direction's underestimated noise set it: 5% on `stations` |
 | **by its least difference from any other, unless the rest clearly differs** | **0.1%, and falling** |
 
+**The core of an extended source must not be a direction.** On the real observation of M87, with phase errors of 30 degrees, the core got gains of its
+own, which absorbed the jet that the model still lacked: the residual was 1.19 mJy, against 0.96 with no directions. A source that rules the field
+is now chosen only together with another, and a patch must have under 15% of its flux around it.
+
 **Close sources share their gains.** With 16 antennas, three bright sources 14 to 19 pixels apart each took the whole correction that short baselines
 asked for, and the error grew to 1.52. In one direction they gave 1.24, most of which was diffuse flux that this cleaning left.
 

@@ -45,5 +45,11 @@ def test_part_of_an_extended_source_is_not_chosen() -> None:
 def test_close_sources_share_a_direction() -> None:
     pixels = point(30, 30, 3) + point(30, 45, 2) + point(70, 70, 1) + point(70, 30, 0.5)
     offered = fitter_of(pixels).brightest(pixels, (0, 0), 4)
-    chosen = with_new_directions([], offered, 2, 0, IMAGE)
+    chosen = with_new_directions([], offered, 2, 0, 1, IMAGE)
     assert [each.patches for each in chosen] == [((30, 30), (30, 45)), ((70, 70),)]
+
+
+def test_a_source_that_rules_the_field_gets_no_direction_by_itself() -> None:
+    pixels = point(30, 30, 3)
+    offered = fitter_of(pixels).brightest(pixels, (0, 0), 4)
+    assert [len(with_new_directions([], offered, 2, 0, each, IMAGE)) for each in (2, 4)] == [0, 1]

@@ -56,6 +56,9 @@ from skyfacet.transform import Subgrid
 MIN_DIRECTION_SNR = 3.0
 """A source is chosen as a direction only if one antenna sees it this well in one interval."""
 
+DOMINANT_SHARE = 0.7
+"""A source rules the common gains if it has this share of the model's typical amplitude."""
+
 MIN_SOURCE_SNR = 5.0
 """A direction is dropped if all the data together see it less well: it was an artefact."""
 
@@ -152,7 +155,8 @@ class ChainRefinement:
         offered = [patch for shard in shards for patch in shard.offered]
         faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
-        directions = with_new_directions(directions, offered, wanted, faintest, image)
+        dominant = DOMINANT_SHARE * total.typical_power**0.5
+        directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
         offsets = total.offsets
         if not self.solving.calibration.normalise:

@@ -25,8 +25,7 @@ Patches may overlap, but none has its middle within another."""
 MAX_PATCHES = 8
 """The most patches that share the gains of one direction."""
 
-_MAX_SURROUNDINGS = 0.25  # of a patch's flux: with more around it, it is part of a larger source
-_MIN_CORE = 0.7  # of its flux: with this much in the middle 5 by 5 pixels, it is compact anyway
+_MAX_SURROUNDINGS = 0.15  # of a patch's flux: with more around it, it is part of a larger source
 _NEIGHBOURING = 24  # pixels: short baselines cannot tell closer sources apart, so they share gains
 _FAINTEST_IN_REGION = 0.02  # of the region's brightest patch
 _MAX_POINTS = 6
@@ -88,14 +87,14 @@ class PatchFitter:
 
     def brightest(self, pixels: NDArray, corner: Place, count: int) -> list[Patch]:
         """Fit the brightest compact sources in some [y, x] pixels, except those that are taken."""
-        found, core = [], slice(2 * REACH - 2, 2 * REACH + 3)
+        found = []
         for place in _peaks(pixels, corner, 3 * count, self._taken, lambda y, x: True):
             around = self._read(place, 2 * REACH)[0]
-            flux, in_core = around[REACH:-REACH, REACH:-REACH].sum(), around[core, core].sum()
-            if (
-                abs(around.sum() - flux) < _MAX_SURROUNDINGS * flux
-                or in_core > _MIN_CORE * flux > 0
-            ):
+            flux = around[REACH:-REACH, REACH:-REACH].sum()
+            around[REACH:-REACH, REACH:-REACH] = 0
+            y, x = np.unravel_index(around.argmax(), around.shape)
+            around[max(y - 2, 0) : y + 3, max(x - 2, 0) : x + 3] = 0  # it may be another point
+            if abs(around.sum()) < _MAX_SURROUNDINGS * flux:
                 found.append((-flux, place))
         return [self.fit(place) for _, place in sorted(found)[:count]]
 
@@ -120,6 +119,7 @@ def with_new_directions(
     patches: list[Patch],
     wanted: int,
     faintest: float,
+    dominant: float,
     image: ImageGeometry,
 ) -> list[Direction]:
     """Return the known directions, and then new ones, from the patches that all the facets offer.
@@ -131,6 +131,8 @@ def with_new_directions(
         patches: Those in regions, and the brightest.
         wanted: How many directions there should be that no region names.
         faintest: The least flux of those, in Jy.
+        dominant: The flux in Jy above which a source rules the common gains. It gets none of its
+            own unless another direction does, as they could only absorb the sky that is unmodelled.
         image: The model's pixels.
     """
     directions, brightest = {each.name: each for each in known}, dict[str, float]()
@@ -148,7 +150,16 @@ def with_new_directions(
         if fits and len(own.patches) < MAX_PATCHES and not _overlaps(patch.place, taken):
             points, places = own.points + patch.points, (*own.patches, patch.place)
             directions[name] = replace(own, points=points, patches=places)
-    return list(directions.values())
+    chosen = list(directions.values())
+    inside = [each for each in chosen if each.inside]
+    if (
+        len(inside) == 1
+        and inside[0].is_automatic
+        and inside[0].name not in (d.name for d in known)
+    ):
+        flux = sum(each.flux for each in patches if each.place in inside[0].patches)
+        return list(known) if flux > dominant else chosen
+    return chosen
 
 
 def _overlaps(place: Place, others: Sequence[Place]) -> bool:
