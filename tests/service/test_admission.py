@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.api.schemas import NewInvert, NewModel, NewPredict
-from skyfacet.client import ImageGeometry
+from skyfacet.client import Cleaning, ImageGeometry
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -145,3 +145,16 @@ def test_a_run_whose_record_could_outgrow_a_commit_is_refused(client):
     with pytest.raises(BadInputError, match="too many parts"):
         client.submit("a", INVERT.model_copy(update=many))
     assert not client.runs()
+
+
+def test_a_default_spectrum_gives_way_to_a_lack_of_memory_but_one_that_was_asked_for_does_not(
+    service,
+):
+    service.add_node(memory=3 * 2**30)
+    service.simulate()
+    large = ImageGeometry(4096, IMAGE.pixel / 32)
+    assert not service.client.invert("obs", IMAGE, cleaning=Cleaning()).warnings
+    (warning,) = service.client.invert("obs", large, cleaning=Cleaning()).warnings
+    assert "flat spectrum" in warning
+    with pytest.raises(BadInputError, match="memory"):
+        service.client.invert("obs", large, cleaning=Cleaning(spectral_terms=4))
