@@ -37,9 +37,14 @@ A residual with 4 terms and 8 sub-bands, against a flat one, on `wedge`. The aim
 | the first version, through the service, 1,792 pixels, 3.9e8 stored visibilities | 39 | 139 | 3.6 |
 | the same code, the transform alone, 4,096 pixels, three units | 23 | 71 | 3.2 |
 | with larger units and sums at each step (27f8e87), the transform alone, 4,096 pixels | | | 2.4 |
-@@ROW@@
+| 7c7e78d, through the service, 4,096 pixels, 2e9 visibilities generated as they stream; one pair, not checked | 41 | 98 | 2.4 |
+| 7c7e78d, through the service, 1,792 pixels, stored and in the page cache; three pairs, errors 7e-8 | 41 | 136 | 3.3 |
 
-The first is `python -m benchmarks.spectra`, and the third `python -m benchmarks.spectral_pass`.
+`python -m benchmarks.spectra` goes through the service, and `python -m benchmarks.spectral_pass` times the transform alone.
+
+**So the aim is met by the transform and with generated input, and is not shown for stored data.** Generating costs both passes a little more than reading does, so I
+expect about 2.7 for the whole `wedge` from a disk, which this machine had no room for. The small one misses by more: its rows have 438 channels, so each
+sub-band's ends weigh more, and a pass of 12 s does not repay the fresh memory of six stores.
 
 **My wrong guess** was that the terms would be the cost. The largest part was the planner's: it charged each row nine full geometries, so units fell from
 78 to 9 million visibilities, and the towers rose from 2 to 22 ns. A chunk reaches two or three sub-bands, and a further geometry shares its coordinates.
