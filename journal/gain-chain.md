@@ -112,6 +112,31 @@ Nanoseconds of one core for each visibility, beside gridding, on a busy machine.
 | with 8 directions, in NumPy | 268 | 183 |
 | with four native loops | 101 | 47 |
 
+## On a cluster
+
+`python -m benchmarks.gains PRESET --refine 3` runs a plain solve and three refining residual passes against the true sky, with delays, a ripple,
+interference and four directions. Memory is the highest peak, beside what the plan allowed.
+
+| data | error of a gain after each pass | gridder, MiB | facet worker, MiB |
+|---|---|---|---|
+| 2,000 antennas, 64 channels, 2 dumps | 0.026, 0.0041, 0.0015 | 899 of 1,443 | 914 of 2,587 |
+| 48 antennas, 16,000 channels, 3 dumps | 0.017, 0.0041, 0.0020 | 414 of 813 | 417 of 1,601 |
+
+The first row was measured before the search for delays was added. Both sizes together were only planned, not run: for the true run, a chain with
+18 directions added 0.15 GB to the least memory of a gridder, and 0.2 GB to that of a facet worker.
+
+## Where it still falls short
+
+Whole self-calibrations at the size above, one seed each.
+
+| case | error | worst artefact, sigma | why |
+|---|---|---|---|
+| an elliptical beam of 5%, and pointing errors of 2% | 1.01 | 22 | it passes |
+| delays of 1 ns and phases of 50 degrees | 1.17 | 35 | it passes, in 21 reads. The delays give the first model false spectra; a flat first model gave 1.06 in 14 |
+| the same, with amplitude errors of 10% across the band | 2.4 | 793 | bright fluxes are 6% high. Probably the antennas' mean bandpass, which cannot be told from the sky |
+| an ionosphere of 20 degrees, over three times that of `stations` | 1.09 | 131 | not traced. Each bright source keeps its own mean shift, and faint ones lose 8% |
+| 20 antennas and 32 channels | 1.16 | 46 | faint flux is 13% low and diffuse flux 36% low; not traced |
+
 ## What we guessed wrong
 
 - **A dead antenna came back to life** once there were directions. Its residual is minus the whole model, and the brightest source

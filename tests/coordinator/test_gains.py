@@ -11,7 +11,7 @@ from astropy.wcs import WCS
 from matplotlib.image import imread
 
 from skyfacet import reference
-from skyfacet.client import Calibration, Client, RunOptions, Weighting
+from skyfacet.client import Calibration, Client, Refinement, RunOptions, Weighting
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -275,7 +275,7 @@ def assert_losoto_reads(path, gains, pointing) -> None:
         file.close()
 
 
-def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=None) -> None:
+def submit_long(runs, id: str, kind: str, calibration: Calibration, gains=None, refinement=None):
     """Straight to the catalog, with a unit for each chunk. The model lacks some flux."""
     simulation, observation = simulation_of(LONG), observe(runs.catalog, runs.store, LONG)
     tile = write_tile(runs.store, "models", simulation.model(*EVERYWHERE) / 2, 512, "float32")
@@ -285,7 +285,7 @@ def submit_long(runs: Runs, id: str, kind: str, calibration: Calibration, gains=
     workflow = Calibrate(
         data=documents.dataset(observation, plan_of(LONG)),
         model=documents.image("model", model),
-        solvers=(Solver(documents.add("solve", encode(solving)), table_bytes=0),),
+        solvers=(Solver(documents.add("solve", encode(solving)), 0, refinement=refinement),),
         residual=kind == "image",
         gains=gains and documents.result(gains),
     )
@@ -327,3 +327,21 @@ def test_kills_change_no_gain(cluster, client, runs, kind, calibration) -> None:
         xarray.testing.assert_allclose(gains, client.gains(calm), rtol=2e-7, atol=1e-7)
         if kind == "image":
             assert reference.error(client.image(id), client.image(calm)) <= 2e-7
+
+
+def test_kills_change_no_chain(cluster, client, runs) -> None:
+    refinement = Refinement(directions=2, search=True)
+    submit_long(runs, "chain-calm", "image", ABSOLUTE, refinement=refinement)
+    client.wait("chain-calm", timeout=400)
+    cluster.holds.hold("chain")
+    submit_long(runs, "chain", "image", ABSOLUTE, refinement=refinement)
+    saved_in(runs, "chain", "image", [])
+    kill_coordinator_and_facet_workers(cluster)
+    cluster.holds.release("chain")
+    counts = client.wait("chain", timeout=400).statistics
+    assert (counts["facets_restored"], counts["facets_adopted"]) == (4, 0)
+    wait_for(lambda: "chain" not in runs.unswept(), "the sweep")
+    assert client.verify("chain") == []
+    xarray.testing.assert_allclose(client.gains("chain"), client.gains("chain-calm"), 2e-7, 1e-7)
+    found, calm = (client.gain_table(each).directions for each in ("chain", "chain-calm"))
+    assert found == calm and found
