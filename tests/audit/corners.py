@@ -78,7 +78,9 @@ class Corners:
         self._within(300, "/runs/more", lambda status: status["finished"])
         status = self._ask("GET", "/runs/more")
         noises = {cycle["name"]: cycle["noise"] for cycle in status["cycles"]}
-        solved = "gains-3-1" in status["gain_tables"] and noises["final"] < noises["2"] / 3
+        # The first solve of cycle 3 may share a pass with its residual.
+        solved = bool({"gains-3-1", "residual-3-1"} & set(status["gain_tables"]))
+        solved &= noises["final"] < noises["2"] / 3
         self._hold(solved, "each cycle solves for what it is asked to", noises)
 
     def _a_large_predict_outlasts_its_store(self) -> None:
