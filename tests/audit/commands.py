@@ -1,10 +1,12 @@
 """The command line, on files of our own. Each finding is printed as it is made."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
@@ -15,6 +17,7 @@ from astropy.io import fits
 
 from tests.audit import files, sky
 from tests.audit.outsider import Outsider, family, send
+from tests.audit.team_judge import SOLUTION
 
 SIZE, ARCSECONDS, ROWS = 1500, 70, 12_000
 PIXEL = np.radians(ARCSECONDS / 3600)
@@ -41,6 +44,7 @@ class Stranger(Outsider):
             self._bad_input_changes_nothing()
             self._export_is_all_or_nothing(self._runs_outlive_the_cluster())
             self._a_waiting_command_outlives_the_cluster()
+            self._corrected_data_change_in_one_step()
             self._stopping_leaves_nothing()
         finally:
             self.kill_everything()
@@ -202,6 +206,64 @@ class Stranger(Outsider):
         self._succeeds("cancel", run)
         self._hold(self.run("wait", run).returncode, "waiting for a cancelled run fails")
 
+    def _corrected_data_change_in_one_step(self) -> None:
+        """Two runs' gains are exported in turn. The export is killed, or else the cluster is."""
+        path = self._folder / "spoilt.ms"
+        samples = files.write_set(path, self._seed, ROWS, PIXEL)
+        files.spoil(
+            path, self._seed, [sky.predicted(s, SIZE, PIXEL, *self._sources) for s in samples]
+        )
+        self._succeeds("ingest", path, "--name", "spoilt")
+        names = "DATA", "WEIGHT_SPECTRUM", "FLAG", "TIME", "ANTENNA1", "ANTENNA2"
+        data, weights, flags, times, p, q = files.columns(path, *names)
+        dump, good, errors = ((times - 5e9) // 10).astype(int), np.isfinite(data), {}
+        for mode in ("phase", "amplitude"):
+            flags_of_solve = "--model", self._model, "--mode", mode, "--detach"
+            run = self._succeeds("solve", "spoilt", *flags_of_solve).strip()
+            self._succeeds("wait", run)
+            gains = self._gains(run).reshape(4, -1)
+            errors[run] = (gains[dump, p] * gains[dump, q].conj())[good]
+
+        def holder() -> str | None:
+            """The run whose gains the set has, "" if none's, and None if it is a mixture."""
+            now, corrected = files.columns(path, *names[:3]), files.columns(path, "CORRECTED_DATA")
+            if not (np.array_equal(now[0], data, True) and np.array_equal(now[2], flags)):
+                return None
+            if not corrected:
+                return "" if np.array_equal(now[1], weights) else None
+            for run, own in errors.items():
+                pairs = (corrected[0], data[good] / own), (now[1], weights[good] * abs(own) ** 2)
+                if max(sky.error(out[good], right) for out, right in pairs) <= 1e-6:
+                    return run
+            return None
+
+        held: str | None = ""
+        for delay in (0, 0.1, None, *(self._dice.uniform(0, 0.3) for _ in range(5)), "cluster"):
+            run, before = next(each for each in errors if each != held), _stamps(path)
+            with self.start("export", run, "--to-ms", path) as export:
+                while export.poll() is None and _stamps(path) == before:
+                    time.sleep(0.002)
+                if delay == "cluster":
+                    self.kill_everything()
+                    self.up(2)
+                try:
+                    export.wait(300 if delay in (None, "cluster") else delay)
+                except subprocess.TimeoutExpired:
+                    send(family(export.pid), signal.SIGKILL)
+            allowed, held = {run, held} if export.returncode else {run}, holder()
+            kept = held is not None and held in allowed
+            kept &= export.returncode == 0 or delay not in (None, "cluster")
+            self._hold(kept, f"corrected data are whole after exit {export.returncode}", held)
+
+    def _gains(self, run: str) -> np.ndarray:
+        (url, *_), token, *_ = self.access()
+        headers = {"Authorization": f"Bearer {token}"}
+        with httpx.Client(base_url=f"{url}/runs/{run}", headers=headers, trust_env=False) as http:
+            tiles = [
+                http.get(f"gains/{i}").content for i in range(http.get("gains").json()["tiles"])
+            ]
+        return np.frombuffer(b"".join(tiles), SOLUTION)["gain"].astype(complex)
+
     def _stopping_leaves_nothing(self) -> None:
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGKILL):
             self._succeeds("invert", "obs", *GEOMETRY, "--detach")
@@ -211,3 +273,10 @@ class Stranger(Outsider):
             code, left = self.cluster.wait(60), self.survivors()
             self._hold(not left, f"{number.name} with a node paused leaves nothing", (code, left))
             self.up(2)
+
+
+def _stamps(folder: Path) -> set[tuple[str, int]]:
+    """These change once something begins to write a table."""
+    with os.scandir(folder) as entries, suppress(FileNotFoundError):
+        return {(e.name, e.stat().st_mtime_ns) for e in entries if e.name != "table.lock"}
+    return set()

@@ -113,17 +113,15 @@ class Data:
         self, samples: nights.Samples, residuals: np.ndarray, model: np.ndarray | None
     ) -> Outliers:
         """By the product's own rule, applied to the audit's residuals of each whole chunk."""
-        assert self.long
-        shape, found = (-1, *long_nights.night(self.seed)[0].shape), []
-        chunks, residuals = samples.reshape(shape), residuals.reshape(shape)
-        models = [None] * len(chunks) if model is None else model.reshape(shape)
-        for factor in (1, 1 - _DOUBT, 1 + _DOUBT):
-            each = [
-                find_outliers(
-                    own, chunk["weight"], sky, chunk["metres"][:, 0], self.outliers * factor
-                )
-                for chunk, own, sky in zip(chunks, residuals, models, strict=True)
-            ]
-            found.append(np.array([[e.samples, e.samples | e.rows[:, None]] for e in each]))
-        usual, more, fewer = found
-        return Outliers(usual[:, 0].ravel(), usual[:, 1].ravel(), (more != fewer).any(1).ravel())
+        found, weights = [], samples["weight"] * nights.on_grid(samples)
+        for own in np.split(np.arange(len(samples)), np.flatnonzero(np.diff(samples["chunk"])) + 1):
+            own = own.reshape(-1, len(np.unique(samples["channel"][own])))
+            sky = None if model is None else model[own]
+            data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
+            usual, more, fewer = (
+                np.array([each.samples, each.samples | each.rows[:, None]]).reshape(2, -1)
+                for factor in (1, 1 - _DOUBT, 1 + _DOUBT)
+                for each in [find_outliers(*data, self.outliers * factor)]
+            )
+            found.append([*usual, (more != fewer).any(axis=0)])
+        return Outliers(*np.concatenate(found, axis=1))

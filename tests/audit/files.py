@@ -60,6 +60,36 @@ def write_set(path: Path, seed: int, rows: int, pixel: float) -> list[sky.Sample
     return expected
 
 
+def spoil(path: Path, seed: int, models: list[np.ndarray]) -> None:
+    """Give a set four dumps, named antennas, and these [row, channel] values with gain errors."""
+    random, step = np.random.default_rng(seed), len(WINDOWS)
+    gains = np.exp(random.normal(size=(4, 20, 2)) @ [0.1, 0.4j])
+    with tables.table(str(path), readonly=False, ack=False) as main:
+        dump = np.arange(main.nrows()) * 4 // main.nrows()
+        main.putcol("TIME", 5e9 + 10.0 * dump)
+        errors = gains[dump, main.getcol("ANTENNA1")] * gains[dump, main.getcol("ANTENNA2")].conj()
+        for window, model in enumerate(models):
+            rows = window, len(model), step
+            noise, sky_seen = main.getcol("DATA", *rows), errors[window::step, None] * model
+            main.putcol("DATA", (sky_seen[..., None] + 0.1 * noise).astype("c8"), *rows)
+    for number in range(20):
+        _add(path / "ANTENNA", NAME=f"a{number}", DISH_DIAMETER=10.0)
+
+
+def columns(path: Path, *names: str) -> list[np.ndarray] | None:
+    """Each column's values, flattened, with one for each sample. None if any column is absent."""
+    with tables.table(str(path), ack=False) as main:
+        if not set(names) <= set(main.colnames()):
+            return None
+        step, found = len(WINDOWS), []
+        for name in names:
+            parts = [main.getcol(name, w, main.nrows() // step, step) for w in range(step)]
+            if parts[0].ndim == 1:
+                parts = [part.repeat(4 * len(WINDOWS[w])) for w, part in enumerate(parts)]
+            found.append(np.concatenate([part.ravel() for part in parts]))
+        return found
+
+
 def model_column(path: Path) -> list[np.ndarray] | None:
     """[row, channel, correlation] for each window."""
     with tables.table(str(path), ack=False) as main:

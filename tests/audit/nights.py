@@ -97,7 +97,7 @@ def sub_bands(samples: Samples, count: int) -> list[Samples]:
 
 def weights(samples: Samples, weighting: dict[str, Any], size: int) -> np.ndarray:
     short = np.linalg.norm(samples["metres"], axis=-1) < weighting.get("min_uvw_metres", 0)
-    natural = samples["weight"] * _on_grid(samples) * ~short
+    natural = samples["weight"] * on_grid(samples) * ~short
     cells, (u, v, _) = 4 * np.ceil(1.2 * size / 4), _wavelengths(samples).T
     x = np.floor(np.where(v < 0, -u, u) * cells * PIXEL + cells / 2) - cells / 2
     y = np.floor(abs(v) * cells * PIXEL)
@@ -129,13 +129,13 @@ def predicted(
     else:
         each = np.stack([_degridded(samples, (y, x, term), size) for term in terms], axis=-1)
     powers = sky.powers(samples["frequency"], len(terms), reference)
-    return (each * powers).sum(axis=-1) * _on_grid(samples)
+    return (each * powers).sum(axis=-1) * on_grid(samples)
 
 
 def _degridded(samples: Samples, model: Sources, size: int) -> np.ndarray:
     """By ducc0, for a model with too many pixels to sum. A few samples are summed as a check."""
     (y, x, fluxes), pixels = model, np.zeros((size, size))
-    pixels[x, y], kept = fluxes, np.flatnonzero(_on_grid(samples))
+    pixels[x, y], kept = fluxes, np.flatnonzero(on_grid(samples))
     values, few = np.zeros(len(samples), complex), kept[:: len(kept) // 8]
     values[kept] = wgridder.dirty2vis(
         uvw=_wavelengths(samples[kept]) * [1, -1, 1],
@@ -233,5 +233,5 @@ def _wavelengths(samples: Samples) -> np.ndarray:
     return samples["metres"] * samples["frequency"][..., None] / sky.LIGHT
 
 
-def _on_grid(samples: Samples) -> np.ndarray:
+def on_grid(samples: Samples) -> np.ndarray:
     return abs(_wavelengths(samples)[..., :2]).max(axis=-1) * PIXEL < 0.5

@@ -192,7 +192,7 @@ class Astronomer:
         if dice.random() < 0.3:  # every gain is flagged, so the cycle is left out
             cycles[1] |= {"calibration": {"min_snr": 1e9}, "adaptive": False, "refined": False}
         trunk = self._invert() | {"kind": "selfcal", "cleaning": cleaning, "cycles": cycles[:1]}
-        trunk["strategy"] = {"outliers": 0}
+        trunk["strategy"] = {} if self.REFINED and cycles[1]["refined"] else {"outliers": 0}
         branch = trunk | {"cycles": cycles[1:], "parent": {"run": f"t{self._seed}-0", "cycle": 1}}
         return [trunk, branch | dice.choice([{}, {"weighting": dice.choice(WEIGHTINGS)}])]
 

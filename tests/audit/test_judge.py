@@ -4,13 +4,18 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from tests.audit.outsider import Outsider
+from tests.audit.specialists import Specialist
 from tests.audit.team import Astronomer, Team
 from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Line, Record
 
 SOLVING = 2
 """A seed whose work is a solve, and then an invert with its gains."""
+SHIFTING, REFINING = 24, 10
+"""A specialist's seeds, for a model with spectra in another direction, and for chains of gains."""
 
 
 def other_weights(line: Line) -> None:
@@ -53,6 +58,23 @@ TAMPERINGS = {
 }
 
 
+def another_centre(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{SHIFTING}-0":
+        line["sent"]["selection"]["centre"][0] += 1e-8
+
+
+def directions_moved_outside_in_one_twin(line: Line) -> None:
+    if line["path"].startswith(f"/runs/t{REFINING}-1/gains?") and line["answer"]["chain"]:
+        for direction in line["answer"]["chain"]["directions"]:
+            direction["patches"] = []
+
+
+SPECIAL_TAMPERINGS = {
+    another_centre: "residuals are within 1e-6",
+    directions_moved_outside_in_one_twin: "chains do not depend on faults",
+}
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -64,17 +86,24 @@ def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     return copy
 
 
-def test_the_judge_passes_a_true_record_and_no_other(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("user", "seeds", "tamperings"),
+    [(Astronomer, [SOLVING], TAMPERINGS), (Specialist, [SHIFTING, REFINING], SPECIAL_TAMPERINGS)],
+    ids=["astronomer", "specialist"],
+)
+def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:
     record, outsider = Record(tmp_path), Outsider(tmp_path / "home")
     outsider.up(2)
     try:
         team = Team(record, *outsider.access())
         team.start_team(0, astronomers=0)
-        Astronomer(team, team.enrol("user", {}), SOLVING).work()
+        token = team.enrol("user", {})
+        for seed in seeds:
+            user(team, token, seed).work()
         team.finish(60)
     finally:
         outsider.kill_everything()
     assert TeamJudge(tmp_path).problems == []
-    for tamper, promise in TAMPERINGS.items():
+    for tamper, promise in tamperings.items():
         problems = TeamJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
         assert any(promise in problem for problem in problems), tamper.__name__
