@@ -10,7 +10,7 @@ import numpy as np
 from skyfacet import reference
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
-from skyfacet.science.calibration.chain import Direction
+from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
 from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
 from skyfacet.science.calibration.refinement import (

@@ -20,7 +20,7 @@ from skyfacet.science.calibration import (
     Refinement,
     SkyCircle,
 )
-from skyfacet.science.calibration.chain import Chain
+from skyfacet.science.calibration.directions import Chain
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,

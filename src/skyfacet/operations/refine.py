@@ -37,7 +37,8 @@ from skyfacet.science.calibration.antenna_sums import (
     blocks_of_shard,
     columns_for,
 )
-from skyfacet.science.calibration.chain import BandpassBins, Chain, Direction, Floats
+from skyfacet.science.calibration.chain import BandpassBins, Floats
+from skyfacet.science.calibration.directions import Chain, Direction
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
 from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, with_new_directions

@@ -16,7 +16,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.chain import Chain
+from skyfacet.science.calibration.directions import Chain
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]

@@ -11,7 +11,8 @@ from skyfacet.errors import NotFoundError
 from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.science.calibration.centring import gains_for_shifted_model
-from skyfacet.science.calibration.chain import BandpassBins, Chain
+from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.directions import Chain
 from skyfacet.science.calibration.gain_table import (
     SOLUTION,
     ChainTable,

@@ -10,14 +10,13 @@ amplitudes and imaginary parts are phases. See docs/calibration.md.
 """
 
 import math
-from collections.abc import Iterable
-from dataclasses import dataclass
-from itertools import count
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration import BRIGHT_PREFIX, Span
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.directions import PointSource
 
 FAST_TERMS = 3
 SPECTRUM_TERMS = 6
@@ -25,75 +24,6 @@ SPECTRUM_TERMS = 6
 
 Floats = NDArray[np.float64]
 Visibilities = NDArray[np.complex64]
-
-
-@dataclass(frozen=True)
-class PointSource:
-    """A point source, whose flux in Jy is a polynomial in `band_position`."""
-
-    l: float
-    m: float
-    spectrum: tuple[float, ...]  # lowest power first
-
-
-@dataclass(frozen=True)
-class Direction:
-    """A bright source, or a group of them, that has gains of its own."""
-
-    name: str
-    l: float
-    m: float
-    points: tuple[PointSource, ...]
-    patches: tuple[tuple[int, int], ...] = ()
-    """The (y, x) of the patches of the model image that the points stand for. A source outside the
-    image has none."""
-
-    @property
-    def inside(self) -> bool:
-        return bool(self.patches)
-
-    @property
-    def is_automatic(self) -> bool:
-        """Whether it was chosen for its brightness in the model, and not by a user's region."""
-        return self.name.startswith(BRIGHT_PREFIX)
-
-    def flux(self, band: Span, frequencies: Floats) -> Floats:
-        """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""
-        return self.spectra(band, frequencies).sum(axis=0)
-
-    def spectra(self, band: Span, frequencies: Floats) -> Floats:
-        """Return each point's flux in Jy, as [point, channel]."""
-        x = band_position(band, frequencies)
-        fluxes = [np.polyval(point.spectrum[::-1], x) for point in self.points]
-        return np.reshape(fluxes, (-1, len(x)))
-
-    def paths(self, uvw: Floats) -> Floats:
-        """Return each point's path difference in metres, as [row, point]."""
-        return uvw @ np.reshape([towards(point.l, point.m) for point in self.points], (-1, 3)).T
-
-
-@dataclass(frozen=True)
-class Chain:
-    """What a table with a whole chain of gains holds besides its tiles."""
-
-    directions: tuple[Direction, ...] = ()
-    columns: tuple[int, ...] = ()
-    """Where the first directions' gains are among the tiles' terms, of which G is number 0. The
-    other directions are new, and their gains are 1."""
-    offsets: tuple[tuple[float, ...], ...] = ()
-    """[column, term], the mean log amplitudes of G and each E, which reading takes out. So the
-    sky keeps its flux scale and its spectrum."""
-    typical_power: float = 0.0  # the geometric mean of |M|^2 over the rows, in Jy^2
-
-    @property
-    def solved(self) -> int:
-        return len(self.columns)
-
-
-def unused_name(prefix: str, names: Iterable[str]) -> str:
-    """Return the prefix with the lowest number that makes a new name."""
-    taken = set(names)
-    return next(name for number in count(1) if (name := f"{prefix}{number}") not in taken)
 
 
 def band_position(band: Span, frequencies: Floats) -> Floats:
@@ -116,6 +46,17 @@ def towards(l: float, m: float) -> Floats:
     """Return (l, m, n - 1), whose product with uvw is a source's path difference."""
     squared = l * l + m * m
     return np.array([l, m, -squared / (1 + math.sqrt(max(1 - squared, 0)))])
+
+
+def spectra_of(points: Sequence[PointSource], band: Span, frequencies: Floats) -> Floats:
+    """Return each point's flux in Jy, as [point, channel]."""
+    x = band_position(band, frequencies)
+    return np.reshape([np.polyval(each.spectrum[::-1], x) for each in points], (-1, len(x)))
+
+
+def paths_of(points: Sequence[PointSource], uvw: Floats) -> Floats:
+    """Return each point's path difference in metres, as [row, point]."""
+    return uvw @ np.reshape([towards(each.l, each.m) for each in points], (-1, 3)).T
 
 
 class BandpassBins:

@@ -14,11 +14,13 @@ from skyfacet.science.calibration import Flag, SolutionIntervals, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
-    Direction,
     Floats,
     Visibilities,
     fast_basis,
+    paths_of,
+    spectra_of,
 )
+from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
@@ -279,7 +281,8 @@ class ChainTable(GainTable):
         totals, waves = np.zeros((2, *sampling.shape), np.complex64), frequencies / SPEED_OF_LIGHT
         seen = []
         for each, own in zip(self.directions, products[1:], strict=True):
-            points = each.paths(sampling.uvw), waves, each.spectra(self.band, frequencies)
+            spectra = spectra_of(each.points, self.band, frequencies)
+            points = paths_of(each.points, sampling.uvw), waves, spectra
             seen.append(_loops.predict_direction(*points, own, basis, totals, each.inside))
         added, patches = totals
         added -= patches

@@ -19,14 +19,12 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import MAX_OUTSIDE, OUTSIDE_PREFIX, SkyCircle, Span
 from skyfacet.science.calibration.chain import (
     SPECTRUM_TERMS,
-    Direction,
     Floats,
-    PointSource,
     Visibilities,
     band_position,
     towards,
-    unused_name,
 )
+from skyfacet.science.calibration.directions import Direction, PointSource, unused_name
 from skyfacet.science.calibration.patches import cosines_of
 
 SAMPLES = 2**18

@@ -16,7 +16,8 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.science.calibration import BRIGHT_PREFIX, SkyCircle, Span
-from skyfacet.science.calibration.chain import Direction, Floats, PointSource, unused_name
+from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration.directions import Direction, PointSource, unused_name
 
 REACH = 8
 """A patch is this many pixels to each side of its middle, which holds a point between pixels.

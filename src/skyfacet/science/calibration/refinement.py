@@ -22,11 +22,11 @@ from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
     BandpassBins,
-    Direction,
     Floats,
     band_position,
     fast_basis,
 )
+from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import chain_dtype, logarithms_of
 from skyfacet.science.calibration.shrinkage import shrink, times
 from skyfacet.science.calibration.stefcal import WEAKEST
