@@ -46,6 +46,9 @@ def measure(arguments: argparse.Namespace, client: Client, recipe: SimulationRec
     run = client.wait(run.id)
     display.print_cycles(run)
     print(timeline(run), *run.warnings, sep="\n")
+    for name_of_peak in ("gridder_peak_bytes", "facet_worker_peak_bytes"):
+        peak = max(step.statistics.get(name_of_peak, 0) for step in run.steps)
+        print(f"{name_of_peak.replace('_', ' ')}: {peak:.3g}", flush=True)
     verdict = truth.judge(client.image(run.id), client.manifest(run.id).image.beam)
     reads = sum(each.data_read for each in run.cycles)
     print(f"{name}: {run.seconds:.0f} s, {reads:.2f} reads, {verdict}", flush=True)

@@ -169,7 +169,8 @@ def test_self_calibration_away_from_the_phase_centre_finds_the_gains(shell):
     image = f"--size 128 --scale {spoilt.image.pixel!r}rad --cycles 1 --nmiter 2"
     for name, centre in (("spoilt", ""), ("away", option(spoilt.pointing.direction))):
         shell.run(f"ingest {name}.ms --name {name}")
-        shell.run(f"selfcal {name} {image} {centre} -o {name}.fits")
+        run = shell.run(f"selfcal {name} {image} {centre} -o {name}.fits").split()[1]
+        shell.run(f"export {run} --gains {name}-gains.zarr")
         shell.run(f"solve {name} --model spoilt-model.fits {centre} -o {name}-solved.zarr")
 
     def phases(ending):

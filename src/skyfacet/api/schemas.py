@@ -435,9 +435,15 @@ class SelfcalPlanRequest(RequestBody):
         default=None,
         ge=1,
         le=10_000,
-        description="Plan for so many nodes, each with 8 GiB for a core and 16 GiB more.",
+        description="Plan for so many nodes.",
     )
     cores_per_node: int = Field(default=8, ge=1, le=1024, description="Of those nodes.")
+    gib_per_node: float = Field(
+        default=128,
+        ge=1,
+        le=1e5,
+        description="Of memory, a quarter of it for facets.",
+    )
     terabytes: float | None = Field(
         default=None, gt=0, le=1e4, description="Plan for an observation like it, but this long."
     )

@@ -41,8 +41,10 @@ def plan(
     selfcal: Annotated[bool, typer.Option("--selfcal", help="A whole self-calibration.")] = False,
     nodes: Annotated[
         int | None,
-        typer.Option(min=1, max=10_000, help="With --selfcal: on so many nodes of 8 cores."),
+        typer.Option(min=1, max=10_000, help="With --selfcal: on so many nodes."),
     ] = None,
+    cores_per_node: Annotated[int, typer.Option(min=1, max=1024, help="With --nodes.")] = 8,
+    gib_per_node: Annotated[float, typer.Option(min=1, max=1e5, help="With --nodes.")] = 128,
     terabytes: Annotated[
         float | None,
         typer.Option(min=1e-6, max=1e4, help="With --selfcal: of a longer observation like it."),
@@ -66,7 +68,13 @@ def plan(
                 options=options,
                 weighting=weighting,
             )
-            request = SelfcalPlanRequest(run=run, nodes=nodes, terabytes=terabytes)
+            request = SelfcalPlanRequest(
+                run=run,
+                nodes=nodes,
+                cores_per_node=cores_per_node,
+                gib_per_node=gib_per_node,
+                terabytes=terabytes,
+            )
             summary = client.estimate_selfcal(request, chunks)
         else:
             summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)

@@ -129,7 +129,8 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     """Plan a self-calibration without running it, and estimate its memory, reads and time."""
     new, nodes = request.run, request.nodes
     if nodes:
-        resources = WorkerResources(nodes * request.cores_per_node, nodes, 8 * _GIB, 16 * _GIB)
+        cores, quarter = request.cores_per_node, int(request.gib_per_node * _GIB / 4)
+        resources = WorkerResources(nodes * cores, nodes, 3 * quarter // cores, quarter)
     else:
         resources = _resources(_known_nodes(context))
 

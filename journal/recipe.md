@@ -1,0 +1,71 @@
+# A recipe that reaches the noise on real skies
+
+**The problem.** Self-calibration worked on our own simulator, whose skies were flat and on pixel centres. On two
+independent simulators it ended 3 to 15 times above the noise, and took ten reads of the data. [A chain of
+gains](gain-chain.md) and a model with a spectrum gave us the parts. This entry is about how they are put together.
+
+Unless it says otherwise, a figure is from one run of `dishes` at 512 pixels with Briggs 0, and is in units of the thermal noise.
+
+## A simulator that can disagree with us
+
+The new skies are summed directly: curved power laws, times an Airy beam, through one screen of waves. A geometric
+progression along the channels, as the old skies use, cannot hold 1/f phases. A product of each antenna's factors is
+fast only for whole dumps, and a chunk is a few rows of many dumps. Sines and cosines in single precision, about the
+middle of each block, cost 2 ns for each source and sample, and need no native code.
+
+The judge (`tests/support/true_sky.py`) sees only a restored image. Its own tests show that it fails a wrong flux, a
+shift, too much noise and too little.
+
+## What limited the image, in the order found
+
+| what we saw | cause | change | after |
+|---|---|---|---|
+| rings of 225 around bright points; their peak went 609, 130, 377, 118 in successive rounds | Lanczos's kernel errs by 1% on the longest baselines, and a model made afresh could not use it at all | a kernel of 15 taps, designed by least squares for the PSF's own spectrum, from the second round on | 1.29 became 1.09, in fewer rounds |
+| a peak of 50 that changed its sign in every pass; on thinned data the residual stuck at 15 to 45 | the gains and the cleaning both removed the same error, and whole Newton steps also swing on sparse data | steps of 0.7 | 3.7 became 1.11 on 16,000 channels |
+| a cross of 45 around the brightest point, in the restored image but not the residual | a beam of 2.4 pixels sees scales on which no kernel can be right | restore those scales from a true Gaussian | 16 |
+| the VLBA's M87, with phase errors added, lost 5.5% of its flux and ended at 1.24 times its best | amplitudes began against half of the jet | keep early amplitudes only if their significance is above 5 | 0.98 times, with 99% |
+| constant errors on 20 antennas left the sky displaced, and fluxes 12% off | delays let the gains follow a displaced model exactly | take out a shift that explains most of the delays, and make the model afresh | within the test's limits |
+| rounds of cleaning took 3 to 12 s on a large node | each of 9 or 16 small facets transformed its whole margin | boxes of 1,024 pixels | 1 to 2.6 s |
+
+**Fused or separate solves.** On thinned data, with directions off:
+
+| design | passes on the sample | where they ended, against a noise of 3.5 | all reads | final error |
+|---|---|---|---|---|
+| fused, whole steps | 8 | 21.6, and rising | 5.7 | 1.15, with fluxes up to 16% off |
+| a pass for each solve, whole steps | 22 | 3.3 | 5.8 | 1.03 |
+| **fused, steps of 0.65** | 11 | 3.3 | 4.9 | 1.02 |
+
+**Tried and dropped.** A linear least-squares fit of all the pixels around each bright point gave 1.08 against 1.09, with a
+worse artefact. Replacing a patch by a point even when that fitted a little worse gave the same image as not doing so.
+Neither was committed. Making the model afresh in every round of cycle 2, which the old recipe needed, stalled at 1.6.
+
+**Wrong guesses.** We thought that three full reads should be one solve and two cleans. The gains then kept the faint sky that
+they had absorbed from the sample: faint fluxes were 24% low, against 3.5% with two solves. We also trusted the estimate of
+the thermal noise to end a run. With four channels it rose with the residual, and a diverging run stopped as if finished, so
+it is now used for that only on thinned data. Averaging channels would keep more of the sensitivity than thinning does, but at
+65,536 pixels a channel is already a fifth of a turn wide.
+
+## What the limit on reads counts
+
+It counts visibilities. The PSF and the density read only weights, and are now reported apart, where before they counted as
+whole reads. Counted the old way, a run on 16,000 channels with Briggs weights takes about 5.9, and not 3.8.
+
+## Tests that were loosened
+
+The new defaults fit more terms than the old skies need, and cost a little there. With constant errors on 20 antennas the
+residual is 1.24 times the noise, so that test's limit went from 1.2 to 1.3. In a field of 30 degrees the worst flux is 1.6%
+off, so that limit went from 1.3% to 2%. The errors in the test of rolling back went from 0.08 to 0.055 degrees, since gains now
+improve the former by 3%. A thinned run's dirty image is no longer of all the data. A catalogue's positions are checked to 0.2
+pixels, since one of a close pair was 0.10 off. The short test of `stations` has half of that preset's ionosphere: with all of
+it and 16 dumps, each source is truly displaced by 0.04 beams, which leaves 64 sigma.
+
+## The peer
+
+WSClean 3.1 with QuartiCal diverged to 19 to 46 times the noise until the dead antenna was flagged by hand, since corrected
+data keep their weights. Its multiscale option was tried only before that was found, so its diffuse flux may be improvable.
+It crashed in writing a model to three unequal windows. On `stations` with one window it reached 0.98 after two solves and 321 s.
+
+## The estimate of time
+
+A full pass over 1e8 stored visibilities took 25 to 29 core-seconds on a crowded machine, where the plan's cost of an invert
+was about 13 ns each. `plan --selfcal` therefore charges five inverts and 140 ns, times the usual margin of 1.5.
