@@ -8,7 +8,7 @@ from hypothesis import given, reject
 from hypothesis import strategies as st
 
 from skyfacet.data import chunks, ordering
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.simulate import Simulation
 from tests.support.geometries import examples
@@ -32,6 +32,16 @@ def test_a_plan_is_the_same_each_time_and_survives_storage(preset):
         assert other.layout == plan.layout
         assert hash(other.layout) == hash(plan.layout)
         np.testing.assert_equal(vars(other), vars(plan))
+
+
+def test_a_plan_of_the_last_format_can_be_read_but_not_carried_out():
+    """Its run's predictions must stay readable, and the cluster must start with it in the queue."""
+    plan = make_plan(*_observation("demo"), CLUSTER)
+    layout = vars(plan.layout) | {"format_version": 2}
+    del layout["w_support"]
+    old = Plan.decode(replace(plan, layout=layout).encode())
+    with pytest.raises(ConflictError, match="submit it again"):
+        old.layout.check_format_version()
 
 
 @examples(12)

@@ -84,7 +84,7 @@ class Restore(ResidualOperation):
             has_index=bool(beams),
         )
         statistics = residual_statistics(gathered.job, gathered.reports)
-        return Result(replace(manifest, sources=sources), statistics)
+        return Result(replace(manifest, sources=sources, sources_have_indices=True), statistics)
 
 
 def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:

@@ -111,4 +111,5 @@ class Plan:
         # A run outlives an upgrade, and earlier plans lack these.
         arrays.setdefault("sizes", np.diff(arrays["edges"]))
         values.setdefault("facet_credit_bytes", values["credit_bytes"])
+        values["layout"].setdefault("w_support", 8)
         return cls(msgspec.convert(values.pop("layout"), Layout), **values, **arrays)

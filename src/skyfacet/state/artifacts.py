@@ -150,6 +150,7 @@ class Manifest:
     gains: StoredGains | None = None
     sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
     scattered: tuple[Ref, ...] = ()  # for each block of a regrouping, where its loads are
+    sources_have_indices: bool = False  # those of an earlier version lack that last column
 
 
 def refs_in(value: object) -> Iterator[Ref]:

@@ -12,3 +12,9 @@ SOURCE = np.dtype(
         ("spectral_index", "<f4"),  # at its peak; NaN if it is too faint, or the model is flat
     ]
 )
+
+
+def with_blank_indices(rows: bytes | memoryview) -> bytes:
+    """Turn rows that lack the spectral index into rows of `SOURCE`."""
+    old = np.frombuffer(rows, SOURCE.descr[:-1])
+    return np.array([(*row, np.nan) for row in old.tolist()], SOURCE).tobytes()

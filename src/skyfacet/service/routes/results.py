@@ -24,6 +24,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
+from skyfacet.science.deconvolution.sources import with_blank_indices
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
@@ -133,11 +134,16 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
     Each is packed little-endian: float64 y and x in pixels, then float32 flux in Jy, peak in
     Jy/beam, width in pixels and spectral index.
     """
-    lists = context.runs.manifest(context.runs.get(id)).sources
-    if facet >= len(lists):
+    manifest = context.runs.manifest(context.runs.get(id))
+    if facet >= len(manifest.sources):
         raise NotFoundError(f"Run {id} has no such list of sources: clean with --niter.")
-    ref = lists[facet]
-    return Download(context.downloads, ref.size, lambda: [read(context.store, ref)])
+    ref = manifest.sources[facet]
+
+    def fetch() -> list[Bytes]:
+        rows = read(context.store, ref)
+        return [rows if manifest.sources_have_indices else with_blank_indices(rows)]
+
+    return Download(context.downloads, ref.size, fetch)
 
 
 @router.get("/predicted")
