@@ -287,7 +287,8 @@ class WorkflowBuilder:
         thinned, comparison, max_reads = None, None, None
         visibilities = inputs.whole.observation.accepted.visibilities
         if sample:
-            plan = self._planner(sample.source, new.image, duties, plan.layout.facet_count)[0]
+            if self._longer == 1:  # a short observation's sample says nothing of a long one's
+                plan = self._plan_like(plan, sample, duties)
             thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
             channels = {c for each in self._contents() for c in new.selection.channels_of(each)}
             max_reads = new.strategy.reads_for(len(channels))
@@ -310,6 +311,17 @@ class WorkflowBuilder:
             branch=str(first - 1) if parent else None,
             copies=copies,
         )
+
+    def _plan_like(self, plan: Plan, sample: ImageData, duties: ExtraPassWork) -> Plan:
+        """Plan the passes over a sample, with the facets of the passes over all the data if it can.
+
+        Workers then find their tiles in memory. But those facets may make a short pass mostly FFTs.
+        """
+        image = plan.layout.image
+        try:
+            return self._planner(sample.source, image, duties, plan.layout.facet_count)[0]
+        except BadInputError:
+            return self._planner(sample.source, image, duties, None)[0]
 
     def _stages(
         self,
