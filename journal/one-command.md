@@ -56,3 +56,18 @@ byte for byte, as that of `skyfacet export`.
 A cab written by hand would repeat some forty options, and lag behind them. `skyfacet cabs` writes them from the commands.
 Our first version declared the output as a file or a folder, since it may be Zarr. Stimela then silently did not pass it, and only
 running a real recipe showed that.
+
+## On a bare Debian
+
+We made a Debian 12 with debootstrap, with only `make` and certificates: no Python, compiler, Chromium or Prometheus.
+
+- `make demo` took two minutes, nearly all of it installing.
+- `make test` failed twice where it had always passed for us, because Debian's Python is 3.11.2 and ours was 3.11.7. One pinned package
+  asked for 3.11.5, and the tests unpacked archives with an option that came in 3.11.4. Both are mended.
+- `make wheel` took 97 s, and installing the wheel in a new environment 40 s. With the checkout deleted, the README's two commands then
+  took 6 and 21 s on the VLBA's M87, and 7 and 20 s on ALMA's HD 142527, to a self-calibrated image and `CORRECTED_DATA`.
+  This trial was made by one of the authors, and not by a stranger.
+
+The environment is 1.1 GB. Making xarray and zarr optional, with pandas and numcodecs, saved 90 MB before bytecode. For that, a
+self-calibration now writes its gains as an H5parm, which is also what other programs read. The rest is needed by the main job:
+Ray alone is a quarter, and three wheels each bring their own copy of a BLAS or of casacore.
