@@ -239,7 +239,7 @@ class Epoch:
         self.schedule.on_checkpoint_save_ended(incarnation, self.now)
 
     def finish(self, incarnation: FacetIncarnation) -> Activity:
-        tile, tally = self.facets[incarnation].finish()
+        (tile,), tally = self.facets[incarnation].finish()
         yield
         self.schedule.on_facet_finished(incarnation, tile, tally)
         if self.schedule.done:

@@ -1,17 +1,22 @@
-"""The frequency axis of images: a model's polynomial in frequency, and an image's sub-bands."""
+"""The frequency axis of images: a model's polynomial in frequency, and an image's sub-bands.
+
+Every command loads these types, so NumPy, which is slow to load, is imported only where it is used.
+"""
+
+from __future__ import annotations
 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 from itertools import pairwise
-from typing import Self
-
-import numpy as np
-from numpy.polynomial import polynomial
-from numpy.typing import ArrayLike, NDArray
+from typing import TYPE_CHECKING, Self
 
 from skyfacet.data.sky import Beam
 from skyfacet.errors import BadInputError
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import ArrayLike, NDArray
 
 MAX_TERMS = 16
 MAX_SUB_BANDS = 32
@@ -38,29 +43,35 @@ class TaylorTerms:
 
     def powers(self, frequencies: ArrayLike) -> NDArray[np.float64]:
         """Return the factor of each term at these frequencies in Hz, as [term, channel]."""
+        import numpy as np
+
         offsets = np.asarray(frequencies, float) / self.reference - 1
         return np.vander(offsets, self.count, increasing=True).T
 
-    def mean_powers(self, bands: Sequence["ImagedBand"]) -> NDArray[np.float64]:
+    def mean_powers(self, bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
         """Return the mean of each term's factor over each band's weights, as [band, term]."""
+        import numpy as np
+
         moments = np.array([band.moments for band in bands])
         out = np.empty((len(bands), self.count))
         for row, band, own in zip(out, bands, moments, strict=True):
             ratio = band.middle / self.reference
             for term in range(self.count):
-                coefficients = polynomial.polypow([ratio - 1, ratio], term)[:MOMENTS]
+                coefficients = np.polynomial.polynomial.polypow([ratio - 1, ratio], term)[:MOMENTS]
                 row[term] = coefficients @ own[: len(coefficients)]
         return out
 
-    def conversion_to(self, other: "TaylorTerms") -> NDArray[np.float64]:
+    def conversion_to(self, other: TaylorTerms) -> NDArray[np.float64]:
         """Return the matrix that gives the same spectrum in other terms, as [other's, own].
 
         If those are fewer, the highest powers are dropped.
         """
+        import numpy as np
+
         ratio, size = other.reference / self.reference, max(self.count, other.count)
         out = np.zeros((size, self.count))
         for term in range(self.count):
-            out[: term + 1, term] = polynomial.polypow([ratio - 1, ratio], term)
+            out[: term + 1, term] = np.polynomial.polynomial.polypow([ratio - 1, ratio], term)
         return out[: other.count]
 
 
@@ -92,6 +103,8 @@ class ImagedBand:
 
 def imaged_bands(edges: Sequence[float], sums: Sequence[float]) -> tuple[ImagedBand, ...]:
     """Describe the sub-bands between `edges`, given the `band_sums` of a pass's tally."""
+    import numpy as np
+
     rows = np.reshape(sums, (-1, MOMENTS)) if sums else np.zeros((len(edges) - 1, MOMENTS))
     bands = []
     for (low, high), row in zip(pairwise(edges), rows, strict=True):
@@ -102,12 +115,16 @@ def imaged_bands(edges: Sequence[float], sums: Sequence[float]) -> tuple[ImagedB
 
 def weight_shares(bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
     """Return each sub-band's share of the whole band's weight, or zeros if there is none."""
+    import numpy as np
+
     weights = np.array([band.weight for band in bands])
     return weights / (weights.sum() or 1)
 
 
 def band_of(edges: Sequence[float], frequencies: NDArray[np.float64]) -> NDArray[np.intp]:
     """Return the sub-band of each frequency. One beyond the outer edges joins the nearest."""
+    import numpy as np
+
     return np.searchsorted(edges[1:-1], frequencies, side="right")
 
 
@@ -122,6 +139,8 @@ def even_band_edges(frequencies: ArrayLike, count: int) -> tuple[float, ...]:
         The edges in Hz, ascending, or none if there would be only one sub-band. Inner edges lie
         halfway between two channels.
     """
+    import numpy as np
+
     channels = np.unique(np.asarray(frequencies, float))
     groups = np.array_split(channels, max(min(count, len(channels)), 1))
     inner = [float(below[-1] + above[0]) / 2 for below, above in pairwise(groups)]
@@ -141,4 +160,6 @@ def fit_terms(
     Returns:
         [term, ...], in the planes' unit.
     """
+    import numpy as np
+
     return np.tensordot(np.linalg.pinv(terms.powers(frequencies).T), planes, 1)
