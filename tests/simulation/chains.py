@@ -12,12 +12,12 @@ from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
 from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
-from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
 from skyfacet.science.calibration.refinement import (
     refine_bandpass,
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
 from skyfacet.science.calibration.subtraction import Subtraction
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
 

@@ -30,8 +30,7 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.science.calibration.gain_table import ChainTable
-from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
-from skyfacet.science.calibration.selfcal import Cycle, Strategy, default_cycles
+from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service import admission, views

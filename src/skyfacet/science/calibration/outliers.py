@@ -12,9 +12,6 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-USUAL_THRESHOLD = 3.6
-"""In medians of |residual|. Gaussian noise passes this in one sample of 8,000."""
-
 _NEIGHBOURS = 31  # rows of nearly the same length, which see about as much unmodelled sky
 _CHANNELS_FOR_MEDIAN = 128
 

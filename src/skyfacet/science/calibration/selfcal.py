@@ -7,8 +7,10 @@ from typing import Annotated
 from skyfacet.data.options import Option
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration, Refinement
-from skyfacet.science.calibration.outliers import USUAL_THRESHOLD
 from skyfacet.science.deconvolution import Cleaning
+
+USUAL_THRESHOLD = 3.6
+"""For outliers, in medians of |residual|. Gaussian noise passes it in one sample of 8,000."""
 
 MAX_CYCLES = 6
 MAX_SOLVES = 80
