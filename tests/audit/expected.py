@@ -1,11 +1,14 @@
 """The data that a request names, and the images that the documents make of them."""
 
+from collections.abc import Iterator
 from fractions import Fraction
 from typing import NamedTuple
 
 import numpy as np
 
+from skyfacet.data.sky import Beam
 from skyfacet.science.calibration.outliers import find_outliers
+from skyfacet.science.deconvolution import restoring
 from tests.audit import long_nights, nights
 from tests.audit.chains import Chain
 from tests.audit.sky import REFERENCE
@@ -39,12 +42,27 @@ class Outliers(NamedTuple):
 class Pixels(NamedTuple):
     right: np.ndarray
     scale: np.ndarray  # what the error is relative to: the model's image, if that is larger
-    doubt: float  # the most that doubtful outliers could change a pixel
+    doubt: float | np.ndarray  # the most that a choice on a threshold could change a pixel
 
     def beside(self, out: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Two arrays whose relative difference is the error of `out`."""
         misses = out - self.right
         return self.scale + misses - misses.clip(-self.doubt, self.doubt), self.scale
+
+
+def without_ripples(model: np.ndarray, residual: np.ndarray, beam: Line) -> Iterator[np.ndarray]:
+    """What restoring adds around points above 500 sigma, if the beam is under 3.2 pixels wide.
+
+    The fit is the product's own. Each box measures its own sigma, so there are two answers, for the
+    least and the most that this may be.
+    """
+    noise = 1.4826 * np.median(abs(residual - np.median(residual)))
+    for sigmas in (350, 700):
+        added = np.zeros(model.shape)
+        narrow = beam["minor"] < 3.2 * nights.PIXEL
+        for patch in restoring.bright_patches(model, sigmas * noise) if narrow else ():
+            restoring._remove_ringing(added, model, patch, Beam(**beam), nights.PIXEL)
+        yield added
 
 
 class Data:

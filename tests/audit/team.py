@@ -139,7 +139,7 @@ class Astronomer:
             self._follow(run, [])
         if last.get("subtract") or last.get("model"):
             needs.append(f"/models/{self._model}")
-        needs += [f"/runs/{run}" for run in runs[:-1]]
+        needs += [f"/runs/{run}" for run in runs[-2:-1]]
         if self._dice.random() < 0.3:
             self._team.spawn(self._delete_soon, self._dice.choice(needs), runs[-1])
         accepted = self.submit(runs[-1], last, intent="race")

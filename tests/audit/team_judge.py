@@ -8,7 +8,7 @@ import numpy as np
 
 from tests.audit import long_nights, nights, sky
 from tests.audit.chains import Chain
-from tests.audit.expected import Data, Model, Table
+from tests.audit.expected import Data, Model, Pixels, Table, without_ripples
 from tests.audit.judge import MISHAPS, TOLERANCE, Judge, made
 from tests.audit.users import Line
 
@@ -310,12 +310,15 @@ class TeamJudge(Judge):
 
     def _restored_is_right(self, path: str, last: Line, size: int) -> None:
         sound = {step["kind"]: step["name"] for step in last["steps"] if not step["discarded"]}
-        pixels = self._image(path, sound["model"]) if "model" in sound else np.zeros((1, 1))
+        pixels = self._image(path, sound["model"]) if "model" in sound else np.zeros((size, size))
         model, beam = (*pixels.nonzero(), pixels[pixels != 0]), self._stored(path, "image")["beam"]
         places = [each[:: 1 + len(each) // 500] for each in model[:2]]
         y, x = (np.clip([*places[k], *places[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
-        right = self._image(path, sound["image"])[y, x] + nights.beam_sums(model, beam, y, x)
-        self._close("restored image", path, self._image(path, "image")[y, x], right)
+        residual, pixels = self._image(path, sound["image"])[:size, :size], pixels[:size, :size]
+        least, most = (each[y, x] for each in without_ripples(pixels, residual, beam))
+        right = residual[y, x] + nights.beam_sums(model, beam, y, x) + (least + most) / 2
+        expected = Pixels(right, right, abs(most - least) / 2)
+        self._close("restored image", path, *expected.beside(self._image(path, "image")[y, x]))
 
     def _table(self, path: str, name: str | None = None) -> Table:
         info = self._reads(f"{path}/gains", name)[-1]["answer"]
