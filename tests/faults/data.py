@@ -39,7 +39,7 @@ class Shape:
         return ImageGeometry(self.pixels, FIELD / self.pixels)
 
 
-CROWDED = Shape(depth=3.0, parcel=7)
+CROWDED = Shape(depth=5.0, parcel=7)
 """Some ten w-planes, sent as the real client sends them. Its cluster gets the `tight_cap`."""
 
 
@@ -59,6 +59,7 @@ def tight_cap(shape: Shape, nodes: int) -> int:
         except BadInputError:
             return False
 
+    assert suffices(1024), "These runs have too few w-planes to be crowded."
     return bisect_left(range(1024), True, key=suffices) * 2**20
 
 
