@@ -47,7 +47,9 @@ from skyfacet.workflows.image import Band
 from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
-_WIDEST_FOR_GAUSSIANS = 0.35  # radians: in wider fields, multiscale cleaning has diverged
+_VERY_WIDE_FIELD = 0.35
+"""Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
+early mistakes stay in the model unless the middle cycles make it afresh."""
 
 _NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
@@ -275,12 +277,14 @@ class WorkflowBuilder:
         stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
         model = self._find_model(new.model, new.image) if new.model else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
-        extended = (
-            new.strategy.extended and new.image.size * new.image.pixel < _WIDEST_FOR_GAUSSIANS
-        )
+        extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
         clean, plan, duties = self._clean_workflow(
             new, inputs, duties, cleanings, model, extended=extended
         )
+        if new.image.size * new.image.pixel >= _VERY_WIDE_FIELD:
+            stages[1:-1] = [
+                each.with_cleaning(afresh=True, negative=False) for each in stages[1:-1]
+            ]
         if extended and clean.band_edges:  # only then is it fast, and does it fit points
             clean = replace(clean, cleaning=replace(clean.cleaning, multiscale=True))
             stages = [each.with_cleaning(multiscale=True) for each in stages]
