@@ -3,6 +3,8 @@
 Times are those of one machine's monotonic clock, which no fault touches.
 """
 
+import os
+import ssl
 import threading
 import time
 from pathlib import Path
@@ -129,7 +131,8 @@ class Recorder(httpx.HTTPTransport):
     """Sits below the client's retries, so that it sees every attempt."""
 
     def __init__(self, history: History, user: str) -> None:
-        super().__init__()
+        trusted = ssl.create_default_context(cafile=os.environ.get("SKYFACET_CA_FILE"))
+        super().__init__(verify=trusted)
         self._history, self._user = history, user
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
