@@ -79,6 +79,22 @@ Two later changes were checked by a second independent review.
 
 The test of pauses in every step once missed its first step, which had taken under half a second. Its run is now held back as its neighbours' are, with the same assertions.
 
+A third independent review checked the changes that came with spectra and chains of gains, from 288205f on.
+
+| change | verdict |
+|---|---|
+| 0550f7e: spectral predicts, residuals and cleans in the simulation | **Stricter.** The old kinds keep their checks, the plain clean asks for the flat model that it had, and every sub-band is held to 1e-6 |
+| 16af0b9, 09568dc, 3a541aa: refinements in the simulation | A new kind of run, and no old limit changed. Its image is held to the documented 1e-6. Its gains are held to 1e-4 of the product's own arithmetic, so it judges how sums are shared and recovered, and not the fit |
+| ba07a14: the simulation's self-calibration may end with a chain | As strict. The old check could not read a chain, and stopped with an error. The product applies the chain there, and [the audit](audit.md#a-fifth-audit-spectra-chains-and-shifts) applies it by formulae of its own. Outliers and Gaussians are turned off, as they were before |
+| e098c46: the test of pauses holds its run back | As strict. The assertions are the same, and each pause now lands inside its step |
+| 40675ad, dd16355, 686f402, a463b0b: an image's shape, the launchers' new names, tiles of several planes, the cache's counts | As strict: no limit, seed or timing changed |
+| 686f402 and `test_cleaning.py`: endless minor cycles ask for a flat model | As strict. That is the loop that they tested before, and the joined loop has a new test of cancelling |
+| 9f2ed07: the test of a gridder's reserve names its kernel | As strict: the kernel is the one that it had, and the limits are the same |
+| fc23c7d: the audit's users ask for flat models and plain gains | As strict, but it left the new defaults unchecked. The audit replaced it |
+| 48386cd: `test_thinning.py`, whose run is killed twice, no longer requires a dirty image of all the data | **It checks less, because the product promises less.** The dirty image is now of the sample, as the guide says. The audit holds it to 1e-6 of that sample's reference |
+| 48386cd: `test_selfcal.py` | Its test of kills is unchanged. Two limits of quality were loosened in tests with no faults: noise from 1.2 to 1.3 times the thermal noise, and flux from 1.3% to 2% |
+| Kills in a refinement, in shifted chunks, and in an export of corrected data | New tests |
+
 ## Assertions
 
 A script counted `assert`, `assert_*` and `pytest.raises` in each function. At 748e812, 651 tests and their helpers had 1,642, and at 47d6dc0, 890 had 2,227.
