@@ -15,6 +15,7 @@ from tests.audit.users import Line
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 NO_MODEL = Model(np.zeros((3, 0), int))
 SIGNIFICANT, DOMINANT_SHARE, SETTLED_FLUX = 2, 0.7, 0.02
+CLEAR, CLEAR_DEGREES, CLEAR_AMPLITUDES = 10, 10, 5
 """The thresholds of "Safeguards" in docs/selfcal.md."""
 
 TWIN_TOLERANCE = 1e-4
@@ -135,16 +136,13 @@ class TeamJudge(Judge):
         data = Data(request, thinned[0]["answer"] if thinned else None)
         uploaded = request.get("subtract") or request.get("model")
         model: Model | None = self._uploaded(uploaded, data.seed) if uploaded else NO_MODEL
-        applied = table = self._table(f"/runs/{request['gains']}") if "gains" in request else None
+        # The tables that the last pass may have applied, and those that the next one may.
+        applied = due = [self._table(f"/runs/{request['gains']}") if "gains" in request else None]
         finished = made(last) + last["gain_tables"]
-        cycles = request.get("cycles", [{}]) if request["kind"] == "selfcal" else []
-        refines = any(cycle.get("refined", True) for cycle in cycles)
-        images = [s for s in last["steps"] if s["kind"] == "image" and not s["discarded"]]
-        sound: list[Table | None] = [None]
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
             if step["discarded"]:
-                table = applied
+                due = applied
                 self.evidence["steps discarded"] += 1
             elif kind == "model":
                 model = None if step["expired"] else self._components(path, name)
@@ -156,13 +154,11 @@ class TeamJudge(Judge):
                 self._restored_is_right(path, last, data.size)
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind != "solve":
-                applied = table
-                # Refining cycles may set new gains aside, by rules that are not checked here.
-                choices = [table, *sound[::-1]] if refines else [table]
-                if refines and last["state"] == "complete" and step is images[-1]:
-                    choices = [last["chief_gains"] and self._table(path, last["chief_gains"])]
                 if model is not None:
-                    applied = self._pass_is_right(path, step, data, model, choices)
+                    table = self._pass_is_right(path, step, data, model, due)
+                    self.evidence["passes with a choice of gains"] += len(due) > 1
+                    due = due if kind == "psf" else [table]
+                applied = due
             if name in last["gain_tables"] and not step["discarded"]:
                 found = self._table(path, name)
                 if np.isnan(found.gains).all() and found.solving["calibration"]["min_snr"] >= 1e9:
@@ -175,14 +171,12 @@ class TeamJudge(Judge):
                     if model is not None:
                         self._gains_are_right(path, step, data, model, found)
                     self._amplitudes_follow_the_rules(path, step, last)
-                always = found.chain or request["kind"] == "solve"
-                table = found if always or _stands_out(step["statistics"]) else None
-                sound.append(found)
+                due = _due_after(request, step, found, due)
         if request.get("refinements") and path.endswith("-1") and last["state"] == "complete":
             self._twins_agree(path, path[:-1] + "0", data)
         if request["kind"] == "selfcal" and last["state"] == "complete":
             chief = self._table(path, last["chief_gains"]).gains if last["chief_gains"] else None
-            same = chief is applied or _same(chief, applied and applied.gains)
+            same = any(chief is each or _same(chief, each and each.gains) for each in applied)
             self._hold(same, "a run names the gains that made its image", path)
             if data.long:  # their gain errors are twenty times the noise of one sample
                 self._hold(chief is not None, "self-calibration corrects clear errors", path)
@@ -341,6 +335,25 @@ def _same(gains: np.ndarray | None, others: np.ndarray | None) -> bool:
 def _stages(status: Line) -> dict[str, str]:
     listed = dict.fromkeys(status["products"] + status["gain_tables"], "listed")
     return listed | {step["name"]: "expired" for step in status["steps"] if step["expired"]}
+
+
+def _due_after(
+    request: Line, step: Line, found: Table, before: list[Table | None]
+) -> list[Table | None]:
+    """The gains that passes apply after a solve. There is a choice only for doubtful amplitudes."""
+    figures = step["statistics"]
+    if request["kind"] == "solve" or "snr" not in figures:
+        return [found]
+    usable = figures["flagged_fraction"] <= 0.5
+    if found.chain:
+        doubtful = figures["amplitudes_applied"] and found.solving["calibration"]["cautious"]
+        doubtful = doubtful and figures["amplitude_significance"] < CLEAR_AMPLITUDES
+        return [found, *before] if usable and doubtful else [found] if usable else before
+    if not request.get("cycles", [{}])[0].get("refined", True) or not step["name"].endswith("-1-1"):
+        return [found if _stands_out(figures) else None]
+    # It only gives refinement a start.
+    clear = figures["phase_significance"] > CLEAR and figures["phase_rms"] > CLEAR_DEGREES
+    return [found if usable and clear else None]
 
 
 def _stands_out(figures: Line) -> bool:
