@@ -50,10 +50,10 @@ def client(cluster):
         yield client
 
 
-def submit(client, cleaning=DEEP, **keywords):
+def submit(client, cleaning=DEEP, options=SIXTEEN, **keywords):
     weighting = Weighting("briggs", 0.0)
     return client.invert(
-        "points", IMAGE, SIXTEEN, weighting=weighting, cleaning=cleaning, **keywords
+        "points", IMAGE, options, weighting=weighting, cleaning=cleaning, **keywords
     ).id
 
 
@@ -133,9 +133,12 @@ def test_a_bright_source_outside_the_mask_is_not_taken_for_divergence(client):
     assert not (run.warnings or any(step.discarded for step in run.steps))
 
 
-def test_model_and_residual_stay_in_the_workers_and_within_the_plan(cluster, client):
+@pytest.mark.parametrize(("terms", "facets"), [(1, 16), (None, 4)], ids=["flat", "spectral"])
+def test_model_and_residual_stay_in_the_workers_and_within_the_plan(cluster, client, terms, facets):
+    """Joined cleaning would merge 16 such small facets into 4, and so read their tiles."""
     cluster.await_engine(cluster.nodes())
-    run = client.wait(submit(client, Cleaning(nmiter=2)))
+    cleaning = Cleaning(nmiter=2, spectral_terms=terms)
+    run = client.wait(submit(client, cleaning, RunOptions(facets=facets)))
     # A busy machine may make a worker look slow, and so move facets before some of the steps.
     assert 0 in [step.statistics.get("tiles_read") for step in run.steps[4:]]
     runs = Runs(cluster.catalog, open_store(str(cluster.home / "store")))
