@@ -112,10 +112,17 @@ def write_corrected(
         print(f"Wrote {column} in {path}, from {report.source}.")
         if report.usable:
             print(
-                "Its weights and flags now suit that column, and the originals are kept: "
-                f"{report.flagged / report.usable:.1%} more is flagged, "
+                "FLAG and WEIGHT_SPECTRUM now suit that column, and their originals are in "
+                f"SKYFACET_ORIGINAL_*. Newly flagged: {report.flagged / report.usable:.1%}, "
                 "as outliers or for lack of a gain."
             )
+    chain = client.gains_info(run).chain if status.chief_gains else None
+    outside = sum(not each.inside for each in chain.directions) if chain else 0
+    if outside and choices.get("peel", True):
+        print(
+            f"Bright sources outside the image ({outside}) were subtracted from {column}: "
+            "`skyfacet export --no-peel` keeps them."
+        )
 
 
 def _expand_patterns(patterns: list[Path]) -> list[Path]:

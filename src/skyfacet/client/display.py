@@ -108,6 +108,10 @@ def print_cycles(status: RunStatus) -> None:
     columns[""] = ["left out" if cycle.diverged else "" for cycle in cycles]
     if filled := {heading: cells for heading, cells in columns.items() if any(cells)}:
         print_table(list(filled), zip(*filled.values(), strict=True))
+    if any(cycle.diverged for cycle in cycles):
+        print("A cycle is left out if its gains are doubtful, or if it makes the image worse.")
+    if "uncalibrated" in columns["cycle"]:
+        print("The run also cleaned with no gains (uncalibrated), to see whether they help.")
 
 
 def print_figures(figures: Mapping[str, object]) -> None:
