@@ -15,7 +15,7 @@ Those commands, and the others below, are as they were run. [One driver](one-fau
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
 [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and
-[a last round](#a-last-round-points-between-pixels) the changes since.
+[a last round](#a-last-round-points-between-pixels) the changes since. **[The fifth audit](#a-fifth-audit-spectra-chains-and-shifts) is the latest.**
 
 ## The promises
 
@@ -414,3 +414,53 @@ harness whose cap was 2 GiB, with `--seconds 210 --rest 6 --astronomers 1 --cali
 - At a cap of 1 GiB, 12 inverts and predicts, large and small in turn, stayed within their plans; the closest took 420 of 433 MiB.
   Four at once peaked at 539 MiB. Repeated images agreed to 1.3e-10. Pages are dropped only by whoever holds the core, and we found no deadlock.
 - No fault or kill test changed in these commits.
+
+## A fifth audit: spectra, chains and shifts
+
+This audit was made independently of the code, and covers what was built after 288205f. The judge had no formulae for the
+new defaults, so every campaign that cleaned had begun to fail. Asking its users for the old behaviour would have mended that, and left
+the defaults unchecked. So the judge learned them:
+
+- **Spectra.** It reads every plane of every product, and sums a model's terms at each channel. A model of over 50 pixels is degridded
+  by ducc0 at 1e-11, which is itself checked against the direct sum at a few samples.
+- **Chains of gains.** It decodes the tiles and applies the fast term, the bandpass and each direction by its own formulae (`chains.py`).
+  It does not solve for a chain. One user makes the same chain twice, under different faults, and the two must agree.
+- **Phase shifts.** It rotates the baselines and turns the phases itself.
+- **Two rules are the product's own**, applied to the judge's numbers: which residuals are outliers, and what restoring adds around a very
+  bright point. So these checks show that faults change neither, and not that either is right.
+
+New users (`specialists.py`, `--specialists`) shift, refine, and clean with spectra. Some have narrow channels, so that their predictions are packed.
+`commands` now exports two runs' corrected data in turn, and kills the export or the cluster.
+
+### Findings
+
+No campaign lost data or gave a wrong answer. S and T were found by making runs with 288205f and then upgrading.
+
+- **S. After an upgrade, a cluster with an older run in its queue could not start.** Plans had gained a field with no default. Reading
+  an older prediction needs its plan too, so it would have failed in the same way. Fixed in a7bfbbd.
+- **T. An older run's list of sources could not be exported**, because its rows lack the spectral index. One whose length happened to divide evenly
+  would have been misread. Fixed in a7bfbbd.
+- **U.** The runbook said that an upgrade keeps the queue. The transform has changed, so an older run that still has data to grid
+  fails, and says to submit it again. The runbook now says so.
+- **V.** Two changes to what an image means were not among the promises: outliers are set to 0 even in a self-calibration's dirty image, and a bright point
+  is no longer restored as exactly its model times the beam. The second was 6e-5 of the peak in one campaign. Both are now listed.
+- **W, not mended.** At the crowded campaign's cap on memory, the planner refuses some of the random data, and the campaign counts that as a violation.
+  With the seed of `make test`, the first refusal would come in a user's third round.
+
+Our own mistakes: the judge first counted each plane as a step, took a run's twin for one of its inputs, and let a refining run's residual match any
+earlier table of gains. [A review](review-of-the-fault-tests.md) found the last, which could have hidden stale gains, and d8c84ca mended it. One corner case
+failed because a step has a new name.
+
+### The runs before the last changes
+
+| commit | seed | what | faults (drains) | requests | runs | results held to a reference | worst error | violations |
+|---|---|---|---|---|---|---|---|---|
+| 1131203 | 101 | `directory`, the earlier users with the new defaults | 27 (8) | 41,545 | 40 | 354 | 2.0e-7 | 0 (v) |
+| 2b64262 | 102 | `ceph`, with the new users | 26 (6) | 34,353 | 45 | 247 | 1.8e-7 | **3** (vi) |
+| 2b64262 | 103 | `commands` | | | | | | 0 of 67 checks (vii) |
+| 2b64262 | 104 | `corners` | | | | | 2.2e-7 | **1** of 7 checks: the step's name |
+| 475d2f9 | 105 | `up`, kills and crashes at checkpoints | 15 (3) | 14,760 | 27 | 237 | 1.6e-7 | 0 |
+
+Requests and runs are those of both sets of users, and results are the audit's alone, with each sub-band counted.
+(v) The old judge stopped at the first chain, and the record was judged by the new one. (vi) Two were V, and one was the twin. The error shown is
+from judging the record again. (vii) It stopped at a mistake in our new check, whose 9 cases then ran by themselves. The last 3 checks were not reached.
