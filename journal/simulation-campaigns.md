@@ -71,7 +71,9 @@ On faba703, 4,000 gridders with 4,000 units and 16 facets took 28 processor seco
 
 Each of the first three struck all 17 steps of commits, both just before and just after. In seed 2000 the rarest was hit 20 times. Seven
 faults in ten are small ones: a short pause or partition, a slow or lost message, a clock jump, or a power cut of the store.
-The million is yet to be run, with `make simulation`.
+A million faults passed at 12bbe6b. At 2b64262, with checkpoints by Young's formula and units that stream on while a facet is away, 450,000 passed, shared between the three
+settings of `--by-kind`. The million was not reached there, for lack of machine time. A start at fc23c7d was given up, because the simulated users could not yet read a chain of gains. About a hundred episodes
+stopped on that, and one reported a wrong image, which we put down to the same cause without replaying it.
 
 They found one bug in the product, in episode 59 of seed 4000. A user repeated the deletion of a run, and the run was deleted between the repeat's check
 that it was not yet deleted and its reading of the record. The repeat was told that there was no such run, although it must succeed. Observations and

@@ -14,6 +14,7 @@ against the same share's growth between faults.
 |---|---|---|
 | checkpoints every 150 to 300 s | 7 | **30%** |
 | checkpoints by Young's formula | 6 | **87%** |
+| the same with the gridders' logs working, on other machines and half the data | 10 | **92%** |
 
 Each lost facet had cost about 45 s of the whole cluster's work. We weighed three remedies.
 
@@ -31,7 +32,8 @@ so saving all of them again because of a single loss would cost more than the lo
 
 We had blamed the limit of 2% of a gridder's time. **That guess was wrong.** The log keeps a tenth of the disk free, and took the disk's size to be its
 total. These disks report 252 GB, of which 54 GB can be used and 23 GB were free, so nothing was ever logged. The size is now what is used plus what is free,
-as the cache of chunks already had it. Both rows of the table above are from before this was found.
+as the cache of chunks already had it. The first two rows of the table above are from before this was found. In the third, 962 units came from logs and 58 were gridded again.
+That run completed with exact counts, but its image was compared with nothing. The rate between faults includes the extra checkpoints, so these shares are a little generous.
 
 The wrong guess still led to a gain. Processor seconds to write 1 GB, on one of those machines:
 
@@ -92,3 +94,50 @@ a monitor. A scrub then read every byte, and found all 15 observations, models a
 
 The disks were too small for that, so the store became full and refused writes. We deleted some observations, and the five nodes accepted chunks again 12 to 17 s later. In a second trial
 (`python -m benchmarks.accepting --fill`) it took 11.6 s. Between 5 and 10 s of that is the wait before the sweep.
+
+## Every trial
+
+Seconds added by a fault at 15%, 50% and 85% of the job, at fc23c7d. Each job had a site of its own: four OSDs, three of them with etcd and a monitor, and five nodes of 4 cores.
+Two nodes could lead. Ceph's memory of earlier fences was cleared between trials. Every answer was right.
+
+| fault | invert, 10.8 s | predict, 8.0 s | ingest, 19.8 s |
+|---|---|---|---|
+| the machine that leads everything is silent | 5.3, 7.6, 7.2 | 2.8, 6.7, 10.5 | 8.5, 6.2, 4.9 |
+| the leader is frozen | 11.3 (cold), 4.9, 8.2 | 6.5 (cold), 14.5 (cold), 11.7 | -1.7, -2.5, 8.1 |
+| a disk is slow | 9.0, 4.9, 6.8 | 3.1, 5.3, 8.6 | -0.5, -0.2, 4.9 |
+| a worker is silent | 1.8, 2.0, 8.6 | 3.6, 2.0, 9.9 | -1.4, -3.7, 7.0 |
+| a link is slow | 15.0, 19.9, 14.5 | 4.7, 7.1, 10.4 | -1.3, -1.1, 7.3 |
+| a storage machine is silent | 5.4, none, 3.6 | 4.8, 6.7, 13.2 | -1.5, 0.1, 2.7 |
+
+"None" could not start in time. "Cold" means that no facet was adopted. The leader was frozen 13 s after its only possible successor had come back, and in the one log that we read that node was not yet a standby.
+On the earlier sites, full disks added 3.5, 0.6 and 0.4 s to an invert, 1.0, 2.0 and 1.7 s to a predict, and 1.6, 0.3 and 0.9 s to an ingest. A clock that was set back added 2.3, 1.4 and 2.3 s; 0.6, 0.7 and 1.2 s; and 0.1, -0.1 and -0.5 s.
+
+**A slow link still misses its aim in an invert of stored data.** The fault was lifted after 21 s, so the worst trial may understate it. We guessed that busy peers were excusing the slow node, and patched that for the third trial.
+It made no clear difference, and was not kept. That trial's log showed the real cause. The node's own reads fill its link, so each of its four reports took 2 to 4 s to arrive, and it was retired after 11.5 s. Its peers had by then timed nine slow
+exchanges with it. Two of its own reports and two of its peers' would have found it 4 s sooner. That is the next thing to try, with another half hour at full load.
+
+**Detection costs too much on small machines.** In the last three minutes of the run on 16 machines of 2 cores, we turned the timing of links, the quick pings, Ceph's probes and the gridders' logs off and on every 20 s. Against the mean of its neighbours, each quiet
+spell was faster by -1%, 9%, 6% and 7%. We did not separate the four. Timing links moves 8 MB/s through each machine whatever its size, so it is the first suspect.
+
+## A campaign of 100 faults, which was not judged in full
+
+At fc23c7d, four nodes and five storage machines ran the audit's users for 14 minutes, with no operator.
+
+| faults | |
+|---|---|
+| power cuts, some of all the nodes or of all the members of etcd | 23 |
+| partitions, one of them one-way | 12 |
+| kills; pauses | 15; 22 |
+| clocks stepped by an hour | 10 |
+| nodes' folders emptied; storage disks emptied; storage machines destroyed | 11; 2; 1 |
+| slow or lossy links, and a slow disk | 4 |
+
+**This is not a pass.** Two mistakes of ours spoilt its end.
+
+- The other set of users did not trust the site's certificate, and so did nothing. That is mended.
+- We allowed 150 s for the last reading of everything, and not the usual 300. It was still going, with chunks being read, when that time ran out. The judge counts that as a violation, and then stopped on a record that was missing.
+
+We kept the record and a fifteenth of the results, and ran the judge again, skipping whatever it lacked. It found nothing else wrong in 48,348 requests. All 119 runs ended as they should, 3,138 chunks read back, 469 counts were exact, and progress was backed by the store
+each of 2,519 times. The 42 results that it could compare were within 1.7e-7. But 162 accepted chunks of its first users had not been read back, nor had all those of its senders, and most images were not compared.
+
+The audit's judge also knew nothing of spectra, chains of gains or outliers when those became the defaults, and so found residuals wrong by 1e-3. With the former settings the same seed had no violation. The judge has since been given formulae for them.
