@@ -57,3 +57,30 @@ benchmarks began as soon as a new cluster answered, while it was still importing
   back. But the reserve would have to be cut to each plan's figure, for every kind of operation, and a real node does not have that cost.
 - **Taking each chunk's sum of weights from the chunk table** would save 2% on `wedge`. The sum is recomputed as part of the proof that each chunk was counted once.
 - **Mapping chunks** would save the copy, 4% on `wedge`, but turns a disk's error into SIGBUS.
+
+## What measuring it all showed
+
+[The performance page](../docs/performance.md) has the figures. These are the worst rounds against ducc0 on 8 cores, before and after the changes
+here and [those to the inner loops](inner-loops.md). They were taken on different VMs, so the two kinds of change cannot be told apart.
+
+| invert / predict | `ad3bc5f` | `a3649ad` |
+|---|---|---|
+| `wedge` | 9.7 / not measured | 11.4 / 9.5 |
+| `standin` | 6.5 / 4.4 | 7.6 / 5.4 |
+| `cored` | 8.1 / not measured | 7.9 / 4.1 |
+| `wide` | 7.2 / 2.7 | 7.0 / 3.4 |
+| 4 visibilities a pixel | 5.0 / 3.4 | 6.7 / 3.9 |
+| a snapshot | 4.6 / not measured | 6.1 / 4.1 |
+| 4 channels | 3.6 / not measured | 3.6 / 3.1 |
+| 32 channels | 2.7 / 1.9 | 3.3 / 2.0 |
+
+Two findings are still unexplained.
+
+- Weights and gains add 38% to a pass over `wedge`, against 4 to 10% in the transform alone. They should have been timed through the service first.
+  Reading tiles of density and gains, and smaller units in a plan that leaves room for them, are the first things to look at.
+- In one round, `wide`'s invert had 4.7 fixed seconds of 19. Its facets fold about ten w-planes each, all at the end, when no gridder has work.
+  That is the likely cause. Folding a plane as soon as its last unit has arrived would overlap the two, though it would save no CPU time.
+
+I also set the time limits too low for ducc0 and the checks, and so lost its third round of `standin` and three figures on 32 cores.
+
+`benchmarks.time_order` used to time the transform alone, as [its entry](time-order.md) describes. It now times whole passes over stored chunks.
