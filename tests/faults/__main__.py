@@ -83,7 +83,8 @@ def campaign(
     setup = Setup(cluster, nodes, cores, facet_memory=facet_memory, chunk_delay=delay, bug=bug)
     shape = CROWDED if crowded else Shape()
     if crowded:
-        setup = replace(setup, facet_memory=str(tight_cap(shape, nodes)))
+        cap = tight_cap(shape, nodes)
+        setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, aim)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)

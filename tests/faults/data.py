@@ -33,6 +33,7 @@ class Shape:
         0.3  # the spread of the chunks in w, as a share of their distance from the centre
     )
     parcel: int = 1  # chunks in a request
+    room: tuple[int, int] | None = None  # nodes, and bytes for each facet worker, if those are few
 
     @property
     def image(self) -> ImageGeometry:
@@ -48,22 +49,36 @@ def tight_cap(shape: Shape, nodes: int) -> int:
 
     The planner is asked at each cap, because what it sets aside depends on the cap.
     """
-    samplings = [chunk.sampling for chunk in observe(shape, np.random.default_rng(0))]
-    boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
-    options = [PlanOptions(facets=facets, subgrids=shape.subgrids) for facets in shape.facets]
+    chunks = observe(shape, np.random.default_rng(0))
 
     def suffices(mebibytes: int) -> bool:
-        resources = WorkerResources(nodes, nodes, 2**30, mebibytes * 2**20)
-        try:
-            return all(make_plan(shape.image, boxes, resources, o).slots >= 3 for o in options)
-        except BadInputError:
-            return False
+        return _fewest_slots(shape, chunks, nodes, mebibytes * 2**20) >= 3
 
     assert suffices(1024), "These runs have too few w-planes to be crowded."
     return bisect_left(range(1024), True, key=suffices) * 2**20
 
 
+def _fewest_slots(shape: Shape, chunks: list[Chunk], nodes: int, facet_bytes: int) -> int:
+    """The fewest slots for w-planes that any run of these chunks gets, or 0 if one is refused."""
+    samplings = [chunk.sampling for chunk in chunks]
+    boxes = np.concatenate([footprints(each.uvw, [each.frequencies]) for each in samplings])
+    options = [PlanOptions(facets=facets, subgrids=shape.subgrids) for facets in shape.facets]
+    resources = WorkerResources(nodes, nodes, 2**30, facet_bytes)
+    try:
+        return min(make_plan(shape.image, boxes, resources, each).slots for each in options)
+    except BadInputError:
+        return 0
+
+
 def observe(shape: Shape, random: np.random.Generator) -> list[Chunk]:
+    """Draw an observation. Where room is short, draw again until its runs would be accepted."""
+    while True:
+        chunks = _draw_chunks(shape, random)
+        if shape.room is None or _fewest_slots(shape, chunks, *shape.room):
+            return chunks
+
+
+def _draw_chunks(shape: Shape, random: np.random.Generator) -> list[Chunk]:
     """Chunks crowd the centre of the grid, and the outermost reach beyond its edge."""
     edge = SPEED_OF_LIGHT / FREQUENCIES[-1] / (2 * shape.image.pixel)
     chunks, first_row = [], 0
