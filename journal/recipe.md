@@ -53,8 +53,9 @@ whole reads. Counted the old way, a run on 16,000 channels with Briggs weights t
 ## Tests that were loosened
 
 The new defaults fit more terms than the old skies need, and cost a little there. With constant errors on 20 antennas the
-residual is 1.24 times the noise, so that test's limit went from 1.2 to 1.3. In a field of 30 degrees the worst flux is 1.6%
-off, so that limit went from 1.3% to 2%. The errors in the test of rolling back went from 0.08 to 0.055 degrees, since gains now
+residual is 1.24 times the noise, so that test's limit went from 1.2 to 1.3. In a field of 30 degrees the worst flux was 1.6%
+off, so that limit went from 1.3% to 2%. It later rose to 2.5%, and a fresh model in the middle cycle brought it back to 1.2%
+(a lower `mgain` did nothing, and plain solves as well gave 0.8%). The errors in the test of rolling back went from 0.08 to 0.055 degrees, since gains now
 improve the former by 3%. A thinned run's dirty image is no longer of all the data. A catalogue's positions are checked to 0.2
 pixels, since one of a close pair was 0.10 off. The short test of `stations` has half of that preset's ionosphere: with all of
 it and 16 dumps, each source is truly displaced by 0.04 beams, which leaves 64 sigma.
