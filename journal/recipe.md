@@ -70,3 +70,15 @@ It crashed in writing a model to three unequal windows. On `stations` with one w
 
 A full pass over 1e8 stored visibilities took 25 to 29 core-seconds on a crowded machine, where the plan's cost of an invert
 was about 13 ns each. `plan --selfcal` therefore charges five inverts and 140 ns, times the usual margin of 1.5.
+
+For 400 TB at 65,536 pixels it gives 22.5 to 27 hours on 500 nodes of 16 cores and 256 GiB, and 178 hours with half of each.
+With 2 dumps to extrapolate from, and an earlier formula, it gave 40 hours on 8 cores: so the figure depends much on the sample.
+Planning the thinned passes with the facets of the whole data was refused at that size, for repeating FFTs. They now get their own
+facets if that happens, but no test reaches that path, and the forecast leaves those plans out.
+
+## 2,000 antennas on separate machines
+
+[The guide](../docs/selfcal.md#measured) has the run. Of its 486 seconds, 173 went on streaming, 193 on finishing steps and 70 on
+minor cycles, and the gridders were busy for only 5 of the 33 core-hours. A thinned pass took 34 s, and a full one, with seven
+times the data, only 41. Finishing took 24 s in most thinned passes that refined directions or searched outside the image, and 9 s
+in the full ones. We did not find out why. Cycle 3 added nothing on this sky. `skyfacet verify` was stopped after 25 s, unfinished.
