@@ -66,8 +66,21 @@ We made a Debian 12 with debootstrap, with only `make` and certificates: no Pyth
   asked for 3.11.5, and the tests unpacked archives with an option that came in 3.11.4. Both are mended.
 - `make wheel` took 97 s, and installing the wheel in a new environment 40 s. With the checkout deleted, the README's two commands then
   took 6 and 21 s on the VLBA's M87, and 7 and 20 s on ALMA's HD 142527, to a self-calibrated image and `CORRECTED_DATA`.
-  This trial was made by one of the authors, and not by a stranger.
 
 The environment is 1.1 GB. Making xarray and zarr optional, with pandas and numcodecs, saved 90 MB before bytecode. For that, a
 self-calibration now writes its gains as an H5parm, which is also what other programs read. The rest is needed by the main job:
 Ray alone is a quarter, and three wheels each bring their own copy of a BLAS or of casacore.
+
+## A stranger's first try
+
+An independent reviewer, with only the README, had a self-calibrated image and corrected data from each of three real sets in 26 to 41 s,
+on four cores and after the install. Both commands worked at once, but they did things that nothing had said:
+
+| what surprised | now |
+|---|---|
+| `--to-ms` replaced another program's `CORRECTED_DATA`, and then printed that "the originals are kept", which was true only of weights and flags | the README warns of it first, and the message names the columns |
+| the MWA's corrected data differed from `DATA` by 28% although the gains were 1, because 12 sources outside the image were subtracted | the command says so, and how to keep them |
+| the MWA's stations were taken for dishes of 25 m | the README lists it as a limit; the command still names the beam without a warning |
+| the table of cycles had rows called "left out" and "uncalibrated", which read as a failure | a line under it explains each |
+
+We kept the replacing of `CORRECTED_DATA`, since that is what the field's other programs do when they apply gains.

@@ -104,3 +104,36 @@ and the old simulator's squares. Two assertions had been lost:
 - A self-calibration of faint sources must end with the noise of a plain clean, within 10%. This is restored.
 - A true `karoo` chunk must span under 3,000 cells. Chunks are now cut from dumps in time order, and the largest in the first block spans 3,111, so
   the restored bound is 3,200.
+
+## The last changes of the round
+
+A fourth independent review read these changes. It ran no campaign, and ran the planner only for the crowded one.
+
+**The audit's judge learned spectra and chains of gains (2b64262). This was weaker in one place, and d8c84ca mended it.** The old judge was out of date,
+because it had no formulae for the new defaults. Images are still held to 1e-6, and now in each sub-band too. But two in three of the users who self-calibrate
+now refine a chain of gains, and any residual of theirs but the last passed if it matched any earlier table, or no gains at all. A pass that came back from a fault
+with stale gains would have gone unseen. Each pass must now match the table that is due. The judge allows a choice only after doubtful amplitudes, and counts those cases.
+Two gaps remain, in what is new. The judge does not work out a chain for itself: it checks the images made with one, and that two equal solves agree to 1e-4.
+And it finds outliers by the product's own rule. Plain gains are still solved independently.
+
+**The judge allows for bright points that are restored without ripples (3f0fbae).** The old check was out of date, since the product had changed on purpose and
+the promises now say so. The limit is still 1e-6. It is a little looser around a point of 350 to 700 sigma, where anything between the two possible answers passes.
+The added term comes from the product's own code, so this checks that faults do not change it, and not that it is right.
+
+**A corner case accepts a second name for a step (b5ff2e9). It is as strict.** The old test failed only because the third cycle now solves in its residual's pass.
+That cycle must still leave a table of gains, and the noise must still fall to under a third.
+
+**Two tests were fitted to images of several planes (686f402). Both are as strict.** The test that each unit counts once now unpacks a tuple of one tile, and its
+assertions are unchanged. The hostile user asks for the flat model that used to be the default, so its workload and quota are as before. Cancelling the new
+default's minor cycles has a test of its own, though not one under attack.
+
+**The crowded campaign's field is deeper (65bb3ea). The old test was out of date, and the new one is as strict.** The planner now makes fewer w-planes, and
+none of 60 plans for the old data had more planes than slots. For the new data 19 of 60 do. The seed, faults and assertions are unchanged, and the search for a cap on memory
+now fails if it finds none. But the cap is fitted to one draw of the data, and at that cap the planner refused 17 of the 60. The campaign
+counts a refusal as a violation, so it could raise a false alarm.
+
+**Its users now draw again until the planner would accept their data (bb323d2). This is as strict.** The review suggested this, and did not write it. The cap is the same,
+and a refusal is still a violation. Of 60 plans, none is now refused and 32 are crowded. Drawing an observation takes a user about 0.4 s.
+The test asks the planner itself what fits, as it did for the cap, so it cannot show that the planner asks for too much memory.
+
+Two more changes alter no check: 6b7c39f moves an import, and 42dfd38 lets a campaign trust a site's own certificate authority.
