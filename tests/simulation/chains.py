@@ -8,6 +8,9 @@ judged against known errors in tests/operations/test_refine.py.
 import numpy as np
 
 from skyfacet import reference
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.parts import ChunkPart, chunk_index
+from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
 from skyfacet.science.calibration.directions import Direction
@@ -22,16 +25,43 @@ from skyfacet.science.calibration.subtraction import Subtraction
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
 
 
+def _units(data: Observation, plan: Plan) -> list[list[tuple[Chunk, np.ndarray]]]:
+    """Return each unit's chunks or parts of chunks, with their models.
+
+    The cuts matter: outliers are found within a part, and a row's sums are joined within a unit.
+    """
+    units, times_taken = [], [np.zeros(model.shape, int) for model in data.predicted]
+    for unit in range(plan.unit_count):
+        units.append([])
+        for member in plan.unit_chunks_and_parts(unit):
+            index = chunk_index(member)
+            chunk, is_part = data.chunks[index], isinstance(member, ChunkPart)
+            region = member.select(chunk.sampling) if is_part else (slice(None), slice(None))
+            times_taken[index][region] += 1
+            units[-1].append((chunk.take(*region), data.predicted[index][region]))
+    assert all((each == 1).all() for each in times_taken), "A plan must take each sample once."
+    return units
+
+
 def errors_of_pass(
-    data: Observation, solving: GainSolveSetup, old: ChainTable, new: ChainTable, image: np.ndarray
+    data: Observation,
+    plan: Plan,
+    solving: GainSolveSetup,
+    old: ChainTable,
+    new: ChainTable,
+    image: np.ndarray,
 ) -> dict[str, float]:
     """Return the relative errors of a pass's residual image and of its new table, by name."""
     sums = UnitAntennaSums(solving, old, old.bins, 0)
     subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
-    for chunk, model in zip(data.chunks, data.predicted, strict=True):
-        own = subtraction.residuals(chunk, model.astype(np.complex64), sums.add).chunk
-        blocks.append((own.sampling.uvw, own.sampling.frequencies, own.visibilities, own.weights))
-    terms, count = sums.fast_terms(), len(old.directions)
+    models, count = [], len(old.directions)
+    for unit in _units(data, plan):
+        for chunk, model in unit:
+            own = subtraction.residuals(chunk, model.astype(np.complex64), sums.add).chunk
+            place = own.sampling.uvw, own.sampling.frequencies
+            blocks.append((*place, own.visibilities, own.weights))
+            models.append((*place, model, own.weights))
+        terms = sums.fast_terms()  # which ends the unit's rows, and returns the sums so far
     fast = np.zeros((len(DUMPS) * ANTENNAS, columns_for(count)))
     fast[terms.solutions] = terms.in_full()
     before, after = (
@@ -59,7 +89,6 @@ def errors_of_pass(
     spectra = list(map(refine_spectrum, old.directions, sums.slow.spectra))
     residual = reference.invert_blocks(blocks, data.image.size, data.image.pixel)
     # A residual's error is relative to itself or to its model's image, whichever is larger.
-    models = [(*each[:2], own, each[3]) for each, own in zip(blocks, data.predicted, strict=True)]
     subtracted = reference.invert_blocks(models, data.image.size, data.image.pixel)
     scale = max(residual, subtracted, key=np.linalg.norm)
     return {

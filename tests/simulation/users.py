@@ -299,7 +299,9 @@ class User:
         """Judge the last pass of a refinement, given the chain that the pass before it made."""
 
         (solving, old), (_, new) = (self._read_chain(run.id, p) for p in ("gains-2", "image"))
-        errors = errors_of_pass(self._data, solving, old, new, self._read_image(run.id, "image"))
+        plan = self._ask(lambda api: api.runs.plan(api.runs.get(run.id)))
+        image = self._read_image(run.id, "image")
+        errors = errors_of_pass(self._data, plan, solving, old, new, image)
         for name, error in errors.items():
             limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
             require(error <= limit, 1, f"In run {run.id}, the error of the {name} is {error:.1e}.")
