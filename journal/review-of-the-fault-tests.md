@@ -137,3 +137,18 @@ and a refusal is still a violation. Of 60 plans, none is now refused and 32 are 
 The test asks the planner itself what fits, as it did for the cap, so it cannot show that the planner asks for too much memory.
 
 Two more changes alter no check: 6b7c39f moves an import, and 42dfd38 lets a campaign trust a site's own certificate authority.
+
+## Refinements on chunks that are cut
+
+The last run of the whole suite failed in `tests/simulation/test_wide_chunks.py`: a refinement's image was wrong by 1.3e-2. The judge was changed
+to follow the run's plan (35c3759), and another independent review checked that.
+
+The old judge was wrong. Outliers are found within each part of a cut chunk, so the failing run rejected 7 samples where whole chunks give 3.
+Judged on its plan, its image's error is 7e-8. The new judge is as strict: its limits, seed and workload are unchanged, and it also requires that each
+sample is taken once. It caught three planted bugs: a unit's sums for the gains added twice, a part left out of the sums, and a part left out of the image.
+
+The review left two things to do:
+
+- A fourth bug, a unit's sums for the bandpass and the spectra added twice, passed. That test's one refinement changes neither, so it needs a second case.
+- By reading, an export finds outliers again on whole chunks, as the old judge did. If the plan cut a chunk, `FLAG` can therefore mark other samples
+  than the run rejected. docs/formats.md says so.
