@@ -444,8 +444,8 @@ No campaign lost data or gave a wrong answer. S and T were found by making runs 
   fails, and says to submit it again. The runbook now says so.
 - **V.** Two changes to what an image means were not among the promises: outliers are set to 0 even in a self-calibration's dirty image, and a bright point
   is no longer restored as exactly its model times the beam. The second was 6e-5 of the peak in one campaign. Both are now listed.
-- **W, not mended.** At the crowded campaign's cap on memory, the planner refuses some of the random data, and the campaign counts that as a violation.
-  With the seed of `make test`, the first refusal would come in a user's third round.
+- **W.** At the crowded campaign's cap on memory, the planner refused some of the random data, and the campaign counts that as a violation.
+  With the seed of `make test`, the first refusal would have come in a user's third round. Since bb323d2 its users draw again.
 
 Our own mistakes: the judge first counted each plane as a step, took a run's twin for one of its inputs, and let a refining run's residual match any
 earlier table of gains. [A review](review-of-the-fault-tests.md) found the last, which could have hidden stale gains, and d8c84ca mended it. One corner case
@@ -464,3 +464,44 @@ failed because a step has a new name.
 Requests and runs are those of both sets of users, and results are the audit's alone, with each sub-band counted.
 (v) The old judge stopped at the first chain, and the record was judged by the new one. (vi) Two were V, and one was the twin. The error shown is
 from judging the record again. (vii) It stopped at a mistake in our new check, whose 9 cases then ran by themselves. The last 3 checks were not reached.
+
+### The final audit, on d32fd0f
+
+These ran once each, with new seeds, after the product's last change. Later commits changed only documents and two other tests (bb323d2, 35c3759).
+
+    C='python -m tests.faults campaign --cores 2'
+    SOME='--users 2 --imagers 1 --calibrators 0 --pushers 1 --specialists 4 --rest 4'
+    $C --seed 111 --faults 24 $SOME --astronomers 2
+    $C --seed 112 --faults 15 --cluster up --only random-signal --overlap 1 --rest 5 \
+        --users 1 --imagers 0 --astronomers 0 --calibrators 2 --pushers 0 --specialists 2
+    python -m tests.faults corners --seed 113
+    python -m tests.faults commands --seed 114
+    $C --seed 115 --faults 20 $SOME --astronomers 1 --cluster ceph
+
+| seed | what | faults (drains) | requests | runs | results held to a reference | progress held against the store | worst error | violations |
+|---|---|---|---|---|---|---|---|---|
+| 111 | `directory`: crashes and pauses at commits, kills, a partition | 33 (9) | 31,802 | 78 | 248 | 2,479 | 2.0e-7 | 0 |
+| 112 | `up`: random signals, under the default self-calibration | 22 (7) | 40,331 | 50 | 470 | 2,789 | 1.7e-7 | 0 |
+| 113 | `corners` | | | | | | 2.3e-7 | 0 of 7 checks |
+| 114 | `commands` | | | | | | 8.1e-8 | 0 of 70 checks |
+| 115 | `ceph`: the same deck, with an emptied disk of the store | 28 (8) | 25,801 | 56 | 229 | 1,084 | 2.1e-7 | 0 |
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| 1: an image is within 1e-6, and counts each chunk once | every image, PSF and residual that was kept, in each sub-band; each facet's counts and exact weight | kept |
+| the same with spectra, phase shifts, chains of gains, directions and outliers | the formulae above, with the one table of gains that was due | kept |
+| a chain of gains does not depend on faults | pairs of equal solves, which must agree to 1e-4 | kept |
+| 2: complete means durable and checksummed, and a crashed run resumes | every plane's tiles and `verify`, at once and at the end; runs that outlived a kill of every node | kept |
+| 3: a predicted chunk is whole and right, or absent | every sample, also with spectra, shifted, and packed in Ceph | kept |
+| 4: accepted data are never dropped, and refusals say when to retry | chunks read back byte for byte. The first set of users sends through the client that repeats slow uploads | kept |
+| every accepted run ends once faults stop | within 300 s | kept |
+| 5: progress never falls, and never overstates | every status of every node; ledgers, receipts and tiles in the store | kept |
+| a facet that is rebuilt from the gridders' logs is right | 15 steps in seeds 111, 112 and 115 took units from logs | kept |
+| corrected data and weights change in one step, and `DATA` never does | nine exports, seven killed and one whose cluster was killed; every sample, with plain gains | kept |
+| the smaller promises of the earlier audits: pauses, drains, deletion, tokens, quotas, expiry, bad input | as before | kept |
+| an upgrade keeps complete runs | from 288205f, by hand, at a7bfbbd only | **broken** (S, T), then kept |
+
+Not checked: whether a chain of gains or a model is a good one; sources outside the image, of which the audit's skies have none; regions; outliers in chunks
+that the plan cuts; restored sub-bands and spectral indices, beyond their checksums; images that are not square; the primary beam; exports of chains, residuals
+or new flags; H5parm and UVFITS; how often an upload was repeated; that an unfinished older run fails as U says, which was seen only in its plan;
+more than four nodes; and every figure of speed.
