@@ -165,11 +165,15 @@ def check_a_running_pass(page, client, run):
     expect(page.get_by_title(re.compile(r"on node\d: [1-9]\d*% streamed, [1-9]"))).to_have_count(4)
     for node, facets in client.status(run).live.placement.items():
         expect(page.locator(".facet", has_text=node)).to_have_count(len(facets))
-    drawn = np.asarray(Image.open(io.BytesIO(page.locator(".coverage").screenshot())), int)
-    red, green, blue = (drawn[..., channel] for channel in range(3))
-    streamed, pending = green > 1.5 * red + 20, (green < 1.2 * red) & (blue > 70)
-    assert 0.002 < streamed.mean() < 0.8
-    assert pending.mean() > 0.02
+
+    def shares_once_some_has_streamed():
+        drawn = np.asarray(Image.open(io.BytesIO(page.locator(".coverage").screenshot())), int)
+        red, green, blue = (drawn[..., channel] for channel in range(3))
+        streamed, pending = green > 1.5 * red + 20, (green < 1.2 * red) & (blue > 70)
+        return streamed.mean() > 0.002 and (streamed.mean(), pending.mean())
+
+    streamed, pending = wait_for(shares_once_some_has_streamed, "the coverage to change colour")
+    assert streamed < 0.8 and pending > 0.02
 
 
 def test_a_pasted_token_shows_the_nodes_whatever_their_names_and_health(service):

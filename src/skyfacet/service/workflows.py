@@ -7,7 +7,7 @@ from dataclasses import replace
 
 from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, PlanRequest
 from skyfacet.data.chunks import Tally
-from skyfacet.data.contents import Contents
+from skyfacet.data.contents import MAX_DUMPS, Contents
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry, direction_text
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
@@ -356,6 +356,11 @@ class WorkflowBuilder:
                 plain.append(replace(solving, centred=cycle.centred and few and not thinned))
                 starter = self._solver(plain[-1])
             if refines:
+                if self._longer > 1 and len(solving.intervals.times) * self._longer > MAX_DUMPS:
+                    raise BadInputError(
+                        f"So much data would be over {MAX_DUMPS:,} dumps: give fewer --terabytes, "
+                        "or an observation with more antennas or channels."
+                    )
                 times = solving.intervals.times * math.ceil(self._longer)
                 intervals = replace(solving.intervals, times=times)
                 size = ChainSize.of(intervals, [refinement], known)
