@@ -505,3 +505,13 @@ Not checked: whether a chain of gains or a model is a good one; sources outside 
 that the plan cuts; restored sub-bands and spectral indices, beyond their checksums; images that are not square; the primary beam; exports of chains, residuals
 or new flags; H5parm and UVFITS; how often an upload was repeated; that an unfinished older run fails as U says, which was seen only in its plan;
 more than four nodes; and every figure of speed.
+
+### On separate machines
+
+Seed 116 ran d32fd0f on ten separate machines with Ceph. It had 19 faults: 8 power cuts (two of the whole site, one of all storage), 3 partitions, 3 pauses,
+4 kills and a slow link. There were 41,831 requests and 131 runs, and 574 results were held to a reference, with a worst error of 2.2e-7. The five promises were kept.
+The simulation, with seed 117 and 5,000 faults, had no violation.
+
+**"A product never changes" was broken**, 8 times from one cause. While a refining solve ran, a request for the manifest of `gains-2` returned that of `gains-1`,
+labelled as such, because a solve took the name of a step that had not begun for its latest. `Run.resolve_product` now knows the steps to come.
+**The audit has not been repeated since that change.** The only other change to `src/` after d32fd0f refuses an absurd `plan --terabytes`.

@@ -321,10 +321,12 @@ class Run:
     def resolve_product(self, name: str) -> str:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
-        In a predict or a solve, any name but that of an earlier step means the latest.
+        In a predict or a solve, any name but that of one of its steps, past or to come, means the
+        latest.
         """
         if self.kind in ("predict", "solve"):
-            return name if any(each.name == name for each in self.steps) else self.step.name
+            is_step = any(each.name == name for each in self.all_steps)
+            return name if is_step else self.step.name
         step, colon, plane = name.partition(":")
         return self.agenda.aliases.get(step, step) + colon + plane
 
