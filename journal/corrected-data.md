@@ -49,3 +49,18 @@ The export instead predicts the model, downloads the chunks, and runs the same f
 
 While adding that I found that a chain of gains extrapolates to channels outside its band, which a pass never asks of it but
 an export does. Those channels are now flagged.
+
+**The same function was not enough.** A sample is judged by its row and by neighbouring rows, so the choice depends on how the data
+were cut up. The export looked at whole chunks, while the run had looked at its selection, and at each part of a chunk that its plan had cut.
+We had written this down as a limit, guessing that it changed little. With a low threshold and cut chunks, WSClean's image of our residual
+column differed from our own residual by 14%.
+
+| option | |
+|---|---|
+| judge whole chunks in the run too | a gridder has the model only for its own part |
+| store each pass's choice | a bit for each sample, in every pass of every run |
+| **ask the service for the last pass's parts, and cut likewise** | one small request; the same comparison gives 1.8e-5 |
+
+**A refusal that gave wrong advice.** Writing that test, a run was told to give each gridder 549 MiB instead of 400. With 600 it was told 694, and with
+700, 771. Larger gridders made the planner cut larger parts, which again did not fit. An observation of up to 2,000 chunks is now cut finer if its plan
+does not fit, and at last as finely as for the smallest gridder, so the figure in a refusal is enough. A larger one is still planned only once, since each try may take minutes.

@@ -331,3 +331,28 @@ thin, GAUSSIAN, one, {ra:.9f}deg, {dec - step:.9f}deg, 1, , , {3 * width}, 0, 11
     theirs = dp3s_predict(shell, "bbs.ms", "bbs.skymodel")
     assert reference.error(column(ms, "MODEL_DATA"), theirs) < 1e-6
     assert "outside the image" in shell.refusal(f"invert sky {IMAGE} --subtract bbs.skymodel")
+
+
+def test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks(tmp_path):
+    """A low threshold puts many samples near it, so that any other neighbours would show."""
+    array = ARRAY | {"antennas": 24, "channels": 40, "size": 3072}
+    simulation = Simulation("demo", 6, **array, gain_phase=20)
+    write_simulation(simulation, ms := tmp_path / "wide.ms")
+    everything = slice(0, array["size"])
+    model = Model.from_array(simulation.model(everything, everything), simulation.image.pixel)
+    home, selection = tmp_path / "home", Selection(channels=(7, 36), dumps=(1, 7))
+    with local_cluster(home, nodes=1, gridder_memory=700 * 2**20), Client(home=home) as client:
+        client.ingest(ms, "wide")
+        choices = {"selection": selection, "refinements": [Refinement()] * 2}
+        run = client.wait(client.solve("wide", model, residual=True, outliers=2, **choices).id)
+        assert client.parts(run.id, "wide")
+        as_imaged = {"scale_weights": False, "product": "gains-2"}  # the last pass began with these
+        client.export_corrected(run.id, ms, "LEFT", residual=True, **as_imaged)
+        ours = client.image(run.id)[:, :]
+    wsclean(
+        tmp_path, array["size"], simulation.image.pixel, "-weight natural -data-column LEFT wide.ms"
+    )
+    theirs = fits.getdata(tmp_path / "theirs-dirty.fits")[0, 0].astype(float)
+    kept = np.vdot(ours, theirs) / np.vdot(theirs, theirs)
+    assert 0.85 < kept < 0.97
+    assert reference.error(kept * theirs, ours) < 1e-4

@@ -17,7 +17,8 @@ def test_the_residual_and_the_noise_are_like_wscleans(tmp_path):
     with local_cluster(tmp_path / "home", nodes=1) as cluster, Client(home=cluster.home) as client:
         shell = Shell(cluster.home, tmp_path)
         shell.run(f"ingest {path} --name lwa")
-        shell.run(f"invert lwa {' '.join(LWA.image_options)} --niter 1000 -o ours.fits")
+        said = shell.run(f"invert lwa {' '.join(LWA.image_options)} --niter 1000 -o ours.fits")
+        assert "primary beam is not known" in said and not (tmp_path / "ours-pb.fits").exists()
         (run,) = client.runs()
         run = client.status(run.id)
         assert not client.verify(run.id)

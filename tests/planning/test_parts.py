@@ -1,4 +1,6 @@
+import re
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -9,6 +11,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, parts
 from skyfacet.planning.cleaning import for_cleaning
+from skyfacet.planning.memory import MIB
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.simulate import Simulation
 from tests.support.encoded_chunks import labelled, noise_chunk
@@ -80,14 +83,17 @@ def pushed(rows: int, channels: int, count: int) -> tuple[ImageGeometry, list[Sa
     return image, [Sampling(each, frequencies, np.arange(rows)) for each in uvw]
 
 
-def plan_for(image: ImageGeometry, samplings: list[Sampling]) -> Plan:
+def plan_for(
+    image: ImageGeometry, samplings: list[Sampling], gridder_memory: int = 4 * GIB, **duties: bool
+) -> Plan:
     def sampling(member):
         if isinstance(member, ChunkPart):
             return member.sampling(samplings[member.chunk])
         return samplings[member]
 
-    resources = WorkerResources(64, 64, 4 * GIB, 24 * GIB)
-    return plan_with_parts(image, footprints_of(samplings), resources, PlanOptions(), sampling)
+    resources = WorkerResources(64, 64, gridder_memory, 24 * GIB)
+    options = PlanOptions(duties=ExtraPassWork(**duties))
+    return plan_with_parts(image, footprints_of(samplings), resources, options, sampling)
 
 
 @pytest.mark.parametrize(("rows", "channels"), [(262, 16_000), (2**14, 4), (1, 2**16)])
@@ -102,6 +108,18 @@ def test_chunks_that_span_the_users_whole_grid_are_planned_on_small_gridders(row
     assert all((each == 1).all() for each in counts)
     assert plan.gridder_bytes <= 4 * GIB
     assert (plan.visibilities, plan.summary()["chunks"]) == (2 * rows * channels, 2)
+
+
+@pytest.mark.parametrize("size", [1536, 3072])
+def test_the_memory_that_a_refusal_asks_for_is_enough(size):
+    simulation = Simulation("demo", 6, antennas=24, dumps=7, channels=40, size=size)
+    samplings = [simulation.sampling(each) for each in range(len(simulation.footprints()))]
+    plan = partial(plan_for, simulation.image, samplings, subtracting=True, correcting=True)
+    with pytest.raises(BadInputError, match="each gridder at least") as refusal:
+        plan(400 * MIB)
+    [asked] = re.findall(r"at least (\d+) MiB", str(refusal.value))
+    for mebibytes in range(int(asked), int(asked) + 200, 40):
+        assert plan(mebibytes * MIB).gridder_bytes < mebibytes * MIB
 
 
 def test_an_observation_with_too_many_parts_is_told_to_regroup(monkeypatch):

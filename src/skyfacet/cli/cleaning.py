@@ -64,6 +64,8 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     for name in ("pb", "alpha-pb")[: 1 + ("alpha" in spectral)] if beam else ():
         client.export_beam_corrected(run, beside(image, name), primary_beam, name != "pb")
         print(f"Wrote {beside(image, name)}, for the primary beam {beam and beam[0]}.")
+    if not beam and primary_beam == "auto":
+        print("These data's primary beam is not known: give --primary-beam to correct for one.")
     components, catalogue = _source_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")

@@ -240,6 +240,11 @@ class Api:
             **self._request("POST", f"{_run_path(run)}/verify", _WHOLE_RESULT).json()
         ).problems
 
+    def parts(self, run: str, observation: str) -> bytes:
+        """Fetch the `PART` records of the chunks that a run's last pass had to cut."""
+        path = f"{_run_path(run)}/parts?observation={escape(observation)}"
+        return self._request("GET", path, LABORIOUS).content
+
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
         path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content

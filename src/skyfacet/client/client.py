@@ -395,7 +395,7 @@ class Client(Jobs):
                         self, prediction(target.observation, model), target.chunks
                     )
                     if rule:
-                        chunks = corrected.with_outliers_marked(self, target, chunks, rule, centre)
+                        chunks = corrected.with_outliers_marked(self, status, target, chunks, rule)
                     predicted = ((each.sampling, each.visibilities) for each in chunks)
                 correction = replace(correction, scale_weights=scale_weights, subtract=residual)
                 reports[target.path] = write_corrected_column(target.path, correction, predicted)

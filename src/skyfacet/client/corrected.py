@@ -1,5 +1,6 @@
 """Writing a run's corrected or residual visibilities to the Measurement Sets that it read."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
@@ -8,13 +9,17 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
+from pydantic import TypeAdapter
 
 from skyfacet.api.schemas import RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.client.results import chunks_of_files
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
+from skyfacet.data.parts import PART, ChunkPart
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SMALLEST_IMAGE, SMALLEST_PIXEL, Direction, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import Correction, check_correction, check_model_target
@@ -65,25 +70,39 @@ def with_gains(
 
 def with_outliers_marked(
     api: Api,
+    run: RunStatus,
     destination: Destination,
     predicted: Iterable[Chunk],
     subtraction: Subtraction,
-    centre: Direction | None,
 ) -> Iterator[Chunk]:
-    """Put NaN in a set's predicted chunks wherever a residual pass rejects the stored sample.
+    """Put NaN in a set's predicted chunks wherever the run's last pass rejected the stored sample.
 
-    No pass records its outliers, so they are found again, by the same code from the same chunks.
+    No pass records its outliers, so they are found again, by the same code. A sample is judged by
+    its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
     """
-    own = api.observation(destination.observation).pointing.direction
-    shift, fetch = PhaseShift(own, centre or own), partial(api.chunk, destination.observation)
-    stored = in_threads(fetch, destination.chunks, _TRANSFERS_AT_ONCE)
-    for data, model in zip(stored, predicted, strict=True):
-        judged = (model.visibilities != 0) & _in_band(subtraction.gains, data.sampling)
-        data, sky = replace(data, weights=data.weights * judged), model
-        if centre:
-            data, sky = shift.chunk(data), shift.chunk(model)
-        left = subtraction.residuals(data, sky.visibilities).chunk
-        rejected = (left.visibilities == 0) & (left.weights > 0)
+    name = destination.observation
+    selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
+    selector = ChunkSelector(selection, api.contents(name))
+    own = api.observation(name).pointing.direction
+    shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
+    for part in map(ChunkPart.from_row, np.frombuffer(api.parts(run.id, name), PART)):
+        parts[part.chunk].append(part)
+
+    def as_imaged(chunk: Chunk) -> Chunk:
+        return shift.chunk(selector.chunk(chunk)) if selection.centre else selector.chunk(chunk)
+
+    stored = in_threads(partial(api.chunk, name), destination.chunks, _TRANSFERS_AT_ONCE)
+    for index, data, model in zip(destination.chunks, stored, predicted, strict=True):
+        rejected = np.zeros(data.sampling.shape, bool)
+        if selector.touches(data.sampling):
+            imaged = as_imaged(replace(data, weights=data.weights * (model.visibilities != 0)))
+            sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
+            first = imaged.sampling.first_channel - data.sampling.first_channel
+            selected = rejected[:, first : first + sky.shape[1]]
+            places = [part.select(imaged.sampling) for part in parts[index]]
+            for place in places or [(np.arange(len(sky)), slice(None))]:
+                left = subtraction.residuals(imaged.take(*place), sky[place]).chunk
+                selected[place] = (left.visibilities == 0) & (left.weights > 0)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 
 

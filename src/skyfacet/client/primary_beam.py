@@ -13,7 +13,13 @@ from skyfacet.data import quantities
 from skyfacet.data.spectra import weight_shares
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece
-from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam, PrimaryBeam
+from skyfacet.science.primary_beam import (
+    AiryBeam,
+    BeamCorrection,
+    MeerkatBeam,
+    PrimaryBeam,
+    has_stations,
+)
 
 if TYPE_CHECKING:
     from astropy.table import QTable
@@ -26,7 +32,8 @@ def beam_named(api: Api, observation: str, text: str) -> tuple[str, PrimaryBeam]
         api: The service.
         observation: The name of the data.
         text: `meerkat`, `airy:13.5m`, a FITS cube, or `none`. `airy` alone takes the diameter from
-            the data. `auto` is `meerkat` for that telescope, and else `airy` if that is possible.
+            the data. `auto` is `meerkat` for that telescope, none for stations of dipoles, and
+            else `airy` if that is possible.
     """
     kind, _, diameter = text.lower().partition(":")
     if kind == "none":
@@ -47,6 +54,8 @@ def beam_named(api: Api, observation: str, text: str) -> tuple[str, PrimaryBeam]
         raise
     if kind == "meerkat" or (kind == "auto" and MeerkatBeam.suits(pointing)):
         return "meerkat", MeerkatBeam(pointing.frequency)
+    if kind == "auto" and has_stations(pointing, metres):
+        return None
     metres = quantities.length(diameter) if diameter else metres
     if not metres > 0 and kind == "airy":
         raise BadInputError("Give the diameter of the dishes, as in --primary-beam airy:13.5m.")

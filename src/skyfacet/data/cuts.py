@@ -60,6 +60,10 @@ class ChunkSelector:
         out[narrower] = own
         return out
 
+    def touches(self, sampling: Sampling) -> bool:
+        """Return whether a chunk with these coordinates holds any selected sample."""
+        return bool(self._wanted_channels(sampling).any() and self._rows_in_time(sampling).any())
+
     def sampling(self, sampling: Sampling) -> Sampling:
         """Return a chunk's coordinates after selection, with rows at other times unweighted."""
         in_time, weighted = self._rows_in_time(sampling), sampling.weighted_rows

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import chain
 from operator import add
 from typing import Self
 
@@ -27,7 +28,7 @@ from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_suppo
 from skyfacet.planning.groups import batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.planner import make_plan
+from skyfacet.planning.planner import GridderMemoryError, make_plan
 from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform.layout import Layout
@@ -48,6 +49,9 @@ _ROW_BYTES, _SAMPLE_BYTES = 500, 48
 _VAST_IMAGE = 16384  # pixels
 _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
+_FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
+_SHARES_OF_ROOM = 1.0, 0.4, 0.0
+
 _JUDGED_AT_ONCE = 2**15
 _READERS = 8
 _CHUNKS_AT_ONCE = 32
@@ -67,11 +71,44 @@ def plan_with_parts(
 ) -> Plan:
     """Make the plan for a pass over chunks of any shape.
 
+    How large a part may be is only estimated. So if a small observation's plan does not fit the
+    gridders, its chunks are cut finer, and at last as for the smallest gridder. The memory that a
+    refusal then asks for is therefore enough.
+
     Args:
         whole: FOOTPRINT [chunk], or its pages in order, which are not all held at once.
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
     """
+    pages = iter([whole] if isinstance(whole, np.ndarray) else whole)
+    first, count = list[NDArray[np.void]](), 0
+    for page in pages:
+        first.append(page)
+        if (count := count + len(page)) > _FEW_CHUNKS:
+            return _plan_parts(image, chain(first, pages), resources, options, sampling, weights)
+    refusal = None
+    for share in _SHARES_OF_ROOM:
+        copies = map(np.copy, first)
+        try:
+            return _plan_parts(image, copies, resources, options, sampling, weights, share)
+        except GridderMemoryError as error:
+            refusal = error
+        except BadInputError as error:
+            raise refusal or error from None
+    assert refusal
+    raise refusal
+
+
+def _plan_parts(
+    image: ImageGeometry,
+    pages: Iterable[NDArray[np.void]],
+    resources: WorkerResources,
+    options: PlanOptions,
+    sampling: Callable[[ChunkOrPart], Sampling],
+    weights: Callable[[ChunkOrPart], Chunk] | None,
+    share_of_room: float = 1.0,
+) -> Plan:
+    """Cut the chunks to suit this share of a gridder's room, and plan for the whole of it."""
     numbering = _PartNumbering()
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
@@ -79,13 +116,15 @@ def plan_with_parts(
         return trim_outlier_rows(image, found, lambda i: sampling(member(i)), own_weights)
 
     def judge_for(batch: NDArray[np.void]) -> TooLarge:
-        spare = _resources_left(options.duties, resources, float(batch["span"].max()))
+        spare = _resources_left(
+            options.duties, resources, float(batch["span"].max()), share_of_room
+        )
         return lambda found: too_large(found, image, spare)
 
     def members() -> Iterator[NDArray[np.void]]:
         """Yield every chunk's footprint or its leading part's, and then those of the others."""
         others = []
-        for batch in batches([whole] if isinstance(whole, np.ndarray) else whole):
+        for batch in batches(pages):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
             split = SplitChunks.cut(found, sampling, judge_for(found), first)
@@ -101,13 +140,13 @@ def plan_with_parts(
 
 
 def _resources_left(
-    duties: ExtraPassWork, resources: WorkerResources, span: float
+    duties: ExtraPassWork, resources: WorkerResources, span: float, share_of_room: float
 ) -> WorkerResources:
     """Return the resources less the gridders' memory that weighting, subtracting, gains or a
     spectrum will use. `span` is the widest chunk's, as a share of its highest frequency.
     """
     share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
-    share = 1 - (1 - share) / max(duties.image_sets(span), duties.stores / 2)
+    share = 1 - share_of_room * (1 - share) / max(duties.image_sets(span), duties.stores / 2)
     room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
     return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
 

@@ -48,6 +48,10 @@ _FAULTING_SHARE = 0.04
 _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
 
 
+class GridderMemoryError(BadInputError):
+    """A plan needs larger gridders than the cluster has."""
+
+
 def make_plan(
     image: ImageGeometry,
     footprints: NDArray[np.void] | Iterable[NDArray[np.void]],
@@ -512,7 +516,7 @@ def _too_little_memory_error(
         gigabytes = len(intervals) * duties.interval_bytes / 1e9
         what += f", with {gigabytes:,.1f} GB of sums for {len(intervals):,} intervals of gains,"
         less = f"fewer intervals or {less}"
-    return BadInputError(
+    return (BadInputError if more_nodes else GridderMemoryError)(
         f"{what} is too large for the memory of this cluster: "
         f"give {' and '.join(raises)}, {more_nodes}or ask for {less}."
     )

@@ -8,6 +8,7 @@ it, averaged over the band by the imaging weights. Dividing by
 gives the same average of the true sky, with the same restoring beam. See docs/selfcal.md.
 """
 
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -35,6 +36,17 @@ _INDEX_RANGE = -2.5, 1.5
 _GRID = 257  # points across the image at which the beam is evaluated
 _ROTATIONS = 8
 _MEERKAT_MODELS = {"MKAT-AA-UHF-JIM-2020": (0.52e9, 1.1e9), "MKAT-AA-L-JIM-2020": (0.85e9, 1.72e9)}
+_SMALLEST_DISH = 2  # wavelengths
+_STATION_ARRAYS = re.compile("mwa|lofar|lwa|aartfaac|nenufar|paper|eda2|aavs|ska.*low|21cma", re.I)
+
+
+def has_stations(pointing: Pointing, diameter: float) -> bool:
+    """Return whether the telescope is an array of dipoles, by its name or its diameter in metres.
+
+    Its beam is nothing like a dish's, and the diameter in its files is often only a placeholder.
+    """
+    too_small = diameter * pointing.frequency < _SMALLEST_DISH * SPEED_OF_LIGHT
+    return too_small or bool(_STATION_ARRAYS.search(pointing.telescope))
 
 
 @dataclass(frozen=True)

@@ -46,6 +46,24 @@ def open_source(
     return View(observation, sources, lambda: bytes(read(store, picks)))
 
 
+def parts_of_member(
+    store: Store, observation: Observation, parts: NDArray[np.void], name: str
+) -> NDArray[np.void]:
+    """Pick a plan's `PART` records of the observation `name`, with its own numbers of chunks.
+
+    `observation` is that of the plan, and may be a view.
+    """
+    if not (len(parts) and observation.members):
+        return parts if observation.name == name else parts[:0]
+    view = open_source(store, observation)
+    assert isinstance(view, View)
+    chunks, places = np.unique(parts["chunk"], return_inverse=True)
+    members, own = np.transpose([view.locate(each) for each in chunks.tolist()])[:, places]
+    renumbered = parts.copy()
+    renumbered["chunk"] = own
+    return renumbered[np.array([each.name == name for each in observation.members])[members]]
+
+
 class View(ChunkSource):
     """A reader of the chunks that a run selects from one or more observations."""
 
@@ -145,7 +163,7 @@ class View(ChunkSource):
             return np.array([footprints(s.uvw, [s.frequencies])[0] for s in samplings], FOOTPRINT)
 
     def open(self, index: int) -> OpenChunk:
-        member, own = self._locate(index)
+        member, own = self.locate(index)
         chunk, cut, shift = (
             self._sources[member].open(own),
             self._cuts[member],
@@ -200,7 +218,7 @@ class View(ChunkSource):
     def _selection_mask(self) -> NDArray[np.bool_]:
         return np.unpackbits(np.frombuffer(zlib.decompress(self.picks), np.uint8)).view(bool)
 
-    def _locate(self, index: int) -> tuple[int, int]:
+    def locate(self, index: int) -> tuple[int, int]:
         """Return the number of a chunk's observation, and its index there."""
         place = self._selected_positions[index]
         member = bisect_right(self._starts, place) - 1

@@ -30,6 +30,7 @@ from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.views import parts_of_member
 from skyfacet.store import Bytes, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
@@ -94,6 +95,29 @@ def get_fits_header(context: Shared, id: Identifier, product: Product = "image")
     header = image_header(image.geometry, image.pointing, image.dtype, label)
     rows, columns = ((each.start, each.stop) for each in image.geometry.window)
     return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
+
+
+@router.get("/parts", response_class=Response, responses=BINARY_RESPONSE)
+async def get_parts(
+    context: Shared, id: Identifier, observation: Annotated[str, Query(max_length=256)]
+) -> Response:
+    """Get the parts into which a run's last pass over its visibilities cut an observation's chunks.
+
+    A pass looks for outliers in each part by itself, so whoever wants to find the same ones must do
+    likewise. The answer is an array of `skyfacet.data.parts.PART`, and is empty if nothing was cut.
+    """
+    find = partial(context.run_in_child_process, partial(_parts, context, id, observation))
+    parts = await context.planning.run(find)
+    return Download(context.downloads, len(parts), lambda: [parts])
+
+
+def _parts(context: Context, id: str, observation: str) -> bytes:
+    run = context.runs.get(id)
+    passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
+    if not passes:
+        raise NotFoundError(f"Run {id} has finished no pass over all its visibilities.")
+    parts = context.runs.plan(run, passes[-1]).parts
+    return parts_of_member(context.store, passes[-1].observation, parts, observation).tobytes()
 
 
 @router.post("/verify")
