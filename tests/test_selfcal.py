@@ -7,12 +7,15 @@ import numpy as np
 import pytest
 import xarray
 from astropy.io import fits
+from astropy.wcs import WCS
 from playwright.sync_api import expect
 
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.client.cycles import cycles
 from skyfacet.client.models import Model
 from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats.fits import image_header
+from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.simulate import Simulation
 from tests.support.browser import browsing
@@ -235,6 +238,22 @@ def test_the_command_writes_every_output_and_its_settings_repeat_it(
     shell.run(f"wait {again}")
     assert shell.run(f"export {again} -o sky.fits").count("Wrote") == len(images) + len(others)
     assert np.abs(fits.getdata(tmp_path / "sky.fits") - first).max() < default.cycles[-1].noise
+
+
+def test_a_source_in_a_region_gets_gains_of_its_own(cluster, client, tmp_path):
+    simulation = SIMULATIONS["drifting"]
+    sky = simulation.model(slice(0, IMAGE.size), slice(0, IMAGE.size))
+    y, x = np.unravel_index(sky.argmax(), sky.shape)
+    header = image_header(IMAGE, simulation.pointing, "float32", ImageMetadata())
+    place = WCS(header).celestial.pixel_to_world(x, y)
+    (tmp_path / "a.reg").write_text(f'fk5\ncircle({place.ra.deg},{place.dec.deg},60") # text={{A}}')
+    flags = f"--size {IMAGE.size} --scale {IMAGE.pixel!r}rad --directions 0 --regions a.reg"
+    id = Shell(cluster.home, tmp_path).run(f"selfcal drifting {flags} --detach").strip()
+    client.wait(id)
+    [direction] = client.gain_table(id).directions
+    assert direction.name == "A" and np.abs(np.subtract(direction.patches, (y, x))).max() < 4
+    found = quality(client, id, simulation)
+    assert found.rms < 1.3 * found.thermal and found.flux_error < 0.02
 
 
 def test_the_page_shows_each_cycle(cluster, default):

@@ -17,6 +17,8 @@ from astropy import units
 from astropy.io import fits
 from casacore.tables import table
 
+from skyfacet.formats.ms import write_simulation
+from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 
 DOCS = Path(__file__).parents[2] / "docs"
@@ -74,6 +76,17 @@ def test_every_example_runs(guide, home):
     with local_cluster(home, nodes=1, cores_per_node=2):
         subprocess.check_output(SAMPLE.split())
         follow(guide)
+
+
+def test_the_readmes_two_commands_need_no_cluster_and_write_what_it_says(home):
+    array = {"antennas": 24, "dumps": 8, "channels": 16, "size": 256, "field": 2}
+    write_simulation(Simulation("demo", 1, **array, gain_phase=20), Path("obs.ms"))
+    follow("../README")
+
+    ends = "-residual.fits", "-model.fits", "-sources.txt", "-gains.h5", ".fits"
+    assert all(Path(f"sky{end}").exists() for end in ends) and Path("dirty.fits").exists()
+    with table("obs.ms", ack=False) as main:
+        assert main.getcol("CORRECTED_DATA").any()
 
 
 def test_the_tutorial(home):

@@ -8,10 +8,13 @@ from skyfacet.client import Selection
 from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
+from skyfacet.planning.parts import plan_with_parts
+from skyfacet.service import admission
+from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from skyfacet.store import read
 from skyfacet.workflows import workflow_of
-from tests.support.service import NEW, SIMULATION
+from tests.support.service import NEW, SIMULATION, SMALL
 
 IMAGE = SIMULATION.image
 LATE = SIMULATION.contents.times[1] + 1
@@ -73,6 +76,25 @@ def test_sub_bands_read_only_the_chunks_that_straddle_them_twice(service, count,
     runs.sweep(run.id)
     outline = service.http.get(f"/runs/{run.id}/outline").json()
     assert sum(size for *_, size in outline["footprints"]) == runs.plan(run).visibilities
+
+
+def test_thinned_passes_get_facets_of_their_own_if_the_whole_datas_do_not_suit(
+    service, monkeypatch
+):
+    def refusing_given_facets(image, pages, resources, options, *readers):
+        if options.facets:
+            raise BadInputError("Facet workers can hold only 1 of this image's w-planes.")
+        planned.append(plan_with_parts(image, pages, resources, options, *readers))
+        return planned[-1]
+
+    planned, array = [], SMALL | {"channels": 2048}
+    monkeypatch.setattr(admission, "plan_with_parts", refusing_given_facets)
+    service.add_node()
+    service.client.simulate("standin", "wide", seed=1, options=array)
+    status = service.client.selfcal("wide", Simulation("standin", 1, **array).image)
+    workflow = workflow_of(service.store, Runs(service.catalog, service.store).get(status.id))
+    thinned = Plan.decode(bytes(read(service.store, workflow.thinned.plan)))
+    assert thinned.visibilities == planned[-1].visibilities < planned[0].visibilities / 2
 
 
 def test_selections_as_people_write_them():

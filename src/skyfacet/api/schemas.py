@@ -526,6 +526,7 @@ class RunStatus(ResponseBody):
     )
     chunks: int
     visibilities: int
+    stored_bytes: int = Field(default=0, description="What its results count for against a quota.")
     submitted: float
     started: float | None
     finished: float | None

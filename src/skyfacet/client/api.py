@@ -43,7 +43,7 @@ if TYPE_CHECKING:
     from skyfacet.data.chunks import Chunk
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
-_WHOLE_RESULT = RetryPolicy(timeout=60, patience=120)
+_SLOWEST_VERIFYING = 20e6  # bytes a second
 _PATIENT = RetryPolicy(timeout=10, patience=120)  # the service drops work whose client has given up
 _RUNS = TypeAdapter(list[RunStatus], config=ConfigDict(defer_build=True))
 _PLANNING_SECONDS = 6e-5  # for each chunk, on a slow machine
@@ -236,9 +236,11 @@ class Api:
 
     def verify(self, run: str) -> list[str]:
         """Check a run's results, and list any problems with their checksums and counts."""
-        return VerificationResult(
-            **self._request("POST", f"{_run_path(run)}/verify", _WHOLE_RESULT).json()
-        ).problems
+        seconds = 60 + self.status(run).stored_bytes / _SLOWEST_VERIFYING
+        answer = self._request(
+            "POST", f"{_run_path(run)}/verify", RetryPolicy(seconds, 2 * seconds)
+        )
+        return VerificationResult(**answer.json()).problems
 
     def parts(self, run: str, observation: str) -> bytes:
         """Fetch the `PART` records of the chunks that a run's last pass had to cut."""
