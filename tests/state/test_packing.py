@@ -7,6 +7,7 @@ from skyfacet import reference
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.state import packing
+from skyfacet.transform import _native
 
 IMAGE = ImageGeometry(4096, 2e-5)
 CORNER = [0], [0], [1.0]
@@ -41,10 +42,51 @@ def test_one_sample_that_does_not_fit_leaves_the_chunk_plain(spoilt: float) -> N
 
 
 @pytest.mark.parametrize("scale", [1e-30, 1e25])
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_values_whose_squares_are_out_of_range_are_left_plain(scale: float) -> None:
+def test_values_whose_squares_leave_single_precision_are_judged_like_others(scale: float) -> None:
+    values, cycles = predicted(200, CORNER)
+    values *= np.float32(scale)
+    packed = packing.pack(values, cycles, 1e-6)
+    assert packed is not None
+    assert reference.error(packing.unpack(packed.data), values.astype(complex)) <= 4e-7
+    values[5, 5] *= np.float32(1.001)
+    assert packing.pack(values, cycles, 1e-6) is None
+
+
+@pytest.mark.parametrize("scale", [1e-41, 2e38])
+def test_values_whose_coefficients_lose_digits_or_overflow_are_left_plain(scale: float) -> None:
     values, cycles = predicted(200, CORNER)
     assert packing.pack(values * np.float32(scale), cycles, 1e-6) is None
+
+
+@pytest.mark.parametrize("name", _native.instruction_sets())
+@pytest.mark.parametrize(("rows", "channels"), [(203, 63), (130, 128), (77, 259), (5, 3001)])
+def test_the_stored_bytes_follow_the_format(name: str, rows: int, channels: int) -> None:
+    values, cycles = predicted(channels, CORNER, rows)
+    _native.use_instruction_set(name)
+    try:
+        packed = packing.pack(values, cycles, 1e-6)
+        assert packed is not None
+        unpacked = packing.unpack(packed.data)
+    finally:
+        _native.use_instruction_set(_native.instruction_sets()[-1])
+    *shape, length, terms = packed[:16].view("<u4").tolist()
+    basis = packed[16:].view("<f4")[: length * terms].reshape(length, terms).astype(float)
+    starts = [min(start, channels - length) for start in range(0, channels, length)]
+    coefficients = packed[-8 * len(starts) * terms * rows :].view("<c8").reshape(-1, terms, rows)
+    by_hand = np.empty(shape, complex)
+    for start, own in zip(starts, coefficients, strict=True):
+        by_hand[:, start : start + length] = (basis @ own).T
+    assert reference.error(by_hand, values) <= 4e-7
+    assert reference.error(unpacked, by_hand) <= 1e-7
+
+
+@pytest.mark.parametrize("channel", [0, 30, 31, 32, 62])
+@pytest.mark.parametrize("row", [0, 15, 202])
+def test_every_part_of_a_chunk_is_compared(row: int, channel: int) -> None:
+    values, cycles = predicted(63, CORNER, 203)
+    assert packing.pack(values, cycles, 1e-6) is not None
+    values[row, channel] += 1e-2j
+    assert packing.pack(values, cycles, 1e-6) is None
 
 
 def test_a_wrong_bandwidth_or_a_finer_accuracy_leaves_the_chunk_plain() -> None:

@@ -2,6 +2,7 @@ import threading
 import tracemalloc
 from concurrent.futures import ThreadPoolExecutor, wait
 from itertools import chain, count
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from skyfacet.errors import UnavailableError
 from skyfacet.store import Ref, read
 from skyfacet.store.directory import DirectoryStore
+from skyfacet.workers import write_behind
 from skyfacet.workers.write_behind import OBJECT_BYTES, BackgroundWriter, UnitWriter
 
 
@@ -51,6 +53,22 @@ def test_no_chunk_is_overwritten_while_it_waits(tmp_path):
         values = np.frombuffer(read(store, Ref(refs[number].key, size, checksum), start), "<c8")
         assert values.size == np.prod(shapes[index]) and (values == index + 1j).all()
     assert index == len(shapes) - 1
+
+
+def test_the_store_is_behind_while_writes_pile_up_and_for_a_while_afterwards(tmp_path, monkeypatch):
+    store, now = GatedStore(tmp_path), 0.0
+    monkeypatch.setattr(write_behind, "time", SimpleNamespace(monotonic=lambda: now))
+    with ThreadPoolExecutor(4) as writers:
+        behind = BackgroundWriter(store, writers, 4 * OBJECT_BYTES)
+        writer, found = UnitWriter(behind, map("chunks/{}".format, count()).__next__), []
+        for _ in range(2):
+            writer.next_chunk_array((10, 10))[:] = 1
+            writer.flush()
+            found.append(behind.store_is_behind())
+        store.permits.release(2)
+    assert found == [False, True] and behind.store_is_behind()
+    now += write_behind.BACKLOG_SECONDS
+    assert not behind.store_is_behind()
 
 
 def test_a_failed_write_gives_its_room_and_its_memory_back(tmp_path):

@@ -1,4 +1,4 @@
-"""Packing predicted visibilities into fewer bytes, for a store that is across a network.
+"""Packing predicted visibilities into fewer bytes, for a store that cannot take them all in time.
 
 A model lies within its image, so along a row's channels its visibilities can turn only so fast. A
 sequence of n values that turns by at most W cycles a step is, to high precision, a combination of
@@ -10,6 +10,9 @@ is stored as it is unless the two agree. A packed chunk carries its own basis:
     rows, channels, n, k     uint32
     basis                    float32 [n, k]
     coefficients             complex64 [window, k, row], for windows of n channels
+
+The last window ends at the last channel, and so may overlap the one before. The basis is symmetric
+about its middle channel in its even terms, counted from 0, and antisymmetric in its odd ones.
 """
 
 import math
@@ -20,6 +23,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.transform import _native
 
 ERROR_SHARE = 0.4
 """Of a run's accuracy, that packing may use. Every plan keeps half of it as a margin."""
@@ -27,8 +31,6 @@ ERROR_SHARE = 0.4
 MAX_SHARE = 0.7
 """Of its plain size, above which a chunk is not worth packing."""
 
-_WINDOW = 128  # channels; a longer window saves a little more, and costs more arithmetic
-_SAMPLES_AT_ONCE = 2**15  # so that they stay in the processor's cache
 _BANDWIDTH_STEPS = 128
 _LEAKAGE = 6e-8  # of a basis, at any channel of a pure tone
 _HEADER_BYTES = 16
@@ -53,48 +55,30 @@ def pack(values: NDArray[np.complex64], cycles: float, accuracy: float) -> NDArr
     rows, channels = values.shape
     if not (values.size and 2 * cycles < MAX_SHARE):
         return None
-    length = math.ceil(channels / math.ceil(channels / _WINDOW))
-    stored_basis = _basis(length, max(1, math.ceil(cycles * _BANDWIDTH_STEPS)))
-    header, windows = (rows, channels, *stored_basis.shape), _windows(channels, length)
-    size = _coefficients_start(*header[2:]) + 8 * len(windows) * header[3] * rows
+    windows = math.ceil(channels / _native.MAX_WINDOW)
+    basis = _basis(math.ceil(channels / windows), max(1, math.ceil(cycles * _BANDWIDTH_STEPS)))
+    length, terms = basis.shape
+    size = _coefficients_start(length, terms) + 8 * math.ceil(channels / length) * terms * rows
     if size > MAX_SHARE * values.nbytes:
         return None
-    packed = np.zeros(size, np.uint8)
-    packed[:_HEADER_BYTES].view("<u4")[:] = header
+    packed = np.empty(size, np.uint8)
+    packed[: _coefficients_start(length, terms)] = 0
+    packed[:_HEADER_BYTES].view("<u4")[:] = rows, channels, length, terms
     _, basis_field, coefficients = _fields(packed)
-    basis_field[:], basis = stored_basis, stored_basis.astype(float)
-    power = missed_power = peak = missed_peak = 0.0
-    for window, own in zip(windows, coefficients, strict=True):
-        for part in _row_slices(rows, length):
-            exact = np.ascontiguousarray(values[part, window].T).view(np.float32)
-            own[:, part].view(np.float32)[:] = basis.T @ exact.astype(float)
-            missed = _expand(basis, own[:, part]).view(np.float32) - exact
-            power, missed_power = power + _power(exact), missed_power + _power(missed)
-            peak = max(peak, np.abs(exact.view(np.complex64)).max())
-            missed_peak = max(missed_peak, np.abs(missed.view(np.complex64)).max())
-    tolerance = ERROR_SHARE * accuracy
-    # A sum that has overflowed or vanished, or is not a number, proves nothing.
-    agrees = missed_power <= tolerance**2 * power < math.inf and missed_peak <= tolerance * peak
-    return packed if agrees and (peak > 1e-9 or not peak) else None
+    basis_field[:] = basis
+    power, peak, missed_power, missed_peak = _native.pack(values, basis, coefficients)
+    allowed = (ERROR_SHARE * accuracy) ** 2
+    # A sum that is infinite, or is not a number, proves nothing.
+    agrees = missed_power <= allowed * power < math.inf and missed_peak <= allowed * peak
+    return packed if agrees else None
 
 
 def unpack(data: memoryview) -> NDArray[np.complex64]:
     """Return the [row, channel] visibilities of a packed chunk."""
-    (rows, channels), stored_basis, coefficients = _fields(np.frombuffer(data, np.uint8))
-    values, basis = np.empty((rows, channels), "<c8"), stored_basis.astype(float)
-    for window, own in zip(_windows(channels, len(basis)), coefficients, strict=True):
-        for part in _row_slices(rows, len(basis)):
-            values[part, window] = _expand(basis, own[:, part]).T
+    shape, basis, coefficients = _fields(np.frombuffer(data, np.uint8))
+    values = np.empty(shape, np.complex64)
+    _native.unpack(coefficients, basis, values)
     return values
-
-
-def _expand(basis: NDArray[np.float64], own: NDArray[np.complex64]) -> NDArray[np.complex64]:
-    """Turn [k, row] coefficients into [channel, row] visibilities."""
-    return (basis @ own.view(np.float32).astype(float)).astype(np.float32).view(np.complex64)
-
-
-def _power(values: NDArray[np.float32]) -> float:
-    return float(np.vdot(values, values))
 
 
 def _fields(
@@ -109,17 +93,6 @@ def _fields(
 
 def _coefficients_start(length: int, terms: int) -> int:
     return _HEADER_BYTES + 8 * math.ceil(length * terms / 2)
-
-
-def _windows(channels: int, length: int) -> list[slice]:
-    """Cover the channels with windows of one length. The last may overlap the one before."""
-    starts = (min(start, channels - length) for start in range(0, channels, length))
-    return [slice(start, start + length) for start in starts]
-
-
-def _row_slices(rows: int, length: int) -> list[slice]:
-    step = _SAMPLES_AT_ONCE // length
-    return [slice(start, start + step) for start in range(0, rows, step)]
 
 
 @lru_cache(maxsize=128)

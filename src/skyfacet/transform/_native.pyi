@@ -12,6 +12,7 @@ TILE: int
 MAX_NODES: int  # samples of one track
 BLOCK: int  # steps of a ray that are stored and spread together
 MAX_DENSITY: int  # steps of a ray in one tile
+MAX_WINDOW: int  # channels that are packed together; more would save little, and cost arithmetic
 PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
 LATTICE_REACH: int  # taps of the filter across a lattice, to either side
@@ -65,6 +66,18 @@ def clean_peaks(
     first term, plus `slope_weight` times those of the others.
     """
 
+def pack(
+    values: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
+) -> tuple[float, float, float, float]:
+    """Project [row, channel] values on a [channel, term] basis, into [window, term, row].
+
+    Returns the sum and the greatest of the values' squared moduli, and then the same two of the
+    differences between the values and what `unpack` would give.
+    """
+
+def unpack(
+    coefficients: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
+) -> None: ...
 def all_finite(values: NDArray[np.float32]) -> bool: ...
 def sum_rows(values: NDArray[np.float32], counts: NDArray[np.int64]) -> float:
     """Sum the first counts[row] values of each row, to the same bits on every processor."""

@@ -287,8 +287,8 @@ class Gridder(WorkerActor[_State]):
                 arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
                 for cycles, values in zip(bandwidths, operation.produce(arrays), strict=True):
                     check()
-                    # On a local disk, writing all the bytes costs less than packing them.
-                    if self._store.remote:
+                    # A local disk that keeps up takes all the bytes for less than packing costs.
+                    if self._store.remote or self._behind.store_is_behind():
                         _pack_last_chunk(writer, values, cycles, operation.accuracy)
                 writer.flush()
                 spent, tally, subgrids = (

@@ -4,7 +4,9 @@ Each chunk is made in the very buffer from which its object is written. Buffers 
 so a local disk takes them with no copy.
 """
 
+import math
 import mmap
+import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, wait
 from copy import copy
@@ -19,6 +21,12 @@ from skyfacet.store import Ref, Store, checksum, write
 OBJECT_BYTES = 16 * 2**20
 """The most bytes in one object, unless it is a single chunk. A put costs as much as copying a few
 MB."""
+
+BACKLOG_SHARE = 0.5
+"""The store is behind once unfinished writes hold this share of the memory for writing."""
+
+BACKLOG_SECONDS = 2.0
+"""It counts as behind for so long afterwards, because a unit makes its chunks in bursts."""
 
 _NO_BUFFER = np.empty(0, np.uint8)
 
@@ -44,6 +52,14 @@ class BackgroundWriter:
     def __init__(self, store: Store, writers: Executor, size: int) -> None:
         self._store, self._writers, self._size = store, writers, size
         self._waiting: dict[Future[WrittenChunksObject], int] = {}  # with the size of its buffer
+        self._behind_until = -math.inf
+
+    def store_is_behind(self) -> bool:
+        """Tell whether the store has lately taken objects more slowly than they were made."""
+        now, held = time.monotonic(), [n for each, n in self._waiting.items() if not each.done()]
+        if sum(held) >= BACKLOG_SHARE * self._size:
+            self._behind_until = now + BACKLOG_SECONDS
+        return now < self._behind_until
 
     def buffer(self, size: int) -> NDArray[np.uint8]:
         """Return `size` bytes that start on a page, once earlier writes have left room for them."""

@@ -141,6 +141,21 @@ struct CleanTask {
   bool negative;
 };
 
+constexpr int MAX_WINDOW = 128;  // channels that are packed together
+
+// A chunk's values, [row][channel], and their coefficients, [window][term][row], in a basis [length][term].
+struct Packing {
+  std::complex<float>*values, *coefficients;
+  const float* basis;
+  ptrdiff_t rows, channels;
+  int length, terms;
+};
+
+// The sum and the greatest of the squared moduli of a chunk's values, and of what packing changes in them.
+struct PackingErrors {
+  double power, peak, missed_power, missed_peak;
+};
+
 // Rays at evenly spaced slopes, whose values are [block][up][across][step].
 struct RayLattice {
   alignas(64) double terms[TERMS][GROUP];
@@ -337,4 +352,6 @@ struct Loops {
   void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);
   void (*to_grid)(const Pruned&, Lines image, Lines grid, const Screen*);
   void (*evaluate)(const Screen&, int y, const std::vector<double>& terms, double* out);
+  PackingErrors (*pack)(const Packing&);
+  void (*unpack)(const Packing&);
 };

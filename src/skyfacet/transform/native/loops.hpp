@@ -6,6 +6,7 @@
 #include "fft.hpp"
 #include "lattice.hpp"
 #include "lines.hpp"
+#include "packing.hpp"
 #include "rows.hpp"
 #include "spreader.hpp"
 #include "steps.hpp"
@@ -115,4 +116,4 @@ const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,      
                   to_rays, from_rays,   clean_peaks,
                   merge<true>,  merge<false>, filter_lattice, places,
                   scale,   sum_rows,    all_finite,   phasors,      to_image,       to_grid,
-                  evaluate};
+                  evaluate, pack,       unpack};

@@ -445,6 +445,32 @@ bool all_finite(Packed<float> values) {
   return loops->all_finite(values.data(), values.size());
 }
 
+Packing checked_packing(const Packed<std::complex<float>>& values, const Packed<float>& basis,
+                        const Packed<std::complex<float>>& coefficients) {
+  require(values.ndim() == 2 && basis.ndim() == 2 && coefficients.ndim() == 3, "bad shapes");
+  const py::ssize_t rows = values.shape(0), channels = values.shape(1), length = basis.shape(0), terms = basis.shape(1);
+  require(0 < terms && terms <= length && length <= std::min<py::ssize_t>(channels, MAX_WINDOW), "bad basis");
+  require(coefficients.shape(0) == (channels + length - 1) / length && coefficients.shape(1) == terms &&
+              coefficients.shape(2) == rows, "coefficients are [window, term, row]");
+  return {const_cast<std::complex<float>*>(values.data()), const_cast<std::complex<float>*>(coefficients.data()),
+          basis.data(), rows, channels, int(length), int(terms)};
+}
+
+std::array<double, 4> pack(Packed<std::complex<float>> values, Packed<float> basis, Packed<std::complex<float>> out) {
+  require(out.writeable(), "the output is read-only");
+  const Packing chunk = checked_packing(values, basis, out);
+  py::gil_scoped_release release;
+  const PackingErrors errors = loops->pack(chunk);
+  return {errors.power, errors.peak, errors.missed_power, errors.missed_peak};
+}
+
+void unpack(Packed<std::complex<float>> coefficients, Packed<float> basis, Packed<std::complex<float>> out) {
+  require(out.writeable(), "the output is read-only");
+  const Packing chunk = checked_packing(out, basis, coefficients);
+  py::gil_scoped_release release;
+  loops->unpack(chunk);
+}
+
 int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allowed, float level, float gain,
                     int64_t iterations, bool negative, float slope_weight, Packed<float> components) {
   require(residual.ndim() == 3 && psf.ndim() == 4 && allowed.ndim() == 2 && components.ndim() == 3, "bad shapes");
@@ -547,6 +573,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_NODES") = Run::MOST_NODES;
   module.attr("BLOCK") = BLOCK;
   module.attr("MAX_DENSITY") = MAX_DENSITY;
+  module.attr("MAX_WINDOW") = MAX_WINDOW;
   module.attr("PIECES") = PIECES;
   module.attr("PHASE_TAPS") = PHASE_TAPS;
   module.attr("LATTICE_REACH") = LATTICE_REACH;
@@ -561,6 +588,8 @@ PYBIND11_MODULE(_native, module) {
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("clean_peaks", clean_peaks, "residual"_a.noconvert(), "psf"_a, "allowed"_a, "level"_a, "gain"_a,
              "iterations"_a, "negative"_a, "slope_weight"_a, "components"_a.noconvert());
+  module.def("pack", pack, "values"_a, "basis"_a, "out"_a.noconvert());
+  module.def("unpack", unpack, "coefficients"_a, "basis"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());
   module.def("form_stokes", form_stokes, "data"_a, "weights"_a, "flags"_a, "excluded"_a, "first"_a, "second"_a,
