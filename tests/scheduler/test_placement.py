@@ -45,6 +45,25 @@ def test_lost_facets_go_to_the_emptiest_worker() -> None:
     assert assign_facets_to_workers(wanting(2, {A: 2}), [], [A, B]) == {B: range(2)}
 
 
+def among_small_workers(memories: list[int], shunned: int = 0) -> list[int]:
+    """Place 64 facets on these workers and on 100 of 1,000 MiB. Return the counts on these."""
+    workers = [
+        Worker(f"w{n}", f"n{n}", size * MIB) for n, size in enumerate(memories + [1000] * 100)
+    ]
+    demand = FacetMemoryDemand(100 * MIB, MIB, range(64), {}, workers[:shunned])
+    homes = assign_facets_to_workers(demand, [], workers)
+    return [len(homes.get(each, ())) for each in workers[: len(memories)]]
+
+
+def test_facets_stay_off_small_machines_while_far_larger_ones_can_take_them() -> None:
+    assert among_small_workers([12_000] * 16) == [4] * 16
+    assert among_small_workers([12_000] * 16, shunned=8) == [0] * 8 + [8] * 8
+
+
+def test_a_large_machine_takes_only_its_share_and_a_slightly_larger_one_no_more_than_others():
+    assert among_small_workers([12_000, 4000, 3900]) == [12, 4, 1]
+
+
 def test_a_shunned_worker_is_the_last_resort() -> None:
     assert assign_facets_to_workers(FacetMemoryDemand(10, 5, range(5), {}, {A}), [], [A, B]) == {
         A: range(1),

@@ -4,6 +4,7 @@ import heapq
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from statistics import median_low
 
 from skyfacet.planning.memory import PROCESS_BYTES, can_spare_leader
 from skyfacet.scheduler.messages import Worker
@@ -14,6 +15,9 @@ thinly."""
 
 SMALL_SECONDS = 20.0
 """A run is small if all the gridders together would do it in this time."""
+
+LARGE_WORKER = 4
+"""A facet worker with this many times the usual memory is taken to be on a larger machine."""
 
 Homes = dict[Worker, Sequence[int]]
 
@@ -64,22 +68,31 @@ def assign_facets_to_workers(
     """Assign a worker to each of a run's unplaced facets, or return None if they do not all fit.
 
     Workers end up with counts as equal as their memory allows, and each gets a block of
-    consecutive facets, which share rows. A shunned worker is used only when the rest are full.
+    consecutive facets, which share rows. A large worker counts as several. A shunned worker is
+    used only when the rest are full.
     """
     free = {worker: worker.memory - PROCESS_BYTES - demand.overhead_bytes for worker in workers}
     for other in others:
         for worker in other.held.keys() & free.keys():
             free[worker] -= other.bytes_on(worker)
-    emptiest = [(w in demand.shunned, demand.held.get(w, 0), -free[w], w) for w in workers]
+    sizes, counts = _relative_sizes(workers), Counter[Worker]()
+
+    def with_one_more(worker: Worker) -> int:
+        return demand.held.get(worker, 0) + counts[worker] + 1
+
+    def rank(worker: Worker) -> tuple[bool, float, int, Worker]:
+        crowding = with_one_more(worker) / sizes[worker]
+        return worker in demand.shunned, crowding, -free[worker], worker
+
+    emptiest = list(map(rank, workers))
     heapq.heapify(emptiest)
-    counts: dict[Worker, int] = {}
     unplaced = len(demand.homeless)
     while unplaced and emptiest:
-        is_shunned, count, tie, worker = heapq.heappop(emptiest)
-        if (count + 1) * demand.facet_bytes <= free[worker]:
-            counts[worker] = counts.get(worker, 0) + 1
+        *_, worker = heapq.heappop(emptiest)
+        if with_one_more(worker) * demand.facet_bytes <= free[worker]:
+            counts[worker] += 1
             unplaced -= 1
-            heapq.heappush(emptiest, (is_shunned, count + 1, tie, worker))
+            heapq.heappush(emptiest, rank(worker))
     if unplaced:
         return None
     blocks, start = {}, 0
@@ -87,6 +100,17 @@ def assign_facets_to_workers(
         blocks[worker] = demand.homeless[start : start + count]
         start += count
     return blocks
+
+
+def _relative_sizes(workers: Collection[Worker]) -> dict[Worker, int]:
+    """Return how many ordinary workers each worker counts as.
+
+    A facet's host talks to every gridder, which a small machine among hundreds cannot keep up.
+    So machines that are far larger than most take facets in proportion to their memory.
+    """
+    usual = max(1, median_low([worker.memory for worker in workers] or [1]))
+    ratios = {worker: worker.memory // usual for worker in workers}
+    return {worker: ratio if ratio >= LARGE_WORKER else 1 for worker, ratio in ratios.items()}
 
 
 def can_start_run(
