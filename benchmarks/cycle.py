@@ -129,10 +129,12 @@ class Cycle:
         ]
         caps = {
             "gridder": min(node.gridder_memory for node in self.nodes),
-            "facet_worker": min(node.facet_memory for node in self.nodes),
+            "facet_worker": max(node.facet_memory for node in self.nodes),
         }
-        for kind, cap in caps.items():
-            peak, planned = found[f"{kind}_peak_bytes"], plan[f"{kind}_bytes"]
+        # A facet worker is held to the plan for as many facets as it was really given.
+        bounds = plan["gridder_bytes"], found["facet_worker_reserved_bytes"]
+        for (kind, cap), planned in zip(caps.items(), bounds, strict=True):
+            peak = found[f"{kind}_peak_bytes"]
             lines.append(
                 f"{kind.replace('_', ' ')} peak {peak / MIB:.0f} MiB, plan {planned / MIB:.0f},"
                 f" cap {cap / MIB:.0f}{' OVER THE PLAN' if peak > planned else ''}"

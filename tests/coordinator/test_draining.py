@@ -53,6 +53,10 @@ def test_a_drained_node_is_killed_at_no_cost_and_comes_back_drained(service, cli
     counts = service.checked(id).statistics
     assert (counts["facets_moved"], counts["checkpoints"]) == (2, 2)
     assert counts["units_replayed"] == counts["facets_restored"] == 0
+    plan = service.runs.plan(service.runs.get(id))
+    with_moved_facets = plan.facet_worker_bytes + 2 * plan.facet_bytes
+    assert counts["facet_worker_peak_bytes"] <= counts["facet_worker_reserved_bytes"]
+    assert counts["facet_worker_reserved_bytes"] == with_moved_facets
 
     wait_for(lambda: cluster.nodes()[node].pid != first, "the restart")
     assert cluster.await_engine(cluster.nodes()) == leader

@@ -33,7 +33,7 @@ class Plan:
     facet_bytes: int  # one resident facet
     overhead_bytes: int  # a facet worker's messages and scratch
     gridder_bytes: int  # whole processes, on the resources that the plan was made for
-    facet_worker_bytes: int
+    facet_worker_bytes: int  # with facets spread evenly; each one more adds `facet_bytes`
 
     chunks: NDArray[np.uint32]  # unit after unit
     edges: NDArray[np.int64]  # unit i is chunks[edges[i] : edges[i + 1]]
@@ -93,6 +93,7 @@ class Plan:
             "exchange_bytes": self.exchange_bytes,
             "gridder_bytes": self.gridder_bytes,
             "facet_worker_bytes": self.facet_worker_bytes,
+            "facet_bytes": self.facet_bytes,
         }
 
     def encode(self) -> bytes:

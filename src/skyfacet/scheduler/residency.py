@@ -18,6 +18,8 @@ class FacetLocations:
         """The facets that are not serving and not finished: unplaced, loading, or about to be
         moved."""
         self.current: dict[int, FacetIncarnation] = {}
+        self.most_on_one_host = 0
+        """The most facets that any worker has held at once, which grows when facets move."""
         self._numbers = count()
 
     def start_numbering_from(self, first: int) -> None:
@@ -26,10 +28,10 @@ class FacetLocations:
     def adopt(self, incarnation: FacetIncarnation) -> None:
         self.homeless.remove(incarnation.facet)
         self.current[incarnation.facet] = incarnation
+        self.most_on_one_host = max(self.most_on_one_host, self.counts()[incarnation.host])
 
     def place(self, facet: int, host: Worker) -> FacetIncarnation:
-        self.homeless.remove(facet)
-        self.current[facet] = FacetIncarnation(facet, next(self._numbers), host)
+        self.adopt(FacetIncarnation(facet, next(self._numbers), host))
         return self.current[facet]
 
     def is_current(self, incarnation: FacetIncarnation) -> bool:

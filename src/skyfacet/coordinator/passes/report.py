@@ -10,6 +10,7 @@ from collections.abc import Collection
 import numpy as np
 
 from skyfacet import allocator
+from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import STORE_PAUSE, Schedule
 from skyfacet.state.records import LivePassProgress
@@ -100,6 +101,7 @@ class PassProgressReport:
         whole = max(self._gridder_seconds, 1e-3)
         shares = {name: seconds / whole for name, seconds in schedule.spent.items()}
         shares["between_units"] = max(0.0, 1 - sum(shares.values()))
+        fullest = schedule.facets.most_on_one_host * schedule.plan.facet_bytes
         return {
             **{name: schedule.counts[name] for name in COUNTS},
             "load_seconds": first - self._started,
@@ -113,6 +115,7 @@ class PassProgressReport:
             "facet_worker_peak_bytes": max(
                 (v for w, v in peaks.items() if w not in gridders), default=0
             ),
+            "facet_worker_reserved_bytes": PROCESS_BYTES + schedule.plan.overhead_bytes + fullest,
             "coordinator_cpu_seconds": time.process_time() - self._cpu,
             "coordinator_peak_bytes": allocator.peak_memory(),
         }
