@@ -2,6 +2,9 @@
 
 Each chunk is a unit of its own, and takes about `--unit-seconds` to grid. The coordinator's calls
 are counted exactly. Its processor time is real, but with the simulated runtime in place of Ray.
+
+With `--bad-hosts`, a tenth of the nodes lose their links to so many of the facets' hosts for good,
+as soon as the facets have been placed.
 """
 
 import argparse
@@ -38,7 +41,7 @@ from tests.simulation.judge import Judge, require
 T = TypeVar("T")
 
 CHUNKS_PER_REQUEST = 40
-STATISTICS = "gridders", "units_speculated", "units_replayed", "stream_seconds"
+STATISTICS = "gridders", "units_speculated", "units_replayed", "facets_moved", "stream_seconds"
 MAX_SECONDS = 3600
 """Virtual seconds in which the cluster must form and the run must end."""
 
@@ -51,6 +54,7 @@ class Size:
     facets: int = 16
     pixels: int = 128
     unit_seconds: int = 20
+    bad_hosts: int = 0
 
 
 class Meter:
@@ -133,12 +137,15 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
     request = NewInvert(owner="user", observation="night", image=shape.image, options=options)
     ask(lambda api: admission.submit(api, "run", request, CLUSTER))
     plan = ask(lambda api: api.runs.plan(api.runs.get("run")))
-    meter.on, began = True, cluster.world.now
+    meter.on, began, links_to_cut = True, cluster.world.now, bool(size.bad_hosts)
     while not (
         status := ask(
             lambda api: views.run_status(*api.runs.read_run_progress_and_queue("run")[:2])
         )
     ).ended:
+        if links_to_cut and status.live and status.live.placement:
+            _cut_links(cluster, sorted(status.live.placement)[: size.bad_hosts])
+            links_to_cut = False
         time.sleep(0.5)
     meter.on, seconds = False, cluster.world.now - began
 
@@ -157,6 +164,14 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
         "coordinator's calls": dict(meter.calls.most_common()),
         "error": float(f"{error:.1e}"),
     }
+
+
+def _cut_links(cluster: Cluster, hosts: list[str]) -> None:
+    """Cut these hosts off from a tenth of the nodes, which are neither leading nor among them."""
+    spared = {*hosts, *(coordinator.machine.name for coordinator in cluster.fences)}
+    others = [node.machine for name, node in cluster.nodes.items() if name not in spared]
+    tenth = random.sample(others, len(cluster.nodes) // 10)
+    cluster.network.cut([cluster.nodes[name].machine for name in hosts], tenth, MAX_SECONDS)
 
 
 if __name__ == "__main__":

@@ -53,6 +53,15 @@ def test_the_rehearsal_counts_every_gridder_and_unit() -> None:
     assert figures["coordinator's calls"]["grid"] >= figures["units"] == 100
 
 
+def test_a_pass_goes_on_when_a_tenth_of_the_nodes_cannot_reach_a_dozen_hosts() -> None:
+    """Times are virtual. The run takes 107 s with no cut, and 168 s if no facet is moved."""
+    size = "--nodes=100", "--cores=1", "--units=600", "--facets=64", "--pixels=256"
+    command = [sys.executable, "-m", "tests.simulation.scale", *size, "--bad-hosts=12"]
+    figures = json.loads(subprocess.check_output(command, cwd=Path(__file__).parents[2]))
+    assert figures["facets_moved"] >= 12
+    assert figures["seconds of the run"] <= 130
+
+
 def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
     first, again, other = (
         simulate("--seed", seed, "--faults", 500, "--jobs", jobs).stdout.splitlines()[-1]
