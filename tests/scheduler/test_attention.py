@@ -2,7 +2,7 @@
 
 import pytest
 
-from skyfacet.scheduler.attention import CLOSE_NODES, OTHER_NODES, Attention
+from skyfacet.scheduler.attention import CLOSE_NODES, OTHER_NODES, WITNESSES, Attention
 from skyfacet.scheduler.messages import Worker
 
 
@@ -26,4 +26,4 @@ def test_the_checks_are_bounded_and_the_hosts_of_facets_come_first(nodes: int, h
     attention, workers = attend(nodes, hosts)
     assert sum(1 / attention.slowness(each) for each in workers) < CLOSE_NODES + OTHER_NODES + 1e-6
     assert all(attention.slowness(each) <= 2 for each in workers[nodes - hosts :])
-    assert len(attention.close) >= CLOSE_NODES
+    assert len(attention.close) == max(hosts, WITNESSES)

@@ -47,6 +47,10 @@ GRIDDER_PINGS_PER_SECOND = 50
 NODE_PING_SECONDS = 0.5
 """The seconds between pings of each facet worker, which stands for its node."""
 
+PING_ROUND_SECONDS = 0.25
+"""Pings go out together, at multiples of this. Waking Ray's threads for each would cost more than
+the pings themselves."""
+
 LONGEST_REST = 4.0
 """The seconds after which a node that is seldom checked may turn out to need it more often."""
 
@@ -82,6 +86,12 @@ class PauseAwareClock:
         last, self._read = self._read, time.monotonic()
         self._now += max(0.0, min(self._read - last, self.LONGEST_STEP))
         return self._now
+
+
+async def _sleep_until_round_of_pings(most: float) -> None:
+    """Sleep until the last round of pings that begins within `most` seconds."""
+    beyond = (asyncio.get_running_loop().time() + most) % PING_ROUND_SECONDS
+    await asyncio.sleep(max(0.0, most - beyond))
 
 
 @dataclass
@@ -505,8 +515,8 @@ class WorkerFleet:
         """Ping a gridder whenever it has answered no other call for a while, until it is lost."""
         while member := self._members.get(worker):
             period = max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
-            if (left := member.heard + period - self._clock.now()) > 0:
-                await asyncio.sleep(left)
+            if (left := member.heard + period - self._clock.now()) > PING_ROUND_SECONDS:
+                await _sleep_until_round_of_pings(left)
             else:
                 await self._ping(worker)
 
@@ -515,14 +525,14 @@ class WorkerFleet:
         self._spawn(self._keep_probing(worker))
         self._spawn(self._keep_timing_link(worker))
         while True:
-            await self._rest(worker, NODE_PING_SECONDS)
+            await self._rest(worker, NODE_PING_SECONDS, in_rounds=True)
             await self._ping(worker)
 
-    async def _rest(self, worker: Worker, shortest: float) -> None:
+    async def _rest(self, worker: Worker, shortest: float, in_rounds: bool = False) -> None:
         """Wait until a facet worker's next check is due, which is sooner once it takes a facet."""
-        rested = 0.0
+        rested, sleep = 0.0, _sleep_until_round_of_pings if in_rounds else asyncio.sleep
         while (left := shortest * self.attention.slowness(worker) - rested) > 1e-3:
-            await asyncio.sleep(step := min(left, LONGEST_REST))
+            await sleep(step := min(left, LONGEST_REST))
             rested += step
 
     async def _keep_probing(self, worker: Worker) -> None:

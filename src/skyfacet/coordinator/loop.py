@@ -59,9 +59,9 @@ EMPTY_QUEUE_SECONDS = 0.01
 """With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
 
 TICK_SECONDS = 0.25
-GRIDDERS_PER_TICK = 500
+GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS = 160, 8
 """A gridder is offered a unit whenever it ends one. Besides that, all of them are looked over, at
-about this many for each tick."""
+about this many for each tick, and at least once in so many ticks."""
 
 NODES_SECONDS = 0.5
 USE_SECONDS = 10.0
@@ -236,7 +236,8 @@ class Coordinator:
             for each in self._passes:
                 with each.contain_errors():
                     each.tick()
-            if next(ticks) % max(1, len(self._fleet.gridders) // GRIDDERS_PER_TICK) == 0:
+            period = min(len(self._fleet.gridders) // GRIDDERS_PER_TICK, MAX_TICKS_BETWEEN_ROUNDS)
+            if next(ticks) % max(1, period) == 0:
                 self._dispatch_to_all_gridders()
             await asyncio.sleep(TICK_SECONDS)
 

@@ -1,7 +1,13 @@
-"""The runtime in which each worker is a Ray actor."""
+"""The runtime in which each worker is a Ray actor.
+
+A coordinator makes hundreds of small calls a second. It pickles each call and its reply itself,
+because Ray passes bytes on at half the cost of other arguments. Calls between workers are left to
+Ray, which copies their large arrays less often.
+"""
 
 import gc
 import inspect
+import pickle
 from collections.abc import Iterable
 from concurrent.futures import Future
 from functools import cache, partial
@@ -74,7 +80,10 @@ class RayRuntime:
             return outcome
         try:
             remote = getattr(self._handle(name), method.__name__)
-            reply = remote.remote(self._fence, *args, **kwargs).future()
+            if self._fence is None:
+                reply = remote.remote(None, *args, **kwargs).future()
+            else:
+                reply = remote.remote(pickle.dumps((self._fence, args, kwargs))).future()
         except (TransportError, RayError) as error:
             self._calls.settle(outcome, None, TransportError(str(error)))
         else:
@@ -100,7 +109,8 @@ class RayRuntime:
     def _pass_on(self, outcome: Future[Any], reply: Future[Any]) -> None:
         error = reply.exception()
         if error is None:
-            self._calls.settle(outcome, reply.result(), None)
+            result = reply.result() if self._fence is None else pickle.loads(reply.result())
+            self._calls.settle(outcome, result, None)
         else:
             cause = error.cause if isinstance(error, RayTaskError) else TransportError(str(error))
             self._calls.settle(outcome, None, cause)
@@ -121,8 +131,11 @@ def _actor_class(role: Any) -> Any:
         gc.freeze()  # or tidying would walk all the libraries, and hold up a run's next step
 
     def forward(name: str, pool: str) -> Any:
-        def method(self: Any, fence: int | None, *args: Any, **kwargs: Any) -> Any:
-            return self.worker.call(fence, name, *args, **kwargs)
+        def method(self: Any, from_coordinator: bytes | None, *args: Any, **kwargs: Any) -> Any:
+            if from_coordinator is None:
+                return self.worker.call(None, name, *args, **kwargs)
+            fence, args, kwargs = pickle.loads(from_coordinator)
+            return pickle.dumps(self.worker.call(fence, name, *args, **kwargs))
 
         method.__name__ = name
         return method if pool == DEFAULT_POOL else ray.method(concurrency_group=pool)(method)

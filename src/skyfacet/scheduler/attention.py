@@ -10,7 +10,11 @@ from collections.abc import Set
 from skyfacet.scheduler.messages import Worker
 
 CLOSE_NODES = 32
-"""So many nodes are checked at the full rate. If more than that hold facets, they share it."""
+"""Up to so many nodes are checked at the full rate. If more hold facets, they share it."""
+
+WITNESSES = 8
+"""In a larger cluster, at least so many are checked often, with facets or not. Their answers show
+that a silent node is at fault, and not the coordinator."""
 
 OTHER_NODES = 12
 """All the other nodes together get as many checks as so many would at the full rate."""
@@ -24,9 +28,9 @@ class Attention:
         self._others: Set[Worker] = set()
 
     def update(self, workers: Set[Worker], hosts: Set[Worker]) -> None:
-        """Choose the `hosts` of facets, and as many more of the `workers` as there is room for."""
-        close = workers & hosts
-        self.close = close | set(heapq.nsmallest(CLOSE_NODES - len(close), workers - close))
+        """Choose all the `workers` of a small cluster, or else the `hosts` and a few witnesses."""
+        close, least = workers & hosts, CLOSE_NODES if len(workers) <= CLOSE_NODES else WITNESSES
+        self.close = close | set(heapq.nsmallest(least - len(close), workers - close))
         self._others = workers - self.close
 
     def slowness(self, worker: Worker) -> float:

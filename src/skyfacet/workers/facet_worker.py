@@ -5,7 +5,6 @@ In a predict the gridders pull contributions from it. A residual pass does both 
 """
 
 import logging
-import pickle
 import random
 import threading
 import time
@@ -189,17 +188,17 @@ class FacetWorker(WorkerActor[_State]):
 
     @served_by_thread_pool("collect")
     def collect(
-        self, job: str, fence: int, offers: bytes, linger: float
+        self, job: str, fence: int, offers: dict[int, UnitOffer], linger: float
     ) -> dict[int, DeliveryReport | None]:
         """Start pulling the offered units from gridders, and report on all offers that have
         finished.
 
         Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
-        The coordinator handles thousands a second, so it pickles them itself, by ticket, which is
-        quicker than Ray's way, and a flawless delivery is reported as None.
+        The coordinator handles thousands a second, so each is named by a ticket, and a flawless
+        delivery is reported as None.
         """
         state = self._state(job)
-        tickets = pickle.loads(offers).items()
+        tickets = offers.items()
         done = state.deliveries.setdefault(fence, Deliveries())
         wait([state.threads.submit(self._take, state, fence, *each) for each in tickets], linger)
         deliveries = []

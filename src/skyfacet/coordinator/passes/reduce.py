@@ -1,7 +1,6 @@
 """Carrying out a `Reduce` operation: units flow from the gridders into checkpointed facets."""
 
 import asyncio
-import pickle
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -134,7 +133,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 due = asyncio.get_running_loop().time() + period
                 offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
                 unanswered |= offers
-                arguments = self.job.id, self._fleet.fence, pickle.dumps(offers), period / 2
+                arguments = self.job.id, self._fleet.fence, offers, period / 2
                 call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 answers = await call
                 unreachable = (each for each in answers.values() if each and each.unreachable)
