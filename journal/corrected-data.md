@@ -61,6 +61,9 @@ column differed from our own residual by 14%.
 | store each pass's choice | a bit for each sample, in every pass of every run |
 | **ask the service for the last pass's parts, and cut likewise** | one small request; the same comparison gives 1.8e-5 |
 
+Random combinations of options on 42 small and odd observations then found one more. The export had taken a predicted 0 to mean "off the grid",
+so a run that found nothing to clean had no outliers flagged at all. The same request now gives the grid, and says whether the pass had a model.
+
 **A refusal that gave wrong advice.** Writing that test, a run was told to give each gridder 549 MiB instead of 400. With 600 it was told 694, and with
 700, 771. Larger gridders made the planner cut larger parts, which again did not fit. An observation of up to 2,000 chunks is now cut finer if its plan
 does not fit, and at last as finely as for the smallest gridder, so the figure in a refusal is enough. A larger one is still planned only once, since each try may take minutes.

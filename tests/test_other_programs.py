@@ -117,6 +117,21 @@ def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
     assert residual_error(shell.folder, "residual.ms", left[0, 0]) < WSCLEAN_ERROR * peak.max()
 
 
+def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
+    write_simulation(SIMULATION, ms := shell.folder / "blank.ms")
+    random = np.random.default_rng(0)
+    with edit(ms) as main:
+        shape = main.getcol("DATA").shape
+        hit = (random.random(shape[:2]) < 0.003)[..., None] & ~main.getcol("FLAG")
+        main.putcol("DATA", random.normal(size=(*shape, 2)) @ [1, 1j] + 100 * hit)
+    shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms")
+    assert not fits.getdata(shell.folder / "blank-model.fits").any()
+    assert column(ms, "FLAG")[..., [0, 3]][hit[..., [0, 3]]].mean() > 0.95
+    shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --column LEFT")
+    left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
+    assert residual_error(shell.folder, "blank.ms", left) < WSCLEAN_ERROR * left.max()
+
+
 def residual_error(folder, ms, ours):
     """The greatest difference from WSClean's image of the column LEFT, in Jy/beam.
 
@@ -345,7 +360,7 @@ def test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chu
         client.ingest(ms, "wide")
         choices = {"selection": selection, "refinements": [Refinement()] * 2}
         run = client.wait(client.solve("wide", model, residual=True, outliers=2, **choices).id)
-        assert client.parts(run.id, "wide")
+        assert client.last_pass(run.id, "wide").parts
         as_imaged = {"scale_weights": False, "product": "gains-2"}  # the last pass began with these
         client.export_corrected(run.id, ms, "LEFT", residual=True, **as_imaged)
         ours = client.image(run.id)[:, :]

@@ -40,6 +40,7 @@ from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.store import Bytes
 
 if TYPE_CHECKING:
+    from skyfacet.api.last_pass import LastPass
     from skyfacet.data.chunks import Chunk
 
 _SYMBOLS = "0123456789abcdefghjkmnpqrstvwxyz"
@@ -242,10 +243,12 @@ class Api:
         )
         return VerificationResult(**answer.json()).problems
 
-    def parts(self, run: str, observation: str) -> bytes:
-        """Fetch the `PART` records of the chunks that a run's last pass had to cut."""
-        path = f"{_run_path(run)}/parts?observation={escape(observation)}"
-        return self._request("GET", path, LABORIOUS).content
+    def last_pass(self, run: str, observation: str) -> "LastPass":
+        """Fetch how a run's last pass over all its visibilities read one of its observations."""
+        from skyfacet.api.last_pass import LastPass
+
+        path = f"{_run_path(run)}/last-pass?observation={escape(observation)}"
+        return LastPass(**self._request("GET", path, LABORIOUS).json())
 
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
         path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"

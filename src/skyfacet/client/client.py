@@ -369,8 +369,8 @@ class Client(Jobs):
                 "image, or --residual for the data minus its model."
             )
         table = self.gain_table(solved, product) if solved else None
-        rule = corrected.outlier_rule(status, table) if flag_outliers else None
-        model = corrected.model_of(status) if residual or rule else None
+        flag_outliers = flag_outliers and corrected.outlier_threshold(status) > 0
+        model = corrected.model_of(status) if residual or flag_outliers else None
         names, reports = corrected.observations_of(status), {}
         for name in names if residual else ():
             self.require_stokes_i(name)
@@ -394,8 +394,8 @@ class Client(Jobs):
                     chunks = all_predicted(
                         self, prediction(target.observation, model), target.chunks
                     )
-                    if rule:
-                        chunks = corrected.with_outliers_marked(self, status, target, chunks, rule)
+                    if flag_outliers:
+                        chunks = corrected.with_outliers_marked(self, status, target, chunks, table)
                     predicted = ((each.sampling, each.visibilities) for each in chunks)
                 correction = replace(correction, scale_weights=scale_weights, subtract=residual)
                 reports[target.path] = write_corrected_column(target.path, correction, predicted)

@@ -18,9 +18,9 @@ from skyfacet.client.results import chunks_of_files
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
-from skyfacet.data.parts import PART, ChunkPart
+from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SMALLEST_IMAGE, SMALLEST_PIXEL, Direction, ImageGeometry
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import Correction, check_correction, check_model_target
 from skyfacet.science.calibration.gain_sums import find_spans
@@ -73,7 +73,7 @@ def with_outliers_marked(
     run: RunStatus,
     destination: Destination,
     predicted: Iterable[Chunk],
-    subtraction: Subtraction,
+    table: GainTable | None,
 ) -> Iterator[Chunk]:
     """Put NaN in a set's predicted chunks wherever the run's last pass rejected the stored sample.
 
@@ -81,11 +81,13 @@ def with_outliers_marked(
     its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
     """
     name = destination.observation
+    last = api.last_pass(run.id, name)
+    subtraction = Subtraction(last.image, table, outlier_threshold(run))
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction
     shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
-    for part in map(ChunkPart.from_row, np.frombuffer(api.parts(run.id, name), PART)):
+    for part in last.parts:
         parts[part.chunk].append(part)
 
     def as_imaged(chunk: Chunk) -> Chunk:
@@ -95,26 +97,22 @@ def with_outliers_marked(
     for index, data, model in zip(destination.chunks, stored, predicted, strict=True):
         rejected = np.zeros(data.sampling.shape, bool)
         if selector.touches(data.sampling):
-            imaged = as_imaged(replace(data, weights=data.weights * (model.visibilities != 0)))
+            imaged = as_imaged(data)
             sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
             first = imaged.sampling.first_channel - data.sampling.first_channel
             selected = rejected[:, first : first + sky.shape[1]]
             places = [part.select(imaged.sampling) for part in parts[index]]
             for place in places or [(np.arange(len(sky)), slice(None))]:
-                left = subtraction.residuals(imaged.take(*place), sky[place]).chunk
+                subtracted = sky[place] if last.has_model else None
+                left = subtraction.residuals(imaged.take(*place), subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 
 
-def outlier_rule(run: RunStatus, table: GainTable | None) -> Subtraction | None:
-    """Return the subtraction by which a run rejected outliers, or None if it kept every sample.
-
-    Its image takes in every baseline. Samples off the run's own grid are those predicted as 0.
-    """
+def outlier_threshold(run: RunStatus) -> float:
+    """Return the threshold by which a run rejected outliers, or 0 if it kept every sample."""
     settings = run.provenance.settings
-    threshold = settings.get("strategy", settings).get("outliers")
-    everything = ImageGeometry(SMALLEST_IMAGE, SMALLEST_PIXEL)
-    return Subtraction(everything, table, threshold) if threshold else None
+    return float(settings.get("strategy", settings).get("outliers") or 0)
 
 
 def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:

@@ -12,6 +12,7 @@ import numpy as np
 from fastapi import APIRouter, Query, Response
 from pydantic import Field
 
+from skyfacet.api.last_pass import LastPass
 from skyfacet.api.schemas import (
     AbsentError,
     Identifier,
@@ -22,6 +23,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
+from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.deconvolution.sources import with_blank_indices
@@ -97,27 +99,27 @@ def get_fits_header(context: Shared, id: Identifier, product: Product = "image")
     return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
 
 
-@router.get("/parts", response_class=Response, responses=BINARY_RESPONSE)
-async def get_parts(
+@router.get("/last-pass")
+async def get_last_pass(
     context: Shared, id: Identifier, observation: Annotated[str, Query(max_length=256)]
-) -> Response:
-    """Get the parts into which a run's last pass over its visibilities cut an observation's chunks.
-
-    A pass looks for outliers in each part by itself, so whoever wants to find the same ones must do
-    likewise. The answer is an array of `skyfacet.data.parts.PART`, and is empty if nothing was cut.
-    """
-    find = partial(context.run_in_child_process, partial(_parts, context, id, observation))
-    parts = await context.planning.run(find)
-    return Download(context.downloads, len(parts), lambda: [parts])
+) -> LastPass:
+    """Get what is needed to find, in one observation, the outliers that a run's last pass found."""
+    find = partial(_last_pass, context, id, observation)
+    return await context.planning.run(partial(context.run_in_child_process, find))
 
 
-def _parts(context: Context, id: str, observation: str) -> bytes:
+def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     run = context.runs.get(id)
     passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
     if not passes:
         raise NotFoundError(f"Run {id} has finished no pass over all its visibilities.")
-    parts = context.runs.plan(run, passes[-1]).parts
-    return parts_of_member(context.store, passes[-1].observation, parts, observation).tobytes()
+    step, plan = passes[-1], context.runs.plan(run, passes[-1])
+    parts = parts_of_member(context.store, step.observation, plan.parts, observation)
+    return LastPass(
+        image=plan.layout.image,
+        has_model=step.operation.get("model") is not None,
+        parts=list(map(ChunkPart.from_row, parts)),
+    )
 
 
 @router.post("/verify")

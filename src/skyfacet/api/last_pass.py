@@ -1,0 +1,15 @@
+"""A schema that needs NumPy, and so is kept apart from those that every command loads."""
+
+from pydantic import Field
+
+from skyfacet.api.schemas import ResponseBody
+from skyfacet.data.parts import ChunkPart
+from skyfacet.data.sky import ImageGeometry
+
+
+class LastPass(ResponseBody):
+    """How a run's last pass over all its visibilities read one observation."""
+
+    image: ImageGeometry
+    has_model: bool = Field(description="It has none if the run found nothing to clean.")
+    parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
