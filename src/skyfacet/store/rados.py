@@ -5,6 +5,7 @@ cannot read into an array or write from one. Every call blocks without holding t
 lock, and raises `OSError` on failure, with `ETIMEDOUT` once the connection's deadline has passed.
 """
 
+import atexit
 import ctypes
 import errno
 import json
@@ -274,7 +275,19 @@ def _library() -> ctypes.CDLL:
     for name, (result, arguments) in _SIGNATURES.items():
         function = getattr(library, f"rados_{name}")
         function.restype, function.argtypes = result, arguments
+    atexit.register(_skip_native_destructors)
     return library
+
+
+def _skip_native_destructors() -> None:
+    """Make the process end, with its own status, as soon as Python has finished its clean-up.
+
+    Ceph's threads outlive Python, and abort if C++ destroys the library's globals under them.
+    Closing the sessions first would wait for every request that is still under way.
+    """
+    libc = ctypes.CDLL(None)
+    if hasattr(libc, "on_exit"):
+        libc.on_exit(libc._exit, None)  # the last handler to be registered is the first to run
 
 
 def _check(code: int, context: str = "") -> None:
