@@ -1,7 +1,6 @@
 """Corrected data, weights and flags, checked one sample at a time."""
 
 import multiprocessing
-import os
 import signal
 
 import numpy as np
@@ -11,6 +10,7 @@ from casacore.tables import table, taql
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import Correction, MeasurementSet, model, write_corrected_column
 from skyfacet.formats.ms import corrected as module
+from tests.support.dying import die_after
 from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
 
 MIXED = [
@@ -143,16 +143,8 @@ def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
 def export_and_die(path, owner, method, calls):
     """Export with the gains of level 3, and be killed just after so many calls of a method."""
     owner, wanted = {"writer": module._Writer, "table": table}[owner], correction(path, 3)
-    original, countdown = getattr(owner, method), iter(range(calls - 1, -1, -1))
-
-    def fatal(*arguments, **options):
-        result = original(*arguments, **options)
-        if next(countdown) == 0:
-            os.kill(os.getpid(), signal.SIGKILL)
-        return result
-
     model.SLAB_SAMPLES = 1000
-    setattr(owner, method, fatal)
+    die_after(owner, method, calls)
     write_corrected_column(path, wanted)
 
 

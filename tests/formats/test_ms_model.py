@@ -1,6 +1,5 @@
 import dataclasses
 import multiprocessing
-import os
 import signal
 
 import numpy as np
@@ -9,6 +8,7 @@ from casacore.tables import makearrcoldesc, maketabdesc, table
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
+from tests.support.dying import die_after
 from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
 
 MIXED = [Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX"), Setup(np.array([1e9, 2e9]), "LL RR")]
@@ -105,17 +105,9 @@ def test_a_missing_chunk_leaves_the_earlier_model(tmp_path):
 def export_and_die(path, owner, method, calls):
     """Export with gain 2, and be killed just after so many calls of a method."""
     owner = {"slabs": model.RowSorter, "target": model.TargetMeasurementSet, "table": table}[owner]
-    original, countdown = getattr(owner, method), iter(range(calls - 1, -1, -1))
-
-    def fatal(*arguments, **options):
-        result = original(*arguments, **options)
-        if next(countdown) == 0:
-            os.kill(os.getpid(), signal.SIGKILL)
-        return result
-
     model.SLAB_SAMPLES = 1000
     predicted = predictions(path, gain=2)
-    setattr(owner, method, fatal)
+    die_after(owner, method, calls)
     write_model_column(path, predicted)
 
 
