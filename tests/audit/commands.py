@@ -208,38 +208,22 @@ class Stranger(Outsider):
 
     def _corrected_data_change_in_one_step(self) -> None:
         """Two runs' gains are exported in turn. The export is killed, or else the cluster is."""
-        path = self._folder / "spoilt.ms"
-        samples = files.write_set(path, self._seed, ROWS, PIXEL)
-        files.spoil(
-            path, self._seed, [sky.predicted(s, SIZE, PIXEL, *self._sources) for s in samples]
-        )
+        path, gains = self._folder / "spoilt.ms", {}
+        spoilt = files.SpoiltSet(path, self._seed, ROWS, SIZE, PIXEL, self._sources)
         self._succeeds("ingest", path, "--name", "spoilt")
-        names = "DATA", "WEIGHT_SPECTRUM", "FLAG", "TIME", "ANTENNA1", "ANTENNA2"
-        data, weights, flags, times, p, q = files.columns(path, *names)
-        dump, good, errors = ((times - 5e9) // 10).astype(int), np.isfinite(data), {}
         for mode in ("phase", "amplitude"):
             flags_of_solve = "--model", self._model, "--mode", mode, "--detach"
             run = self._succeeds("solve", "spoilt", *flags_of_solve).strip()
             self._succeeds("wait", run)
-            gains = self._gains(run).reshape(4, -1)
-            errors[run] = (gains[dump, p] * gains[dump, q].conj())[good]
+            gains[run] = self._gains(run)
 
         def holder() -> str | None:
             """The run whose gains the set has, "" if none's, and None if it is a mixture."""
-            now, corrected = files.columns(path, *names[:3]), files.columns(path, "CORRECTED_DATA")
-            if not (np.array_equal(now[0], data, True) and np.array_equal(now[2], flags)):
-                return None
-            if not corrected:
-                return "" if np.array_equal(now[1], weights) else None
-            for run, own in errors.items():
-                pairs = (corrected[0], data[good] / own), (now[1], weights[good] * abs(own) ** 2)
-                if max(sky.error(out[good], right) for out, right in pairs) <= 1e-6:
-                    return run
-            return None
+            return next((run for run in ("", *gains) if spoilt.error(gains.get(run)) <= 1e-6), None)
 
         held: str | None = ""
         for delay in (0, 0.1, None, *(self._dice.uniform(0, 0.3) for _ in range(5)), "cluster"):
-            run, before = next(each for each in errors if each != held), _stamps(path)
+            run, before = next(each for each in gains if each != held), _stamps(path)
             with self.start("export", run, "--to-ms", path) as export:
                 while export.poll() is None and _stamps(path) == before:
                     time.sleep(0.002)

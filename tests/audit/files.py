@@ -76,6 +76,43 @@ def spoil(path: Path, seed: int, models: list[np.ndarray]) -> None:
         _add(path / "ANTENNA", NAME=f"a{number}", DISH_DIAMETER=10.0)
 
 
+class SpoiltSet:
+    """A set that shows these sources with gain errors, and what an export should make of it."""
+
+    def __init__(
+        self, path: Path, seed: int, rows: int, size: int, pixel: float, sources: tuple
+    ) -> None:
+        samples = write_set(path, seed, rows, pixel)
+        models = [sky.predicted(each, size, pixel, *sources) for each in samples]
+        spoil(path, seed, models)
+        self.path, hands = path, np.isin(range(4), HANDS)
+        self._model = np.concatenate([(each[..., None] * hands).ravel() for each in models])
+        self._original = columns(path, "DATA", "WEIGHT_SPECTRUM", "FLAG")
+        times, *self._antennas = columns(path, "TIME", "ANTENNA1", "ANTENNA2")
+        self._dump = ((times - 5e9) // 10).astype(int)
+
+    def error(self, gains: np.ndarray | None = None, residual: bool = False) -> float:
+        """How far the set is from an export of these gains, or with none, from what it was.
+
+        The error of a residual is relative to the corrected data.
+        """
+        (data, weights, flags), (p, q) = self._original, self._antennas
+        now = columns(self.path, "DATA", "WEIGHT_SPECTRUM", "FLAG")
+        corrected = columns(self.path, "CORRECTED_DATA")
+        if not (np.array_equal(now[0], data, True) and np.array_equal(now[2], flags)):
+            return np.inf
+        if gains is None or not corrected:
+            same = gains is None and not corrected and np.array_equal(now[1], weights)
+            return 0.0 if same else np.inf
+        gains, good = gains.astype(complex).reshape(4, -1), np.isfinite(data)
+        own = (gains[self._dump, p] * gains[self._dump, q].conj())[good]
+        pairs = (
+            (corrected[0] + residual * self._model, data[good] / own),
+            (now[1], weights[good] * abs(own) ** 2),
+        )
+        return max(sky.error(out[good], right) for out, right in pairs)
+
+
 def columns(path: Path, *names: str) -> list[np.ndarray] | None:
     """Each column's values, flattened, with one for each sample. None if any column is absent."""
     with tables.table(str(path), ack=False) as main:

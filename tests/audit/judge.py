@@ -2,15 +2,29 @@
 
 import json
 import re
+import sys
 from collections import Counter, defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from fractions import Fraction
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
+from traceback import format_exc
 
+import msgspec
 import numpy as np
+from xxhash import xxh3_128_digest
 from xxhash import xxh3_128_hexdigest as digest
 
 from tests.audit import sky
 from tests.audit.users import Line
+
+Case = partial[None]
+"""A method of the judge, with the part of the record that it is to judge."""
+Findings = tuple[list[str], Counter[str], dict[str, float]]
+"""A case's problems, its evidence, and its worst errors."""
 
 TOLERANCE = 1e-6
 MISHAPS = (
@@ -49,24 +63,79 @@ def made(status: Line) -> list[str]:
     return kept + [step["name"] for step in status["steps"] if step["expired"]]
 
 
+def read_record(path: Path) -> Iterator[Line]:
+    """A run's statuses repeat most of each other, so the parts that are equal are kept once."""
+    known: dict[bytes, object] = {}
+
+    def shared(value: object) -> object:
+        return known.setdefault(xxh3_128_digest(msgspec.json.encode(value)), value)
+
+    with path.open() as file:
+        for line in map(json.loads, file):
+            if isinstance(status := line.get("answer"), dict) and "steps" in status:
+                status["steps"] = list(map(shared, status["steps"]))
+                line["answer"] = shared({sys.intern(k): shared(v) for k, v in status.items()})
+            yield {sys.intern(key): value for key, value in line.items()}
+
+
+_cases: list[Case] = []
+"""Those of the judge at work, where the processes that it forks can find them."""
+
+
+def _hear(number: int) -> Findings:
+    return _cases[number].func.__self__.hear(_cases[number])
+
+
 class Judge:
-    def __init__(self, folder: Path) -> None:
+    """The record is judged case by case. A case that cannot be judged is a problem in itself."""
+
+    def __init__(self, folder: Path, processes: int = 1) -> None:
         self._bodies = folder / "bodies"
         self.problems: list[str] = []
         self.evidence: Counter[str] = Counter()
         self.worst: defaultdict[str, float] = defaultdict(float)
         self._events = defaultdict(list)
         self._routes = defaultdict(list)
-        for line in map(json.loads, (folder / "record.jsonl").read_text().splitlines()):
+        for line in read_record(folder / "record.jsonl"):
             self._events[line["event"]].append(line)
             if line["event"] == "http":
                 self._routes[line["method"], line["path"].partition("?")[0]].append(line)
-        self._answers_are_documented()
+        _cases[:] = self._cases()
+        with (
+            ProcessPoolExecutor(processes, get_context("fork"))
+            if processes > 1
+            else nullcontext() as pool
+        ):
+            findings = list((pool.map if pool else map)(_hear, range(len(_cases))))
+        _cases.clear()
+        self.problems, self.evidence, self.worst = [], Counter(), defaultdict(float)
+        for problems, evidence, worst in findings:
+            self.problems += problems
+            self.evidence.update(evidence)
+            for kind, error in worst.items():
+                self.worst[kind] = max(self.worst[kind], error)
+
+    def hear(self, case: Case) -> Findings:
+        self.problems, self.evidence, self.worst = [], Counter(), defaultdict(float)
+        try:
+            case()
+        except Exception:
+            self.problems.append(f"{case.args[:1]} could not be judged: {format_exc(-3)}")
+        return self.problems, self.evidence, self.worst
+
+    def _cases(self) -> Iterator[Case]:
+        yield partial(self._answers_are_documented)
+        yield partial(self._notes_are_sound)
+        yield partial(self._commands_are_sound)
         for method, path in list(self._routes):
             if method == "PUT" and (named := re.fullmatch(r"/observations/o(\d+)", path)):
-                self._chunks_are_kept(path, int(named[1]))
+                yield partial(self._chunks_are_kept, path, int(named[1]))
             if method == "PUT" and (named := re.fullmatch(r"/runs/([a-z]+)(\d+)", path)):
-                self._judge_run(path, named[1], int(named[2]))
+                yield partial(self._judge_run, path, named[1], int(named[2]))
+
+    def _notes_are_sound(self) -> None:
+        for wait in self._events["waited"]:
+            self._hold(wait["kept"], wait["promise"], wait)
         for seen in self._events["saved"]:
             self._hold(seen["saved"] + 1e-9 >= seen["reported"], "progress is saved", seen)
         self.problems += [line["problem"] for line in self._events["trouble"]]
@@ -74,6 +143,26 @@ class Judge:
             any(run.startswith("predict") for run in line.get("runs", ()))
             for line in self._events["fault"]
         )
+
+    def _commands_are_sound(self) -> None:
+        for line in self._events["command"]:
+            self.evidence[
+                f"{line['verb']} commands that " + ("failed" if line["code"] else "succeeded")
+            ] += 1
+            self._hold("Traceback" not in line["error"], "commands end with no traceback", line)
+        for line in self._events["exported"]:
+            error = min(line["new"], line["old"]) if line["code"] else line["new"]
+            kind = "exported residual" if line["residual"] else "corrected column"
+            self.worst[kind] = max(self.worst[kind], error)
+            self._hold(error <= TOLERANCE, "an export is whole and right, or not made", line)
+        harmed = [line["target"] for line in self._events["fault"] if "/" in line.get("target", "")]
+        for line in self._events["scrubbed"]:
+            known = [line["planted"], *harmed] if line["planted"] else harmed
+            false = [each for each in line["problems"] if not any(key in each for key in known)]
+            self._hold(not false, "a scrub finds no damage but what was done", false)
+            if line["planted"]:
+                found = any(line["planted"] in each for each in line["problems"])
+                self._hold(found, "a scrub finds what is lost or damaged", line)
 
     def _hold(self, kept: bool, promise: str, detail: object) -> None:
         self.evidence[promise] += 1

@@ -1,27 +1,31 @@
 """The promises about several senders, chunks that are cut into parts, rays, and regrouping."""
 
 import re
+from collections.abc import Iterator
 from fractions import Fraction
-from pathlib import Path
+from functools import partial
 
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
 
 from tests.audit import pushes, sky
-from tests.audit.judge import MISHAPS
+from tests.audit.judge import MISHAPS, Case
 from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Line
 
 
 class PushJudge(TeamJudge):
-    def __init__(self, folder: Path) -> None:
-        super().__init__(folder)
-        for plan in self._got("POST", "/plans"):
-            self.evidence["pushed chunks cut into parts"] += int(plan["answer"]["cut_chunks"])
+    def _cases(self) -> Iterator[Case]:
+        yield from super()._cases()
+        yield partial(self._count_cut_chunks)
         for method, path in list(self._routes):
             named = re.fullmatch(r"/observations/p(\d+)/seal", path)
             if named and self._got(method, path):
-                self._judge_push(int(named[1]))
+                yield partial(self._judge_push, int(named[1]))
+
+    def _count_cut_chunks(self) -> None:
+        for plan in self._got("POST", "/plans"):
+            self.evidence["pushed chunks cut into parts"] += int(plan["answer"]["cut_chunks"])
 
     def _judge_push(self, seed: int) -> None:
         path = f"/observations/p{seed}"

@@ -98,9 +98,9 @@ class Team(Load):
             time.sleep(2)
 
     def _read_everything(self) -> None:
+        self.last_looks += [partial(self.read_products, run) for run in self.kept]
         super()._read_everything()
         for run in self.kept:
-            self.read_products(run)
             self.record.note(
                 "tiles", run=run, stored=len(list(self._store.keys(f"runs/{run}/tiles/")))
             )

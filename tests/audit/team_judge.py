@@ -1,15 +1,16 @@
 """The promises about runs of several steps, and about sharing a cluster."""
 
 import re
+from collections.abc import Iterator
 from fractions import Fraction
-from pathlib import Path
+from functools import partial
 
 import numpy as np
 
 from tests.audit import long_nights, nights, sky
 from tests.audit.chains import Chain
 from tests.audit.expected import Data, Model, Pixels, Table, without_ripples
-from tests.audit.judge import MISHAPS, TOLERANCE, Judge, made
+from tests.audit.judge import MISHAPS, TOLERANCE, Case, Judge, made
 from tests.audit.users import Line
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
@@ -26,17 +27,15 @@ STEPS_AFTER_A_PAUSE = 2
 
 
 class TeamJudge(Judge):
-    def __init__(self, folder: Path) -> None:
-        super().__init__(folder)
-        for wait in self._events["waited"]:
-            self._hold(wait["kept"], wait["promise"], wait)
+    def _cases(self) -> Iterator[Case]:
         for method, path in list(self._routes):
             if (
                 method == "PUT"
                 and re.fullmatch(r"/runs/[tc]\d+-\d", path)
                 and self._got("PUT", path)
             ):
-                self._judge_steps(path, self._routes[method, path][0]["sent"])
+                yield partial(self._judge_steps, path, self._routes[method, path][0]["sent"])
+        yield from super()._cases()
 
     def _judge_steps(self, path: str, request: Line) -> None:
         statuses = self._statuses_move_on(path)

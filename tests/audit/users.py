@@ -11,6 +11,7 @@ import time
 from base64 import b64decode
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,7 @@ from tests.audit import sky
 
 POINTING = {"right_ascension": 1.0, "declination": -0.5, "frequency": 2.8e8, "bandwidth": 3e7}
 IMAGE = {"size": sky.SIZE, "pixel": sky.PIXEL}
+LAST_READERS = 8
 Line = dict[str, Any]
 
 
@@ -66,8 +68,10 @@ class Record:
         return line
 
     def keep(self, body: bytes) -> str:
-        (self.folder / "bodies" / digest(body)).write_bytes(body)
-        return digest(body)
+        path = self.folder / "bodies" / digest(body)
+        with suppress(FileExistsError), path.open("xb") as file:
+            file.write(body)
+        return path.name
 
 
 class Load:
@@ -334,9 +338,17 @@ class Load:
             self.record.note("weighed", run=run, size=sum(ref["size"] for ref in refs))
 
     def _read_everything(self) -> None:
-        for run in self._runs:
-            self._read_results(run)
-        for path, index in itertools.product(self._observations, range(sky.CHUNKS)):
+        looks = [partial(self._read_results, run) for run in self._runs]
+        looks += [partial(self._read_chunks, path) for path in self._observations]
+        looks = iter(looks + self.last_looks)
+
+        def read_last() -> None:
+            for look in looks:
+                look()
+
+        for reader in [self.spawn(read_last) for _ in range(LAST_READERS)]:
+            reader.join()
+
+    def _read_chunks(self, path: str) -> None:
+        for index in range(sky.CHUNKS):
             self.insist("GET", f"{path}/chunks/{index}")
-        for look in self.last_looks:
-            look()

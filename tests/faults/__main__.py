@@ -6,7 +6,6 @@ Each command prints its verdict, and exits 0 only if every promise was kept.
 import logging
 import sys
 import tempfile
-import time
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
@@ -15,7 +14,6 @@ import msgspec
 import typer
 
 from skyfacet.client.address import Address, parse_urls
-from skyfacet.state.backends import open_catalog, open_store
 from tests.faults.checker import Verdict
 from tests.faults.data import CROWDED, Shape, tight_cap
 from tests.faults.load import AuditUsers, Load, Users, judge
@@ -51,6 +49,9 @@ def campaign(
     calibrators: AuditCount = AuditUsers.calibrators,
     pushers: AuditCount = AuditUsers.pushers,
     specialists: AuditCount = AuditUsers.specialists,
+    operators: Annotated[
+        bool, typer.Option(help="Add the audit's users who export corrected data and scrub.")
+    ] = AuditUsers.operators,
     aim: Annotated[
         str, typer.Option(help="With 'predict', faults wait for a predict to be part saved.")
     ] = AuditUsers.aim,
@@ -85,7 +86,7 @@ def campaign(
     if crowded:
         cap = tight_cap(shape, nodes)
         setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
-    team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, aim)
+    team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = _new_folder(out)
@@ -111,6 +112,9 @@ def load(
     pixels: int = 1024,
     chunks: int = 100,
     rows: Annotated[int, typer.Option(help="Of a typical chunk, with 16 channels.")] = 200,
+    fault_log: Annotated[
+        Path | None, typer.Option(help="Where the logs of a timetable will be, joined, by the end.")
+    ] = None,
     out: Out = None,
 ) -> None:
     """Load a cluster that runs elsewhere, while something else applies the faults."""
@@ -118,12 +122,16 @@ def load(
         raise typer.BadParameter("Give --catalog, or else --no-audit.")
     folder, address = _new_folder(out), Address(parse_urls(url), token)
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists) if audit else None
-    backends = open_store(store, create=False), open_catalog(catalog) if audit else None
-    work = Load(folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, *backends)
+    work = Load(
+        folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, store, catalog
+    )
     work.start()
-    time.sleep(seconds)
+    work.wait(seconds)
     print("The faults must have stopped by now.", file=sys.stderr)
     work.settle(settle)
+    if fault_log and fault_log.exists():
+        work.note_logged_faults(fault_log)
+    print("Everything has been read once more, and is being judged.", file=sys.stderr)
     _conclude(folder, judge(folder))
 
 
@@ -164,6 +172,7 @@ def _conclude(folder: Path, verdict: Verdict) -> None:
     raise typer.Exit(bool(verdict.violations))
 
 
-logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
-logging.getLogger("tests.faults").setLevel(logging.INFO)
-app()
+if __name__ == "__main__":
+    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%H:%M:%S")
+    logging.getLogger("tests.faults").setLevel(logging.INFO)
+    app()

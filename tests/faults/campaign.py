@@ -47,11 +47,7 @@ class Campaign:
 
     def run(self, folder: Path) -> Verdict:
         with make_cluster(folder / "cluster", self.setup) as cluster:
-            access = (
-                cluster.locate,
-                cluster.store,
-                cluster.open_catalog() if self.users.audit else None,
-            )
+            access = cluster.locate, cluster.direct_store_url, cluster.catalog_url
             load = Load(folder, self.users, self.seed, *access)
             load.start()
             try:

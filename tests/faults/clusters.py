@@ -16,12 +16,11 @@ import msgspec
 import psutil
 
 import skyfacet
-from skyfacet.catalog import Catalog
 from skyfacet.client.address import Address, LocalCluster, Locator
 from skyfacet.site import secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import Member
-from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.backends import open_store
 from skyfacet.store import Store
 from tests.audit.outsider import survivors
 from tests.faults import sandbox
@@ -53,6 +52,7 @@ class Cluster(ABC):
     locate: Locator
     store: Store
     """The harness's own way in, which the hooks do not slow."""
+    direct_store_url: str  # of that way in
     catalog_url: str
     launchers: list[Server]
     """What must be started for every node to run."""
@@ -93,9 +93,6 @@ class Cluster(ABC):
         return [
             (name, each) for name in nodes for each in nodes[name] if has_command(each, ROLES[role])
         ]
-
-    def open_catalog(self) -> Catalog:
-        return open_catalog(self.catalog_url)
 
     def shut_down(self) -> list[str]:
         """Stop the cluster as a user would, if it has a way. Return the processes that are left."""
@@ -143,7 +140,8 @@ class UpCluster(Cluster):
         super().__init__(root, setup)
         self.home = root / "home"
         self.locate = LocalCluster(self.home)
-        self.store = open_store(self.home / "store")
+        self.direct_store_url = str(self.home / "store")
+        self.store = open_store(self.direct_store_url)
         self.catalog_url = f"sqlite://{self.home}/catalog.sqlite"
         command = self._skyfacet("up", f"--nodes={setup.nodes}", f"--cores-per-node={setup.cores}")
         environment = self._environment(
@@ -188,7 +186,8 @@ class NetworkCluster(Cluster):
         lay_out = {"seaweed": self._lay_out_seaweed, "ceph": self._lay_out_ceph}
         self.store_url = lay_out.get(setup.kind, self._mount_store)()
         self.store_servers = self.seaweed + self.ceph
-        self.store = open_store(self.store_url if self.store_servers else self.store_disk)
+        self.direct_store_url = self.store_url if self.store_servers else str(self.store_disk)
+        self.store = open_store(self.direct_store_url)
         self.backends = self.etcd + self.store_servers
         token = secrets.token_hex(16)
         self.nodes = {name: self._node(name, token) for name in self.names}

@@ -6,15 +6,18 @@ two share a cluster and its faults, but no data, client or reference. Both need 
 the cluster may be on other machines.
 """
 
+import os
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass, field, replace
+from multiprocessing import get_context
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from skyfacet.catalog import Catalog
 from skyfacet.client.address import Locator
-from skyfacet.store import Store
+from skyfacet.state.backends import open_catalog, open_store
 from tests.audit.calibrators import start_calibrators
+from tests.audit.operators import start_operators
 from tests.audit.push_judge import PushJudge
 from tests.audit.pushers import start_pushers
 from tests.audit.specialists import start_specialists
@@ -23,9 +26,11 @@ from tests.audit.users import Record
 from tests.faults.checker import Verdict, check
 from tests.faults.data import Shape
 from tests.faults.history import Blackout, Fault, History
+from tests.faults.timetable import BLACKOUTS, read_logs
 from tests.faults.workload import Workload
 
 AUDIT_FOLDER = "audit"
+MOST_JUDGES = 8
 
 
 @dataclass(frozen=True)
@@ -35,6 +40,7 @@ class AuditUsers:
     calibrators: int = 2
     pushers: int = 2
     specialists: int = 2
+    operators: bool = True  # one who exports corrected data, and one who scrubs
     aim: str = "(?!predict)"  # faults wait until a run whose id matches has saved some of its work
 
 
@@ -54,16 +60,20 @@ class Load:
         users: Users,
         seed: int,
         locate: Locator,
-        store: Store,
-        catalog: Catalog | None,
+        store_url: str,
+        catalog_url: str,
     ) -> None:
-        """Only the audit's users need `catalog`, to see what a run has saved."""
-        self._users, self._seed = users, seed
+        """Only the audit's users need the catalog, to see what a run has saved."""
+        self._store = store = open_store(store_url, create=False)
+        self._backends = f"--catalog={catalog_url}", f"--store={store_url}"
+        self._folder, self._users, self._seed = folder, users, seed
+        self._hosts = {urlsplit(url).hostname for url in locate().urls}
+        self._spans: dict[str, list[float]] = {}
         self.history = History(folder)
         self.workload = Workload(locate, store, self.history, users.shape, users.count, seed)
         self.team: Team | None = None
         if users.audit:
-            assert catalog
+            catalog = open_catalog(catalog_url)
             address, record = locate(), Record(folder / AUDIT_FOLDER)
             self.team = Team(record, address.urls, address.token, catalog, store)
             self.team.aim = users.audit.aim
@@ -75,6 +85,8 @@ class Load:
             start_calibrators(self.team, self._seed, audit.calibrators)
             start_pushers(self.team, self._seed, audit.pushers)
             start_specialists(self.team, self._seed, audit.specialists)
+            if audit.operators:
+                start_operators(self.team, self._seed, self._store, self._backends)
         self.workload.start()
 
     def await_saved_work(self, seconds: float) -> None:
@@ -90,13 +102,36 @@ class Load:
         """Record a fault that has just ended. `runs` were awaited when it began."""
         self.history.add(Fault(start, time.monotonic(), kind, target, len(runs)))
         if self.team:
-            self.team.record.note("fault", start=start, kind=kind, runs=runs)
+            self.team.record.note("fault", start=start, kind=kind, target=target, runs=runs)
 
     def note_blackout(self, start: float) -> None:
         """Record that every process of every node has been killed since `start`."""
         self.history.add(Blackout(start, time.monotonic()))
         if self.team:
             self.team.record.note("blackout", start=start)
+
+    def note_logged_faults(self, path: Path) -> None:
+        """Add what the machines of a `timetable` logged. This may follow `settle`."""
+        history, boot = History(self._folder), time.time() - time.monotonic()
+        for parts in read_logs(path):
+            start, end = parts[0].start - boot, max(part.end for part in parts) - boot
+            kind, machines = parts[0].kind, [part.machine for part in parts]
+            runs = [run for run, span in self._spans.items() if span[0] <= start <= span[1]]
+            history.add(Fault(start, end, kind, ", ".join(machines), len(runs)))
+            if self.team:
+                self.team.record.note("fault", start=start, end=end, kind=kind, runs=runs)
+            if kind in BLACKOUTS and self._hosts <= set(machines):
+                history.add(Blackout(start, end))
+                if self.team:
+                    self.team.record.note("blackout", start=start, end=end)
+
+    def wait(self, seconds: float) -> None:
+        """Note meanwhile when each run was awaited, for `note_logged_faults`."""
+        deadline = time.monotonic() + seconds
+        while (now := time.monotonic()) < deadline:
+            for run in self.awaited_runs():
+                self._spans.setdefault(run, [now, now])[1] = now
+            time.sleep(0.2)
 
     def settle(self, seconds: float) -> None:
         """Give every user so long to finish, and have them read all their results once more."""
@@ -107,12 +142,19 @@ class Load:
                 audit.result()
 
 
+def _check_history(folder: Path) -> Verdict:
+    return check(History(folder))
+
+
 def judge(folder: Path) -> Verdict:
     """Hold each record in the folder against the promises, with its own judge."""
-    verdict = check(History(folder))
     if not (folder / AUDIT_FOLDER).exists():
-        return verdict
-    audit = PushJudge(folder / AUDIT_FOLDER)
+        return check(History(folder))
+    processes = min(len(os.sched_getaffinity(0)), MOST_JUDGES)
+    with ProcessPoolExecutor(1, get_context("spawn")) as checker:
+        checking = checker.submit(_check_history, folder)
+        audit = PushJudge(folder / AUDIT_FOLDER, processes)
+        verdict = checking.result()
     return replace(
         verdict,
         violations=verdict.violations | ({"audit": audit.problems} if audit.problems else {}),

@@ -61,7 +61,7 @@ def test_a_cluster_on_ceph_keeps_the_promises(tmp_path: Path) -> None:
 def test_the_audit_finds_the_promises_kept(tmp_path: Path) -> None:
     kinds = ["crash-after-checkpoint-commit", "kill-facet-worker", "withhold-chunk"]
     users = "--audit", "--imagers=1", "--astronomers=1", "--calibrators=0", "--pushers=0"
-    verdict = campaign(tmp_path, "up", 4, kinds, *users, "--specialists=0")
+    verdict = campaign(tmp_path, "up", 4, kinds, *users, "--specialists=0", "--no-operators")
     assert_promises_kept(verdict, kinds)
     for evidence in ("accepted chunks read back", "counts are exact", "progress is saved"):
         assert verdict.evidence[f"audit: {evidence}"] > 0

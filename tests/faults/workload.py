@@ -10,6 +10,7 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
@@ -37,6 +38,7 @@ from tests.faults.witness import Witness
 
 POLL_SECONDS = 0.3
 CANCELLED_SHARE = 0.15
+LAST_READERS = 3
 ARCHIVE_SECONDS = 8.0  # for each observation
 FOR_EVER = 1e6  # seconds of patience: only the end of the history stops a user
 
@@ -141,11 +143,14 @@ class User(ABC):
                 self._round()
             if self._workload.stopping.wait(POLL_SECONDS):
                 break
-        for run in self._runs:
-            self._read_results(self._api.status(run))
-        for name, index in itertools.product(self._observations, range(self._shape.chunks)):
+        with ThreadPoolExecutor(LAST_READERS) as readers:
+            list(readers.map(lambda run: self._read_results(self._api.status(run)), self._runs))
+            list(readers.map(self._read_chunks, self._observations))
+
+    def _read_chunks(self, observation: str) -> None:
+        for index in range(self._shape.chunks):
             with suppress(DamagedError):
-                self._api.chunk(name, index)
+                self._api.chunk(observation, index)
 
     def _ingest(self, seconds: float = 0.0) -> ObservationInfo:
         name, chunks = next(self._names), observe(self._shape, self._random)

@@ -6,8 +6,9 @@ from functools import cached_property
 import numpy as np
 
 from skyfacet import reference
-from skyfacet.data.chunks import Chunk
+from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration.gain_table import ChainTable
 from tests.audit import nights
 from tests.faults.data import FREQUENCIES, Shape, observe
@@ -46,8 +47,14 @@ class Observation:
             dumps, baselines = np.divmod(chunk.sampling.rows, len(pairs))
             times, antennas = DUMPS[dumps % len(DUMPS)], pairs[baselines].astype(np.uint16)
             sampling = replace(chunk.sampling, times=times, antennas=antennas)
-            values = _errors(sampling.times, antennas, gains) * sky + chunk.visibilities
+            errors = _errors(sampling.times, antennas, gains)
+            values = self._measured(sampling, errors, sky, chunk.visibilities)
             self.chunks.append(Chunk(sampling, values.astype(np.complex64), chunk.weights))
+
+    def _measured(
+        self, sampling: Sampling, errors: np.ndarray, sky: np.ndarray, noise: np.ndarray
+    ) -> np.ndarray:
+        return errors * sky + noise
 
     @cached_property
     def predicted(self) -> list[np.ndarray]:
@@ -111,6 +118,24 @@ class Observation:
         axes = {"bands": [(0, 0)], "times": [(t, t) for t in DUMPS], "antennas": CONTENTS.antennas}
         solving = {"intervals": axes, "calibration": {"mode": "phase", "balanced": False}}
         return nights.gains(np.concatenate(parts), np.vstack(self.predicted).ravel(), solving)[0]
+
+
+class RippledObservation(Observation):
+    """The same with less noise, a bandpass for each antenna, and a source outside the image."""
+
+    def __init__(self, seed: int) -> None:
+        ripples = np.random.default_rng([seed, 1]).normal(size=(ANTENNAS, len(FREQUENCIES), 2))
+        self._bandpass = np.exp(ripples @ [0.05, 0.05j])
+        super().__init__(seed)
+
+    def _measured(
+        self, sampling: Sampling, errors: np.ndarray, sky: np.ndarray, noise: np.ndarray
+    ) -> np.ndarray:
+        l, m, (p, q) = 0.13, 0.04, sampling.antennas.T
+        paths = sampling.uvw @ [l, m, np.sqrt(1 - l * l - m * m) - 1]
+        outside = np.exp(2j * np.pi * np.outer(paths, FREQUENCIES / SPEED_OF_LIGHT))
+        sky = sky + 3 * (FREQUENCIES / REFERENCE) ** -8 * outside
+        return errors**0.3 * self._bandpass[p] * self._bandpass[q].conj() * sky + noise / 5
 
 
 def _errors(times: np.ndarray, antennas: np.ndarray, gains: np.ndarray) -> np.ndarray:

@@ -1,5 +1,6 @@
 """The simulation's faults, on gridders so small that most chunks are cut between units."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -12,12 +13,19 @@ def too_large(found, image, resources):
     return found["rows"] * found["channels"] > {max_samples}
 
 parts.too_large = too_large
+{setup}
 runpy.run_module("tests.simulation", run_name="__main__")
 """
 
+ONLY_REFINEMENTS = """
+from tests.simulation import data, users
 
-def simulate(max_samples: int, faults: int) -> subprocess.CompletedProcess[str]:
-    script = SCRIPT.format(max_samples=max_samples)
+users.KINDS, users.Observation = {"refine": 1}, data.RippledObservation
+"""
+
+
+def simulate(max_samples: int, faults: int, setup: str = "") -> subprocess.CompletedProcess[str]:
+    script = SCRIPT.format(max_samples=max_samples, setup=setup)
     command = [sys.executable, "-c", script, "--seed", "1", "--faults", str(faults)]
     return subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
 
@@ -26,3 +34,11 @@ def test_faults_break_no_promise_when_chunks_are_cut() -> None:
     outcome = simulate(40, 500)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     assert "predicted chunks checked" in outcome.stdout
+
+
+def test_bandpasses_and_spectra_count_each_part_once() -> None:
+    """The usual data are too noisy for a refinement to change either."""
+    outcome = simulate(40, 150, ONLY_REFINEMENTS)
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    for count in ("new bandpasses checked", "spectra checked"):
+        assert re.search(rf"[1-9]\d* {count}", outcome.stdout), outcome.stdout

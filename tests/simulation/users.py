@@ -306,6 +306,8 @@ class User:
             limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
             require(error <= limit, 1, f"In run {run.id}, the error of the {name} is {error:.1e}.")
         self._counts["directions checked"] += len(old.directions)
+        self._counts["new bandpasses checked"] += not np.array_equal(old.bandpass, new.bandpass)
+        self._counts["spectra checked"] += sum(not each.inside for each in old.directions)
 
     def _stored(self, id: str, product: str) -> StoredImage:
         return self._ask(lambda api: api.runs.manifest(api.runs.get(id), product).image)
