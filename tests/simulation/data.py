@@ -125,7 +125,7 @@ class RippledObservation(Observation):
 
     def __init__(self, seed: int) -> None:
         ripples = np.random.default_rng([seed, 1]).normal(size=(ANTENNAS, len(FREQUENCIES), 2))
-        self._bandpass = np.exp(ripples @ [0.05, 0.05j])
+        self._bandpass = np.exp(ripples @ [0.2, 0.2j])
         super().__init__(seed)
 
     def _measured(
@@ -135,7 +135,7 @@ class RippledObservation(Observation):
         paths = sampling.uvw @ [l, m, np.sqrt(1 - l * l - m * m) - 1]
         outside = np.exp(2j * np.pi * np.outer(paths, FREQUENCIES / SPEED_OF_LIGHT))
         sky = sky + 3 * (FREQUENCIES / REFERENCE) ** -8 * outside
-        return errors**0.3 * self._bandpass[p] * self._bandpass[q].conj() * sky + noise / 5
+        return errors**0.3 * self._bandpass[p] * self._bandpass[q].conj() * sky + noise / 10
 
 
 def _errors(times: np.ndarray, antennas: np.ndarray, gains: np.ndarray) -> np.ndarray:

@@ -21,6 +21,7 @@ ONLY_REFINEMENTS = """
 from tests.simulation import data, users
 
 users.KINDS, users.Observation = {"refine": 1}, data.RippledObservation
+users.REFINING["refinements"] *= 2
 """
 
 
@@ -38,7 +39,7 @@ def test_faults_break_no_promise_when_chunks_are_cut() -> None:
 
 def test_bandpasses_and_spectra_count_each_part_once() -> None:
     """The usual data are too noisy for a refinement to change either."""
-    outcome = simulate(40, 150, ONLY_REFINEMENTS)
+    outcome = simulate(40, 100, ONLY_REFINEMENTS)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr
     for count in ("new bandpasses checked", "spectra checked"):
         assert re.search(rf"[1-9]\d* {count}", outcome.stdout), outcome.stdout

@@ -297,8 +297,8 @@ class User:
 
     def _check_chain(self, run: RunStatus, _: str) -> None:
         """Judge the last pass of a refinement, given the chain that the pass before it made."""
-
-        (solving, old), (_, new) = (self._read_chain(run.id, p) for p in ("gains-2", "image"))
+        before = f"gains-{len(REFINING['refinements'])}"
+        (solving, old), (_, new) = (self._read_chain(run.id, p) for p in (before, "image"))
         plan = self._ask(lambda api: api.runs.plan(api.runs.get(run.id)))
         image = self._read_image(run.id, "image")
         errors = errors_of_pass(self._data, plan, solving, old, new, image)
