@@ -7,4 +7,5 @@ load                       those users and the audit's together, and both judges
 sandbox, network, clusters real nodes and servers, each on its own host
 faults, inside/            what is done to them, from without and from within their processes
 campaign                   all of these together
+timetable                  faults for separate machines, each of which applies its own share
 """
