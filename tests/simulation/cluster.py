@@ -32,6 +32,7 @@ from skyfacet.runtime.simulated.backends import SimulatedCatalog, SimulatedStore
 from skyfacet.runtime.simulated.library import EventLoop, simulated_library
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Machine, Process, World, this_thread
+from skyfacet.scheduler import links
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.commits import DeposedError
@@ -116,7 +117,7 @@ class Cluster:
             patch.multiple(
                 unit_log, LogSegment=_Segment, log_folder=lambda: "log", has_room=_has_room
             ),
-            patch("skyfacet.scheduler.links.PAYLOAD_BYTES", 0),  # a delay stands for a slow link
+            patch.multiple(links, PROBE_BYTES=0, PAYLOAD_BYTES=0),  # delays stand for slow links
         ]
         plan_as_if_large()
         runtime.use(self.runtime)

@@ -9,13 +9,14 @@ import asyncio
 import logging
 import math
 import time
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import count
+from itertools import count, islice
 from typing import Any
 
+from skyfacet.coordinator import link_watch
 from skyfacet.coordinator.inheritance import InheritedJobs
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
 from skyfacet.scheduler.attention import Attention
@@ -62,7 +63,7 @@ DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
 LINK_SECONDS = 1.0
 LINK_PEERS = 3
-"""The number of other nodes that a node times its link with, since each pair keeps a connection."""
+"""The number of other nodes that time one node's link, since each pair keeps a connection."""
 
 Role = type[Gridder] | type[FacetWorker]
 
@@ -550,26 +551,40 @@ class WorkerFleet:
 
         That frees the pass of everything there at once. Their replacements are left idle.
         """
-        node, turns, doubts = host.node, count(), 0
-        while host in self._members:
-            doubts = doubts + 1 if self.links.needs_retiming(node) else 0
-            await (
-                asyncio.sleep(0) if 0 < doubts < 2 * LINK_PEERS else self._rest(host, LINK_SECONDS)
-            )
-            if not (self.busy or node in self.links.slow) or len(self.facet_workers) < LINK_PEERS:
-                continue
-            ring = sorted(self.facet_workers)
-            if host not in ring:
+        node = host.node
+        for turn in count():
+            await self._rest(host, LINK_SECONDS)
+            if host not in self.facet_workers:
                 return
-            turn = next(turns)
-            peer = ring[(ring.index(host) + 1 + turn % min(LINK_PEERS, len(ring) - 1)) % len(ring)]
-            if self._addresses[peer.node] == self._addresses[node]:
-                continue  # there is no link between two nodes of one machine
-            staff = [host, *self._gridders_on(node)] if doubts else [host]
-            timer = staff[doubts % len(staff)]
+            is_slow, nodes = node in self.links.slow, len(self.facet_workers)
+            is_watched = self.busy and self.links.may_raise_alarm(nodes, self._clock.now())
+            if not (is_slow or is_watched):
+                continue
+            peers = self._link_peers(host, turn)
             with suppress(WorkerLostError):
-                timing = await self.call(timer, CEILING, WorkerActor.time_link, peer.name)
-                now = self._clock.now()
-                if host in self._members and self.links.record(node, peer.node, timing, now):
-                    for worker in (host, *self._gridders_on(node)):
-                        self._retire(worker, "its node's link is slow")
+                if is_slow and peers:
+                    [seconds] = await link_watch.time_exchanges(self.call, peers[0], host)
+                    self.links.clear_if_recovered(node, seconds, self._clock.now())
+                elif len(peers) >= 2 and await link_watch.probe_is_slow(self.call, host, peers):
+                    workers = [host, *self._gridders_on(node)]
+                    found = await link_watch.examine(self.call, workers, peers)
+                    now = self._clock.now()
+                    if host in self._members and self.links.judge(node, found, nodes, now):
+                        for worker in (host, *self._gridders_on(node)):
+                            self._retire(worker, "its node's link is slow")
+
+    def _link_peers(self, host: Worker, turn: int) -> list[Worker]:
+        """Return the facet workers that time this one's link, with another first at each turn.
+
+        They are the next by name on other machines, since two nodes of one machine have no link.
+        """
+        ring, address = sorted(self.facet_workers), self._addresses[host.node]
+        place = ring.index(host)
+        others = (
+            each
+            for each in ring[place + 1 :] + ring[:place]
+            if self._addresses[each.node] != address and each.node not in self.links.slow
+        )
+        peers = deque(islice(others, LINK_PEERS))
+        peers.rotate(turn)
+        return list(peers)

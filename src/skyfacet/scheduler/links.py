@@ -1,36 +1,41 @@
 """Finding a node whose network link has become slow.
 
 Such a node answers every ping, but each unit passes through every facet's link, so it holds the
-whole pass back. Workers therefore time the exchange of a fixed payload with other nodes.
+whole pass back. Other nodes therefore time the exchange of a small payload with it. If that is
+slow, the node is examined with a larger one. The timing is left to the others because the node's
+own reports would wait for seconds behind its data.
 
 A busy processor makes some exchanges slow, but only a slow link makes every one slow. So a node is
-judged by the quickest of its last few, which are made by different workers with different peers.
+judged by the quickest of several, which different peers make with different workers. Each peer
+times a third node at the same moment, which shows whether the peer is to blame.
 
-A good link that is saturated also makes every exchange slow. So a slow exchange counts only if
-neither end is moving much data. Should a node turn out to be quick once it is idle, the alarm was
-false, and no other is raised for a long time.
+A good link that is saturated also makes every exchange slow. So a node that is moving much data is
+never called slow. Should a node turn out to be quick once it is idle, the alarm was false, and no
+other is raised for a long time.
 """
 
-from collections import Counter, deque
-from statistics import median
-from typing import NamedTuple
+from collections import Counter
+from dataclasses import dataclass, field
 
-PAYLOAD_BYTES = 2 << 20
-"""The bytes that are sent each way to time a link."""
+PROBE_BYTES, PAYLOAD_BYTES = 256 << 10, 2 << 20
+"""The bytes that are sent each way in a routine probe, and in an examination."""
+
+SUSPECT_SECONDS = 0.1
+"""A node is examined if its probe takes this long. A slow link that holds a pass back is full, so a
+probe waits in its queue and then gets only a share of it."""
 
 SLOW_SECONDS = 0.15
-"""The time within which a test message never counts as slow. At 100 Mbit/s, one takes 0.34 s."""
+"""The time within which an examination's exchange is never slow. At 100 Mbit/s, it takes 0.34 s."""
 
 LONGEST_SECONDS = 0.6
-"""The longest that a test message between two nodes is waited for."""
+"""The longest that an examination's exchange is waited for."""
 
 SAMPLES = 4
 SLOWER = 5.0
-"""A slow node's quickest exchange takes this many times as long as the median node's."""
+"""A slow node's quickest exchange takes this many times as long as the other nodes' quickest."""
 
 FIRST_HOLD, LONGEST_HOLD = 10.0, 600.0
 """Seconds for which a node stays slow, since it looks better when idle. They double each time."""
-
 
 BUSY_RATE = 40e6
 """Bytes a second, in and out together, from which a link is busy rather than slow."""
@@ -42,60 +47,54 @@ DISTRUST_SECONDS = 600.0
 """The seconds for which no link is called slow after a false alarm. They double each time."""
 
 
-class LinkTiming(NamedTuple):
-    """A worker's timing of one test message to another node."""
+@dataclass
+class LinkExamination:
+    """The evidence about one node whose probe was slow."""
 
-    seconds: float
-    carried: int = 0  # bytes, in and out, by its machine's busiest interface since that started
+    seconds: list[float] = field(default_factory=list)  # of its peers' exchanges with it
+    controls: list[float] = field(default_factory=list)  # and of theirs with other nodes
+    rates: list[float] = field(default_factory=list)  # bytes a second that it carried meanwhile
+
+    @property
+    def is_cleared(self) -> bool:
+        """Whether the link has been shown to be sound, so that the examination can stop."""
+        is_quick = any(seconds <= SLOW_SECONDS for seconds in self.seconds)
+        return is_quick or any(rate >= BUSY_RATE for rate in self.rates)
+
+    @property
+    def shows_slow_link(self) -> bool:
+        is_complete = len(self.seconds) >= SAMPLES and bool(self.rates)
+        return (
+            is_complete and not self.is_cleared and min(self.seconds) > SLOWER * min(self.controls)
+        )
 
 
 class SlowLinkDetector:
-    """A detector of slow network links, from the timings of each node's latest test messages."""
+    """The record of which nodes' links are slow, and the limits on raising alarms."""
 
     def __init__(self) -> None:
         self.slow: dict[str, float] = {}
         """The nodes whose links are slow, each with the earliest time when it may be cleared."""
-        self._seconds: dict[str, deque[float]] = {}
         self._offences = Counter[str]()
-        self._carried: dict[str, tuple[int, float]] = {}  # each node's latest count, and its time
-        self._busy: set[str] = set()
         self._checking: str | None = None  # the node of the latest alarm, until the gap has passed
         self._next_alarm, self._false_alarms = 0.0, 0
 
-    def needs_retiming(self, node: str) -> bool:
-        """Return whether a node's link looks slow, so that it should be timed again at once."""
-        samples = self._seconds.get(node)
-        return node not in self.slow and bool(samples and self._stands_out(node, samples[-1]))
+    def may_raise_alarm(self, nodes: int, now: float) -> bool:
+        """Return whether one more of so many nodes could be called slow now."""
+        return len(self.slow) < max(1, nodes // 4) and now >= self._next_alarm
 
-    def record(self, node: str, peer: str, timing: LinkTiming, now: float) -> bool:
-        """Record the time of a test message from `node` to `peer`.
-
-        Return True if the node now becomes slow.
-        """
-        self._note_traffic(node, timing.carried, now)
-        samples = self._seconds.setdefault(node, deque(maxlen=SAMPLES))
-        if node in self.slow:
-            self._clear_if_recovered(node, timing.seconds, now)
-            return False
-        if timing.seconds > SLOW_SECONDS and self._busy & {node, peer}:
-            if node in self._busy:
-                samples.clear()
-            return False
-        samples.append(timing.seconds)
-        few = len(self.slow) < max(1, len(self._seconds) // 4)
-        due = few and now >= self._next_alarm and len(samples) == SAMPLES
-        if not (due and self._stands_out(node, min(samples))):
+    def judge(self, node: str, examination: LinkExamination, nodes: int, now: float) -> bool:
+        """Return whether an examination makes this node slow, among so many `nodes`."""
+        if not (examination.shows_slow_link and self.may_raise_alarm(nodes, now)):
             return False
         self._checking, self._next_alarm = node, now + ALARM_GAP
         self.slow[node] = now + min(FIRST_HOLD * 2 ** min(self._offences[node], 10), LONGEST_HOLD)
         self._offences[node] += 1
         return True
 
-    def _clear_if_recovered(self, node: str, seconds: float, now: float) -> None:
-        """Stop counting a node's link as slow, if it has answered quickly and has been held long
-        enough.
-        """
-        if seconds >= SLOW_SECONDS:
+    def clear_if_recovered(self, node: str, seconds: float, now: float) -> None:
+        """Stop counting a link as slow, if it is quick again and has been held long enough."""
+        if node not in self.slow or seconds >= SLOW_SECONDS:
             return
         if node == self._checking and now < self._next_alarm - ALARM_GAP + FIRST_HOLD:
             self._next_alarm = now + DISTRUST_SECONDS * 2 ** min(self._false_alarms, 10)
@@ -103,27 +102,9 @@ class SlowLinkDetector:
         elif now < self.slow[node]:
             return
         del self.slow[node]
-        self._seconds[node].append(seconds)
         if node == self._checking:
             self._checking = None
 
-    def _note_traffic(self, node: str, carried: int, now: float) -> None:
-        before, then = self._carried.get(node, (0, now - 1))
-        self._carried[node] = carried, now
-        if carried - before - 4 * PAYLOAD_BYTES > BUSY_RATE * (now - then):  # less the exchanges
-            self._busy.add(node)
-        else:
-            self._busy.discard(node)
-
     def forget(self, node: str) -> None:
-        """Drop all that is known of a node that has left."""
-        self._seconds.pop(node, None)
+        """Drop what is known of a node that has left."""
         self.slow.pop(node, None)
-        self._carried.pop(node, None)
-        self._busy.discard(node)
-
-    def _stands_out(self, node: str, seconds: float) -> bool:
-        if seconds <= SLOW_SECONDS:
-            return False
-        others = [min(each) for name, each in self._seconds.items() if each and name != node]
-        return len(others) >= 2 and seconds > SLOWER * median(others)

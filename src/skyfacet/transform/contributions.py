@@ -43,6 +43,14 @@ def cut_contributions(
     return out
 
 
+def rows_under_facets(faceting: Faceting, subgrid: Subgrid, facets: Sequence[int]) -> slice:
+    """Return the rows of a subgrid's image outside which `cut_contributions` reads nothing."""
+    first, last = (each // faceting.facets_per_axis for each in (min(facets), max(facets)))
+    return slice(
+        _points_under_facet(first, subgrid.y).start, _points_under_facet(last, subgrid.y).stop
+    )
+
+
 def join_contributions(
     faceting: Faceting, subgrid: Subgrid, contributions: Sequence[Array]
 ) -> Array:

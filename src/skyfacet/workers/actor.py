@@ -8,7 +8,8 @@ import time
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Mapping
-from concurrent.futures import wait
+from concurrent.futures import as_completed
+from contextlib import suppress
 from typing import Any, ClassVar, Generic, TypeVar
 
 import psutil
@@ -18,13 +19,15 @@ from skyfacet.logs import identify
 from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
-from skyfacet.scheduler import links
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
 
 State = TypeVar("State")
+
+TRAFFIC_SECONDS = 0.4
+"""The seconds over which a link's traffic is measured."""
 
 TIDY_AFTER = 1.0
 """The seconds between a job's end and freeing its memory, by when its remaining calls have
@@ -78,15 +81,26 @@ class WorkerActor(ABC, Generic[State]):
         runtime.current().give_up(peers)
 
     @served_by_thread_pool("link")
-    def time_link(self, peer: str) -> links.LinkTiming:
-        """Time the exchange of a fixed payload with the named worker."""
-        reply = runtime.current().send(peer, WorkerActor.echo, bytes(links.PAYLOAD_BYTES))
-        start = time.monotonic()
-        arrived = wait([reply], links.LONGEST_SECONDS).done and not reply.exception()
-        seconds = time.monotonic() - start if arrived else links.LONGEST_SECONDS
-        interfaces = psutil.net_io_counters(pernic=True, nowrap=False).items()
-        carried = (each.bytes_sent + each.bytes_recv for name, each in interfaces if name != "lo")
-        return links.LinkTiming(seconds, max(carried, default=0))
+    def time_exchanges(self, peers: list[str], size: int, longest: float) -> list[float]:
+        """Send `size` bytes to each named worker and back, all at once, and return their seconds.
+
+        An exchange that fails, or takes over `longest`, is given as `longest`.
+        """
+        replies = [runtime.current().send(peer, WorkerActor.echo, bytes(size)) for peer in peers]
+        start, seconds = time.monotonic(), dict.fromkeys(replies, longest)
+        with suppress(TimeoutError):
+            for reply in as_completed(replies, longest):
+                if not reply.exception():
+                    seconds[reply] = min(time.monotonic() - start, longest)
+        return list(seconds.values())
+
+    @served_by_thread_pool("link")
+    def measure_traffic(self) -> float:
+        """Return the bytes a second, in and out, that this machine's busiest interface carries."""
+        start, before = time.monotonic(), _bytes_by_interface()
+        time.sleep(TRAFFIC_SECONDS)
+        carried = (count - before.get(name, count) for name, count in _bytes_by_interface().items())
+        return max(carried, default=0) / (time.monotonic() - start)
 
     @served_by_thread_pool("link")
     def echo(self, payload: bytes) -> bytes:
@@ -153,3 +167,8 @@ class WorkerActor(ABC, Generic[State]):
 
     def _return_memory(self) -> None:
         allocator.return_memory()
+
+
+def _bytes_by_interface() -> dict[str, int]:
+    interfaces = psutil.net_io_counters(pernic=True, nowrap=False).items()
+    return {name: each.bytes_sent + each.bytes_recv for name, each in interfaces if name != "lo"}

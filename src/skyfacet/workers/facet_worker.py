@@ -54,6 +54,10 @@ log = logging.getLogger(__name__)
 POLL_SECONDS = 0.1
 """How long `collect` waits for a delivery, and so the longest that a new offer waits to be sent."""
 
+REPLAYS = PULLS // 2
+"""The most units that one job pulls at once from gridders' logs. They have threads of their own,
+since new units would otherwise wait behind thousands of them, and every gridder would stop."""
+
 FACETS_AT_ONCE = 8
 """The most facets that one job cleans at once on one worker. They share their owner's threads."""
 
@@ -86,6 +90,7 @@ class _State:
         default_factory=lambda: ThreadPoolExecutor(FACETS_AT_ONCE)
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
+    replay_threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(REPLAYS))
     deliveries: dict[int, Deliveries] = field(default_factory=dict)
     """The finished deliveries, by the fence of the coordinator that offered them and alone may take
     them."""
@@ -99,7 +104,7 @@ class FacetWorker(WorkerActor[_State]):
     THREAD_POOLS: ClassVar[Mapping[str, int]] = {
         "work": 8,
         "control": 2,
-        "link": 4,
+        "link": 8,
         "collect": 8,
         "serve": 8,
         "per_facet": 8,

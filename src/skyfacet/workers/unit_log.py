@@ -31,6 +31,7 @@ from skyfacet.machine import UNIT_LOG
 from skyfacet.operations.base import ContributionMessage, SubgridImages
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
+from skyfacet.transform.contributions import rows_under_facets
 from skyfacet.workers.unit import extract_contributions
 
 log = logging.getLogger(__name__)
@@ -44,6 +45,10 @@ images are large and quick to make, are therefore logged only in part."""
 
 FIRST_SECONDS = 0.02
 """The seconds of logging that a pass may do before `MAX_SHARE` applies."""
+
+BLOCK_BYTES = 256 << 10
+"""The bytes under one checksum. One facet of 64 needs under a fifth of each image's rows, and only
+their blocks are read."""
 
 SEGMENT_BYTES, STAGING_BYTES = 256 << 20, 2 << 20
 MIN_FREE_BYTES, MIN_FREE_SHARE = 2 << 30, 0.1
@@ -102,12 +107,16 @@ class _StoredArray:
     offset: int
     shape: tuple[int, ...]
     dtype: np.dtype[Any]
-    checksum: str
+    checksums: list[str]  # of each block
 
-    def read(self) -> NDArray[Any]:
+    def read(self, rows: slice) -> NDArray[Any]:
+        """Return the array, of which only these rows are certain to have been filled in."""
         array = np.empty(self.shape, self.dtype)
-        self.segment.read_into(_bytes_of(array), self.offset)
-        if checksum(_bytes_of(array)) != self.checksum:
+        first = rows.start * array.strides[0] // BLOCK_BYTES
+        stop = -(-rows.stop * array.strides[0] // BLOCK_BYTES)
+        blocks = _bytes_of(array)[first * BLOCK_BYTES : stop * BLOCK_BYTES]
+        self.segment.read_into(blocks, self.offset + first * BLOCK_BYTES)
+        if _checksums(blocks) != self.checksums[first:stop]:
             raise OSError("Its checksum is wrong.")
         return array
 
@@ -175,10 +184,13 @@ class UnitLog:
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
             raise WorkAbandonedError
+        unit, arrays = entry.outline, entry.written
+
+        def image(index: int) -> NDArray[Any]:
+            return arrays[index].read(rows_under_facets(unit.layout, unit.subgrids[index], facets))
+
         try:
-            return extract_contributions(
-                entry.outline, partial(_read, entry.written), facets, start
-            )
+            return extract_contributions(unit, image, facets, start)
         except OSError as error:
             log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
             self.remove(attempt)
@@ -203,7 +215,7 @@ class UnitLog:
                 image = np.ascontiguousarray(unwritten.pop(0))
                 del unwritten  # so that a write which hangs holds on to one image only
                 place = segment, segment.append(_bytes_of(image)), image.shape, image.dtype
-                written.append(_StoredArray(*place, checksum(_bytes_of(image))))
+                written.append(_StoredArray(*place, _checksums(_bytes_of(image))))
             segment.flush()
             entry.written = written
         except OSError:
@@ -239,8 +251,8 @@ def _close(descriptor: int, file: IO[bytes]) -> None:
     file.close()
 
 
-def _read(arrays: list[_StoredArray], index: int) -> NDArray[Any]:
-    return arrays[index].read()
+def _checksums(data: memoryview) -> list[str]:
+    return [checksum(data[at : at + BLOCK_BYTES]) for at in range(0, len(data), BLOCK_BYTES)]
 
 
 def _bytes_of(array: NDArray[Any]) -> memoryview:
