@@ -205,7 +205,8 @@ class FacetWorker(WorkerActor[_State]):
         state = self._state(job)
         tickets = offers.items()
         done = state.deliveries.setdefault(fence, Deliveries())
-        wait([state.threads.submit(self._take, state, fence, *each) for each in tickets], linger)
+        pools = {False: state.threads, True: state.replay_threads}
+        wait([pools[o.logged].submit(self._take, state, fence, n, o) for n, o in tickets], linger)
         deliveries = []
         with suppress(Empty):
             deliveries.append(done.get(timeout=POLL_SECONDS))
