@@ -140,9 +140,14 @@ class Cluster:
         supervisors = (node.supervisor for node in self.nodes.values() if node.supervisor.alive)
         return [process for each in supervisors for process in each.with_descendants()]
 
-    def request(self, work: Callable[[Context], T]) -> T:
-        """Have the API of a random node do some work, or raise `UnavailableError`."""
-        node, answer = self.world.random.choice(list(self.nodes.values())), Future()
+    def request(
+        self,
+        work: Callable[[Context], T],
+        node: Node | None = None,
+        seconds: float = REQUEST_SECONDS,
+    ) -> T:
+        """Have the API of this node, or of any, do some work, or raise `UnavailableError`."""
+        node, answer = node or self.world.random.choice(list(self.nodes.values())), Future()
         process, context = node.processes.get("api"), node.api
 
         def serve() -> None:
@@ -161,7 +166,7 @@ class Cluster:
         process.on_exit.append(on_exit := lambda: user.spawn(hang_up))
         process.spawn(serve)
         try:
-            return answer.result(REQUEST_SECONDS)
+            return answer.result(seconds)
         except TimeoutError:
             raise UnavailableError("The request timed out.") from None
         finally:

@@ -8,10 +8,14 @@ import sys
 import traceback
 import warnings
 from collections import Counter
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
+from typing import Any
+from unittest.mock import patch
 
 from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
+from skyfacet.scheduler.links import SlowLinkDetector
 from tests.faults.inside.bugs import BUGS
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.faults import Faults
@@ -61,7 +65,7 @@ def play(episode: Episode) -> Outcome:
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)
     cluster = Cluster(world, nodes, cores, random.choice([0.1, 0.5, 1.5]))
-    with cluster.running():
+    with cluster.running(), _counting_slow_links(counts):
         try:
             _use(cluster, episode, counts)
         except Exception:
@@ -69,6 +73,18 @@ def play(episode: Episode) -> Outcome:
     counts["virtual seconds"] = round(world.now)
     sys.stdout.flush()
     return Outcome(world.digest, counts, failure)
+
+
+def _counting_slow_links(counts: Counter[str]) -> AbstractContextManager[object]:
+    real = SlowLinkDetector.judge
+
+    def judge(*arguments: Any) -> bool:
+        is_slow = real(*arguments)
+        counts["links examined"] += 1
+        counts["links found slow"] += is_slow
+        return is_slow
+
+    return patch.object(SlowLinkDetector, "judge", judge)
 
 
 def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:

@@ -54,6 +54,7 @@ class Faults:
             self.isolate_node,
             self.cut_link,
             self.cut_off_backend,
+            self.slow_link,
         ]
         rare = [self.cut_all_power] if self._random.random() < 0.2 else []
         small = [
@@ -139,6 +140,12 @@ class Faults:
         machine, delay = self._random.choice(self._machines() + backends), self._duration(0.5)
         self._count("slow messages", f"{machine.name} by {delay:.2f} s")
         self._cluster.network.slow(machine, delay, self._duration(4))
+
+    def slow_link(self) -> None:
+        """Delay a node's messages so much that its link is examined, though it answers pings."""
+        machine, seconds = self._any_machine(), self._duration(LONGEST_FAULT)
+        self._count("slow link", f"{machine.name} for {seconds:.1f} s")
+        self._cluster.network.slow(machine, self._random.uniform(0.15, 0.6), seconds)
 
     def lose_message(self) -> None:
         self._losses += 1

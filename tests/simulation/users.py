@@ -1,6 +1,7 @@
 """Simulated users. Each ingests an observation, queues runs on it, checks them, and deletes it all.
 
 Their requests go to the API's own functions, on random nodes, and are repeated until answered.
+Chunks travel through the real client's connection.
 Every answer is compared with `skyfacet.reference`.
 """
 
@@ -39,6 +40,7 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
 from skyfacet.state.images import read_region
+from skyfacet.state.scrub import scrub
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import checksum
 from tests.faults.data import POINTING
@@ -46,6 +48,7 @@ from tests.simulation.chains import errors_of_pass
 from tests.simulation.cluster import Cluster
 from tests.simulation.data import ANTENNAS, CONTENTS, DUMPS, REFERENCE, SHAPE, Observation
 from tests.simulation.judge import Judge, require
+from tests.simulation.transfers import Transfers
 
 T = TypeVar("T")
 
@@ -87,6 +90,7 @@ class User:
         self._name, self._cluster, self._judge, self._counts = name, cluster, judge, counts
         self._random = random.Random(cluster.world.random.random())
         self._numbers = count()
+        self._transfers = Transfers(cluster, counts)
 
     def work(self) -> None:
         while not self.leaving:
@@ -108,6 +112,7 @@ class User:
                 for each in runs:
                     each.add_done_callback(self._report_failure)
         self._check_observation()
+        self._scrub()
         self._ask(lambda api: api.deletion.delete_observation(self._observation, id, CLUSTER))
         self._ask(lambda api: api.deletion.delete_model(self._model, CLUSTER))
         self._ask(lambda api: api.deletion.delete_model(self._spectral_model, CLUSTER))
@@ -140,8 +145,9 @@ class User:
 
         def send(indices: list[int]) -> None:
             bodies = [b"".join(encode_chunk(self._chunks[index])) for index in indices]
-            self._ask(
-                lambda api: api.observations.accept_several(name, indices, b"".join(bodies), id)
+            self._transfers.upload(
+                b"".join(bodies),
+                lambda api, body: api.observations.accept_several(name, indices, body, id),
             )
             for body in bodies:
                 self._judge.require_stored(body)
@@ -155,12 +161,27 @@ class User:
     def _check_observation(self) -> None:
         def read_back(index: int) -> bool:
             name, sent = self._observation, self._chunks[index]
-            found = self._ask(lambda api: api.source(api.observations.get(name)).encoded(index))
-            return b"".join(found) == b"".join(encode_chunk(sent))
+            found = self._transfers.download(
+                lambda api: b"".join(api.source(api.observations.get(name)).encoded(index))
+            )
+            return found == b"".join(encode_chunk(sent))
 
         with ThreadPoolExecutor(8) as threads:
             intact = all(threads.map(read_back, range(len(self._chunks))))
         require(intact, 4, f"A chunk of {self._observation} has changed.")
+
+    def _scrub(self) -> None:
+        """Scrub everybody's data, while the others go on ingesting, running and deleting."""
+
+        def problems(api: Context) -> list[str]:
+            found: list[str] = []
+            scrub(api.catalog, api.store, read_all=False, report=found.append)
+            return found
+
+        with suppress(UnavailableError):
+            found = self._cluster.request(problems)
+            require(not found, 4, f"A scrub found damage: {found}")
+            self._counts["scrubs"] += 1
 
     def _upload_model(self) -> None:
         id, data, side = self._model, self._data.model.tobytes(), SHAPE.pixels

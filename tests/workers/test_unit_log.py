@@ -120,3 +120,23 @@ def test_images_that_straddle_the_staging_buffer_come_back_whole(log, writer, un
         assert log.add(attempt, unit, 100.0)
         settle(writer)
         assert all(map(np.array_equal, log.cut(attempt, [0], 0).contributions, fresh.contributions))
+
+
+def test_only_the_rows_under_the_facets_are_read(log, writer, unit, monkeypatch):
+    monkeypatch.setattr(unit_log, "BLOCK_BYTES", 1000)
+    read, sizes = unit_log.LogSegment.read_into, []
+
+    def counted(segment, buffer, offset):
+        sizes.append(len(buffer))
+        read(segment, buffer, offset)
+
+    monkeypatch.setattr(unit_log.LogSegment, "read_into", counted)
+    log.add(5, unit, 1.0)
+    settle(writer)
+    last = unit.layout.facet_count - 1
+    for facets in [last, 0], *([facet] for facet in range(last + 1)):
+        sizes.clear()
+        fresh = extract_contributions(unit, unit.images.__getitem__, facets, 0)
+        assert all(map(np.array_equal, log.cut(5, facets, 0).contributions, fresh.contributions))
+        whole = sum(image.nbytes for image in unit.images[: len(fresh.subgrids)])
+        assert sum(sizes) == whole if len(facets) > 1 else sum(sizes) < 0.8 * whole
