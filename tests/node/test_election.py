@@ -214,6 +214,14 @@ def test_standbys_have_redis_and_have_joined_and_are_not_changed_needlessly():
     assert choose_standbys(("a", "gone"), heirs, Leader(7, "d", "")) == ("a", "c")
 
 
+def test_a_node_that_has_just_come_back_fills_a_spare_place_and_displaces_nobody():
+    leader, ready = Leader(7, "a", ""), [node(name, 7, has_redis=True) for name in "bc"]
+    silent, barred = node("w", 6, has_redis=True), node("x", 7, has_redis=True, may_lead=False)
+    for back in node("y", 0, has_redis=True), node("y", 7, has_redis=True, reaches_store=False):
+        assert choose_standbys((), [back, silent, barred], leader) == ("y",)
+        assert choose_standbys(("y",), [back, *ready], leader) == ("b", "c")
+
+
 def node(name: str, epoch: int, **fields: bool) -> Node:
     return Node(name, "host", 1, 1, 1, 1, None, 0.0, epoch, **fields)
 

@@ -212,9 +212,17 @@ def choose_standbys(
     """Return the nodes that are to replicate the head's state, keeping the `present` ones.
 
     Nodes with no workers come first, and then the last by name, which are the last to get facets.
+
+    A node that has just come back fills a spare place at once. It needs several seconds to join
+    Ray and to reach the store again, and can copy the state meanwhile.
     """
-    able = [n for n in heirs if n.has_redis and n.epoch == leader.epoch and n.name != leader.node]
-    able.sort(key=lambda node: (node.name in present, not node.cores, node.name), reverse=True)
+
+    def rank(node: Node) -> tuple[bool, bool, bool, str]:
+        is_ready = node.epoch == leader.epoch and node.reaches_store
+        return is_ready, node.name in present, not node.cores, node.name
+
+    others = (n for n in heirs if n.may_lead and n.has_redis and n.name != leader.node)
+    able = sorted((n for n in others if n.epoch in (0, leader.epoch)), key=rank, reverse=True)
     return tuple(sorted(node.name for node in able[:STANDBYS]))
 
 

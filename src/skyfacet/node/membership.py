@@ -32,7 +32,7 @@ from skyfacet.node.election import (
 )
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
-from skyfacet.state.drains import DRAINS, all_drains, possible_next_leaders
+from skyfacet.state.drains import DRAINS, all_drains
 from skyfacet.state.identity import IdentifiedStore, WrongStoreError
 from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
 from skyfacet.state.records import (
@@ -235,7 +235,8 @@ class Membership:
             self._outdone = should_give_way(node, term.leader.epoch, live, condition.failing)
             # A state on which no coordinator has run yet may be why none can, so it is not copied.
             proven = condition.holds_epoch == term.leader.epoch
-            able = possible_next_leaders(live, all_drains(self._catalog)) if proven else []
+            drained = all_drains(self._catalog)
+            able = [each for each in live if each.name not in drained] if proven else []
             chosen = choose_standbys(self._standbys[1], able, term.leader)
             self._standbys = term.leader.epoch, chosen
 
