@@ -23,7 +23,7 @@ BY_KIND = "requests", "replies", "nothing"
 """What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
-"""The nth request of one kind fails with a chance of this over n + 8."""
+"""The first request of a kind always fails, and the nth with a chance of this over n + 8."""
 
 
 class Faults:
@@ -228,7 +228,8 @@ class Faults:
             return False
         kind = re.sub(r"\d", "", sender.name), verb, *sorted(set(map(self._kind_of_key, keys)))
         self._requests[kind] += 1
-        if self._random.random() >= RARE_REQUEST_ODDS / (self._requests[kind] + 8):
+        nth = self._requests[kind]
+        if nth > 1 and self._random.random() >= RARE_REQUEST_ODDS / (nth + 8):
             return False
         self._counts["further requests failed, chosen by kind"] += 1
         self._world.record(f"FAULT in a request: {' '.join(kind)}")

@@ -90,6 +90,7 @@ class User:
         self._name, self._cluster, self._judge, self._counts = name, cluster, judge, counts
         self._random = random.Random(cluster.world.random.random())
         self._numbers = count()
+        self._has_awaited_sweep = False
         self._transfers = Transfers(cluster, counts)
 
     def work(self) -> None:
@@ -271,6 +272,10 @@ class User:
             self._counts[f"runs checked: {kind}"] += 1
             problems = self._ask(lambda api: api.runs.verify(api.runs.get(id)))
             require(not problems, 2, f"Run {id} does not verify: {problems}")
+        if not self._has_awaited_sweep and status.state == "complete" and not predicts:
+            self._has_awaited_sweep = True
+            while id in self._ask(lambda api: api.runs.unswept()):
+                time.sleep(2)
         time.sleep(self._random.choice([0, 0, 12]))  # sometimes long enough for it to be swept
         self._ask(lambda api: api.deletion.delete_run(id, CLUSTER))
 
