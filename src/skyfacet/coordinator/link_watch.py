@@ -31,18 +31,18 @@ class Caller(Protocol):
 
 async def probe_is_slow(call: Caller, host: Worker, peers: Sequence[Worker]) -> bool:
     """Return whether small exchanges with a facet worker are slow for two of its peers in turn."""
+    size, limit = links.PROBE_BYTES, links.SUSPECT_SECONDS
     for peer in peers[:2]:
-        probe = [host.name], links.PROBE_BYTES, links.SUSPECT_SECONDS
-        [seconds] = await call(peer, CEILING, WorkerActor.time_exchanges, *probe)
-        if seconds < links.SUSPECT_SECONDS:
+        [seconds] = await call(peer, CEILING, WorkerActor.time_exchanges, [host.name], size, limit)
+        if seconds < limit:
             return False
     return True
 
 
 async def time_exchanges(call: Caller, peer: Worker, *others: Worker) -> list[float]:
     """Have `peer` time an exchange of the full payload with each of the `others` at once."""
-    exchanges = [each.name for each in others], links.PAYLOAD_BYTES, links.LONGEST_SECONDS
-    return await call(peer, CEILING, WorkerActor.time_exchanges, *exchanges)
+    names, size = [each.name for each in others], links.PAYLOAD_BYTES
+    return await call(peer, CEILING, WorkerActor.time_exchanges, names, size, links.LONGEST_SECONDS)
 
 
 async def examine(
