@@ -57,11 +57,15 @@ class HedgedRequest(Generic[Route, T]):
         return bool(self._answers) or final or not self._running
 
     def _attempt(self, route: Route) -> None:
-        answers, errors = [], []
+        answers, errors = [], list[Exception]()
         try:
             answers.append(self._request(route))
+        except SkyfacetError as error:
+            # Its traceback, or that of its cause, would tie the request's bytes in a cycle.
+            error.__cause__ = error.__context__ = None
+            errors.append(error.with_traceback(None))
         except Exception as error:
-            errors.append(error.with_traceback(None) if isinstance(error, SkyfacetError) else error)
+            errors.append(error)
         with self._changed:
             self._answers += answers
             self._errors += errors

@@ -167,3 +167,19 @@ def test_a_reader_says_how_much_it_could_not_keep(tmp_path: Path) -> None:
         store.put(key := f"observations/a/chunks/{name}", data)
         reader(store, key, 0, [(len(data), checksum(data))])
         assert reader.take_counts()["uncached_bytes"] == uncached
+
+
+def test_room_is_taken_in_lots_and_what_is_left_is_given_back(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def ledger() -> int:
+        with disk._locked_size_ledger() as sizes:
+            return sum(sizes.values())
+
+    timers, disk = [], CacheFolder(tmp_path, 2**33)
+    monkeypatch.setattr(threading.Timer, "start", lambda timer: timers.append(timer))
+    assert [hits(disk, 10), hits(disk, 10)] == [0, 10]
+    [timer] = timers
+    assert ledger() > held(tmp_path) == 10 * ON_DISK
+    timer.function(*timer.args)
+    assert ledger() == held(tmp_path)

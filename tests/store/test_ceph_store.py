@@ -111,6 +111,38 @@ def test_stripes_go_where_the_writer_means_them_to(ceph, monkeypatch):
         assert {place["acting_primary"] for place in places} == primaries
 
 
+def test_reads_come_from_the_copy_on_the_readers_machine(ceph, monkeypatch):
+    """The OSDs themselves are asked how many bytes they have served."""
+    wait_until(lambda: (groups := published_table(ceph).groups) and all(groups))
+    monkeypatch.setattr(ceph_placement, "_is_local", ceph.site.osds[1].__eq__)
+    store, size, count = plain_store(ceph), 100_000, 30
+    for number in range(count):
+        store.put(f"near{number}", bytes(size))
+    for number in range(1000):  # a copy serves an object only once later writes show it is settled
+        store.put(f"later{number}", bytes(5000))
+
+    def served() -> int:
+        return ceph.admin.osd(ceph.number_of(ceph.osds[1]), "perf dump")["osd"]["op_r_out_bytes"]
+
+    before = served()
+    for number in range(count):
+        store.get(f"near{number}")
+    assert served() - before > 0.8 * count * size
+
+
+def test_a_remembered_index_entry_outlasts_neither_a_delete_nor_its_time(ceph, monkeypatch):
+    reader, writer = plain_store(ceph, "remembered"), plain_store(ceph, "remembered")
+    writer.put("object", b"rotten" * 1000)
+    assert reader.get("object", 5, 1) == b"otten"
+    writer.delete("object")
+    with pytest.raises(NotFoundError):
+        reader.get("object", 5, 1)
+    monkeypatch.setattr(backend, "ENTRY_SECONDS", 0)
+    for data in (b"rotten", b"mended"):
+        writer.put("object", data * 1000)
+        assert reader.get("object", 5, 1) == data[1:]
+
+
 def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):
     monkeypatch.setattr(ceph_placement, "_is_local", "0".__eq__)
     osds = {number: Osd(f"host{number}", str(number), number == 5) for number in range(6)}

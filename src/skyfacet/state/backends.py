@@ -23,6 +23,8 @@ def open_store(
         ceph://monitor:port[,more]/pool[/prefix]?keyring=FILE[&user=NAME]
         s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]]
 
+    Without `cache_puts` it is opened for a gridder, which writes much and reads none of it back. A
+    folder then writes past the page cache, and a remote store does not send a large put twice.
     With `local_writes`, Ceph keeps the first copy of what is put on this machine, if it can.
     A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.
     """
@@ -33,7 +35,7 @@ def open_store(
 
         return DirectoryStore(Path(rest or url), create, cache_puts)
     if scheme == "ceph":
-        return _open_ceph(url, local_writes or not cache_puts)
+        return _open_ceph(url, local_writes or not cache_puts, cache_puts)
     if scheme == "s3":
         from skyfacet.store.s3 import S3Store
 
@@ -44,14 +46,14 @@ def open_store(
         usable = all(endpoint.startswith(("http://", "https://")) for endpoint in endpoints)
         if parts.netloc and usable and not options:
             store = S3Store(parts.netloc, parts.path.strip("/"), endpoints, ca=ca)
-            return HedgedStore(store, store.alternative())
+            return HedgedStore(store, store.alternative(), hedges_large_puts=cache_puts)
     raise BadInputError(
         "Give the store as a folder, as ceph://host:port/pool?keyring=FILE or as "
         f"s3://bucket/prefix?endpoint=http://host:port, not {url!r}."
     )
 
 
-def _open_ceph(url: str, local_writes: bool) -> Store:
+def _open_ceph(url: str, local_writes: bool, hedges_large_puts: bool) -> Store:
     from skyfacet.store.ceph import CephStore
 
     place, _, query = url.removeprefix("ceph://").partition("?")
@@ -64,7 +66,7 @@ def _open_ceph(url: str, local_writes: bool) -> Store:
         )
     keyring = _require_readable(options["keyring"])
     store = CephStore(monitors, pool, prefix.strip("/"), options["user"], keyring, local_writes)
-    return HedgedStore(store, store.alternative())
+    return HedgedStore(store, store.alternative(), hedges_large_puts)
 
 
 def open_catalog(url: str) -> Catalog:

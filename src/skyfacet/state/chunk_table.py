@@ -10,6 +10,7 @@ A unit takes a few chunks from every dump, and so from hundreds of pages. Readin
 whole would cost a good part of what reading the chunks does.
 """
 
+import threading
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
@@ -38,7 +39,7 @@ LONGEST_BASELINE = 1e12
 overflow."""
 
 _CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
-_BLOCK_ROWS = 128  # locations that are read at once
+_BLOCK_ROWS = 512  # locations that are read at once
 _CACHED_BLOCKS = 64
 
 
@@ -134,6 +135,8 @@ class ChunkTable:
         self._block = lru_cache(_CACHED_BLOCKS)(
             lambda page, first: _read_locations(store, page, first, _BLOCK_ROWS)
         )
+        # Threads that want the same block at once wait for one of them to read it.
+        self._lock_of_block = lru_cache(_CACHED_BLOCKS)(lambda _: threading.Lock())
 
     def location(self, index: int) -> np.void:
         """Return where a chunk is stored, as a `LOCATION` record."""
@@ -142,7 +145,9 @@ class ChunkTable:
         number, row = divmod(int(index), PAGE_ROWS)
         page, within = self._pages[number], row % _BLOCK_ROWS
         try:
-            return _checked_location(self._block(page, row - within)[within], page, int(index))
+            with self._lock_of_block(int(index) // _BLOCK_ROWS):
+                block = self._block(page, row - within)
+            return _checked_location(block[within], page, int(index))
         except DamagedError:
             self._block.cache_clear()  # the page may yet be restored
             raise

@@ -54,6 +54,7 @@ PATIENCE_SECONDS, SLOWEST_DISK = 0.5, 2e7
 REST_SECONDS = 2.0
 """The disk is left alone for so long after it has failed, or has finished an overdue request."""
 
+_LOT_BYTES, _LOT_SECONDS = 64 << 20, 2.0
 _BLOCK = mmap.PAGESIZE
 _COPY_BYTES = 1 << 20
 _BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -191,12 +192,17 @@ class CacheFolder:
     A ledger holds each group's bytes, and is raised under a lock before an entry is written. A
     process that is killed can therefore leave it too high, but never too low. Nothing is synced,
     so the files are counted again after a reboot, as they are if the ledger is lost or damaged.
+
+    Taking that lock for every entry would keep all of a node's readers in one queue. So a process
+    takes room in lots, and after a moment gives back what it has not used.
     """
 
     def __init__(self, root: Path, limit: int | None) -> None:
         """Use at most `limit` bytes under `root`, or by default a share of its disk."""
         self._root, self._limit = root, limit
         self._marked: dict[str, float] = {}  # when this process last marked each group as in use
+        self._unused, self._unused_lock = Counter[str](), threading.Lock()  # of its lots, by group
+        self._lot = _LOT_BYTES if limit is None else min(_LOT_BYTES, limit >> 27 << 20)
 
     def read(self, group: str, name: str, size: int) -> memoryview | None:
         try:
@@ -216,7 +222,7 @@ class CacheFolder:
         self._make_private_root()
         with suppress(FileNotFoundError):  # a damaged entry is replaced in the room that it has
             size = max(size - path.stat().st_size, 0)
-        if not self._reserve(group, size):
+        if not self._take_room(group, size):
             return False
         temporary = path.with_suffix(f".{secrets.token_hex(8)}")
         try:
@@ -237,20 +243,45 @@ class CacheFolder:
         if status.st_mode & 0o077:
             self._root.chmod(0o700)
 
-    def _reserve(self, group: str, size: int) -> bool:
-        """Enter `size` more bytes in the ledger, if there is room or room can be made."""
+    def _take_room(self, group: str, size: int) -> bool:
+        """Take room for an entry from this process's lot, or else from the ledger."""
+        with self._unused_lock:
+            if 0 < size <= self._unused[group]:
+                self._unused[group] -= size
+                return True
+            if (extra := self._reserve(group, size, self._lot)) is None:
+                return False
+            if extra:
+                self._unused[group] += extra
+                timer = threading.Timer(_LOT_SECONDS, self._return_room, [group])
+                timer.daemon = True
+                timer.start()
+            return True
+
+    def _return_room(self, group: str) -> None:
+        with self._unused_lock, suppress(OSError):
+            if unused := self._unused.pop(group, 0):
+                self._reserve(group, -unused)
+
+    def _reserve(self, group: str, size: int, extra: int = 0) -> int | None:
+        """Enter `size` more bytes in the ledger, and `extra` too if there is room to spare.
+
+        Returns the extra bytes that were entered, or None if no room can be made even for `size`.
+        """
         with self._locked_size_ledger() as sizes:
             while size > 0 and not self._fits(sum(sizes.values()), size):
                 used = {other: self._last_used(other) for other in sizes if other != group}
                 oldest = min(used, key=used.__getitem__, default=None)
                 if oldest is None or time.time() - used[oldest] < IN_USE_SECONDS:
-                    return False
+                    return None
                 with suppress(FileNotFoundError):
                     shutil.rmtree(self._root / oldest)
                 del sizes[oldest]
             (self._root / group).mkdir(0o700, exist_ok=True)
-            sizes[group] = max(sizes.get(group, 0) + size, 0)
-            return True
+            if extra and not self._fits(sum(sizes.values()), size + 2 * extra):
+                extra = 0
+            sizes[group] = max(sizes.get(group, 0) + size + extra, 0)
+            return extra
 
     def _fits(self, held: int, size: int) -> bool:
         _, used, free = shutil.disk_usage(self._root)

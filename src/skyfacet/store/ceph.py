@@ -49,6 +49,10 @@ SHARDS = 256
 TIMEOUT_SECONDS = 20.0
 """The timeout of one request to Ceph. It outlasts the loss of a machine that leads the monitors."""
 
+ENTRY_SECONDS, MAX_REMEMBERED_ENTRIES = 10.0, 4096
+"""An index entry is remembered for so long, for reads within its object. It is not kept for longer
+because a damaged object is mended by putting it again, which changes the entry."""
+
 CLIENT_SETTINGS = {
     # Leave a silent monitor quickly, or the news that an OSD is down arrives late.
     "mon_client_ping_interval": "1",
@@ -98,9 +102,17 @@ def index_pool(pool: str) -> str:
     return f"{pool}-index"
 
 
-def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -> Connection:
-    """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`."""
+def connect(
+    monitors: Sequence[str], user: str, keyring: Path, seconds: float, host: str = ""
+) -> Connection:
+    """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`.
+
+    `host` is this machine's name in Ceph's map, without which no copy is nearer than another. The
+    library accepts a change of it later on, but ignores it.
+    """
     settings = {"mon_host": mon_host(monitors), "keyring": str(keyring)}
+    if host:
+        settings["crush_location"] = f"host={host}"
     return Connection(user, seconds, CLIENT_SETTINGS | settings)
 
 
@@ -124,8 +136,8 @@ class _Session:
     A process has one for each cluster, as it costs threads.
     """
 
-    def __init__(self, connection: Connection, pool: str) -> None:
-        self.connection = connection
+    def __init__(self, connection: Connection, pool: str, host: str = "") -> None:
+        self.connection, self.host = connection, host
         self.index, self.data = connection.pool(index_pool(pool)), connection.pool(pool)
 
 
@@ -160,6 +172,7 @@ class CephStore:
         self._connecting = threading.Lock()
         self._placement, self._placement_expires = ObjectNameChooser(Table(), local_writes), 0.0
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
+        self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
         self._is_alternative = False
 
     def alternative(self) -> Self:
@@ -182,22 +195,23 @@ class CephStore:
                 )
             else:
                 self._put_stripes(session, key, views, size)
+        self._entries.pop(key, None)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         name = self._prefix + check_key(key)
-        # Only the primary is believed when it says that something is absent.
-        first = (
-            (ReplicaChoice.ANY, ReplicaChoice.ANY)
-            if self._is_alternative
-            else (ReplicaChoice.PRIMARY, ReplicaChoice.NEAREST)
-        )
+        first = ReplicaChoice.ANY if self._is_alternative else ReplicaChoice.NEAREST
         with self._session() as session:
-            for index_copy, data_copy in (first, (ReplicaChoice.PRIMARY, ReplicaChoice.PRIMARY)):
-                if value := session.index.entry(_shard(name), name, index_copy):
+            self._current_placement(session)  # which shows what is nearest
+            entry, expires = self._entries.get(name, (None, 0.0))
+            if entry and 0 < start < entry.size and length != 0 and time.monotonic() < expires:
+                with suppress(FileNotFoundError):
+                    return _read(session, name, entry, length, start, first)
+            # Only the primary is believed when it says that something is absent.
+            for replica in (first, ReplicaChoice.PRIMARY):
+                if value := session.index.entry(_shard(name), name, replica):
+                    self._remember(name, entry := _decode(value))
                     with suppress(FileNotFoundError):
-                        return self._read(session, name, _decode(value), length, start, data_copy)
-                elif index_copy is ReplicaChoice.PRIMARY:
-                    break
+                        return _read(session, name, entry, length, start, replica)
         raise NotFoundError(f"The store has no object {key}.")
 
     def keys(self, prefix: str) -> Iterator[str]:
@@ -215,6 +229,7 @@ class CephStore:
     def delete(self, key: str) -> None:
         key = self._prefix + check_key(key)
         with self._session() as session:
+            self._entries.pop(key, None)
             found = session.index.entries(_shard(key), f"{key}#")
             uploads = {name: _decode(value) for name, value in found.items()}
             cancelled = {
@@ -265,33 +280,11 @@ class CephStore:
                 _delete_superseded_uploads(session, key, {record: entry})
             raise
 
-    def _read(
-        self,
-        session: _Session,
-        key: str,
-        entry: _IndexEntry,
-        length: int | None,
-        start: int,
-        by: ReplicaChoice,
-    ) -> memoryview:
-        if not entry.numbers:
-            return memoryview(entry.inline)[start:][:length]
-        stop = entry.size if length is None else min(entry.size, start + length)
-        out, names = np.empty(max(stop - start, 0), np.uint8).data, entry.stripes(key)
-        if not out:
-            return out
-        self._current_placement(session)  # which tells the library what is nearest
-
-        def read(number: int) -> bool:
-            base = number * entry.stripe_bytes
-            low, high = max(start, base), min(stop, base + entry.stripe_bytes)
-            piece = out[low - start : high - start]
-            return session.data.read_into(names[number], low - base, piece, by) == len(piece)
-
-        numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
-        if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):
-            raise FileNotFoundError
-        return out
+    def _remember(self, key: str, entry: _IndexEntry) -> None:
+        if len(self._entries) >= MAX_REMEMBERED_ENTRIES:
+            self._entries.clear()
+        if entry.numbers:  # whose stripes show whether the object has been deleted since
+            self._entries[key] = entry, time.monotonic() + ENTRY_SECONDS
 
     def _current_placement(self, session: _Session) -> ObjectNameChooser:
         """Return the cached map of where Ceph places objects, refreshing it when it expires.
@@ -305,10 +298,18 @@ class CephStore:
                 placement = ObjectNameChooser(
                     msgspec.msgpack.decode(value, type=Table), self._local_writes
                 )
-                if placement.host and placement.host != self._placement.host:
-                    session.connection.configure("crush_location", f"host={placement.host}")
                 self._placement = placement
+                if placement.host and placement.host != session.host:
+                    self._connect_from(placement.host, session)
         return self._placement
+
+    def _connect_from(self, host: str, old: _Session) -> None:
+        """Replace the session by one that knows which machine it is on."""
+        pid = os.getpid()
+        new = _Session(connect(*self._cluster, host), self._pool, host)
+        _connections[pid, self._cluster] = new.connection
+        _sessions[pid, self._cluster, self._pool] = new
+        old.connection.close_when_unused()
 
     @contextmanager
     def _session(self) -> Iterator[_Session]:
@@ -338,6 +339,33 @@ class CephStore:
             return _sessions[*cluster, self._pool]
         finally:
             self._connecting.release()
+
+
+def _read(
+    session: _Session,
+    key: str,
+    entry: _IndexEntry,
+    length: int | None,
+    start: int,
+    by: ReplicaChoice,
+) -> memoryview:
+    if not entry.numbers:
+        return memoryview(entry.inline)[start:][:length]
+    stop = entry.size if length is None else min(entry.size, start + length)
+    out, names = np.empty(max(stop - start, 0), np.uint8).data, entry.stripes(key)
+    if not out:
+        return out
+
+    def read(number: int) -> bool:
+        base = number * entry.stripe_bytes
+        low, high = max(start, base), min(stop, base + entry.stripe_bytes)
+        piece = out[low - start : high - start]
+        return session.data.read_into(names[number], low - base, piece, by) == len(piece)
+
+    numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
+    if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):
+        raise FileNotFoundError
+    return out
 
 
 def _delete_superseded_uploads(

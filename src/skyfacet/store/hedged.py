@@ -76,8 +76,14 @@ class HedgedStore:
 
     remote = True
 
-    def __init__(self, store: Store, alternative: Store) -> None:
+    def __init__(self, store: Store, alternative: Store, hedges_large_puts: bool = True) -> None:
+        """Take the two routes.
+
+        A writer that keeps the network full should do without `hedges_large_puts`. Its puts are
+        late because of its own queue, which second attempts only lengthen, and each needs a copy.
+        """
         self._routes = store, alternative
+        self._largest_hedged_put = MAX_HEDGED_BYTES if hedges_large_puts else _LARGE_BYTES
         self._reads, self._writes = _TypicalRequestTime(), _TypicalRequestTime()
         self._lock = threading.Lock()
         self._spare_bytes = self._spare_requests = 0
@@ -86,7 +92,7 @@ class HedgedStore:
 
     def put(self, key: str, *parts: Bytes) -> None:
         size = sum(memoryview(part).nbytes for part in parts)
-        if size > MAX_HEDGED_BYTES:
+        if size > self._largest_hedged_put:
             return self._routes[0].put(key, *parts)
         data = b"".join(parts)  # the caller may reuse its memory while the loser still runs
         with self._writes.timing(size) as expected:

@@ -10,6 +10,8 @@ import ctypes
 import errno
 import json
 import os
+import threading
+import weakref
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_uint8, c_uint64, c_void_p
@@ -40,6 +42,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "osd_command": (c_int, [_HANDLE, c_int, *_COMMAND]),
     "buffer_free": (None, [_HANDLE]),
     "ioctx_create": (c_int, [_HANDLE, _TEXT, _OUT]),
+    "ioctx_destroy": (None, [_HANDLE]),
     "create_read_op": (_HANDLE, []),
     "release_read_op": (None, [_HANDLE]),
     "read_op_operate": (c_int, [_HANDLE, _HANDLE, _TEXT, c_int]),
@@ -72,31 +75,37 @@ class ReplicaChoice(IntEnum):
 
 
 class Connection:
-    """A session with a Ceph cluster, which lasts as long as the process. Threads may share one."""
+    """A session with a Ceph cluster, which threads may share.
+
+    It lasts as long as the process, unless it is told to `close_when_unused`.
+    """
 
     def __init__(self, user: str, seconds: float, settings: Mapping[str, str]) -> None:
         """Connect as `client.USER`. No call takes longer than `seconds`.
 
         `settings` are Ceph's options, and must include `mon_host` and a `keyring`.
         """
-        self._handle = c_void_p()
+        self._handle, self._pools, self._closing = c_void_p(), list[c_void_p](), threading.Lock()
         _check(_library().rados_create(byref(self._handle), user.encode()))
         deadlines = "client_mount_timeout", "rados_mon_op_timeout", "rados_osd_op_timeout"
         try:
             for name, value in {**dict.fromkeys(deadlines, f"{seconds:.0f}"), **settings}.items():
-                self.configure(name, value)
+                _check(_library().rados_conf_set(self._handle, name.encode(), value.encode()), name)
             _check(_library().rados_connect(self._handle))
         except OSError:
             _library().rados_shutdown(self._handle)
             raise
 
-    def configure(self, name: str, value: str) -> None:
-        _check(_library().rados_conf_set(self._handle, name.encode(), value.encode()), name)
+    def close_when_unused(self) -> None:
+        """End the session once nothing refers to it, or to any of its pools."""
+        if self._closing.acquire(blocking=False):
+            weakref.finalize(self, _close, os.getpid(), self._handle, self._pools).atexit = False
 
     def pool(self, name: str) -> "Pool":
         handle = c_void_p()
         _check(_library().rados_ioctx_create(self._handle, name.encode(), byref(handle)), name)
-        return Pool(handle)
+        self._pools.append(handle)
+        return Pool(handle, self)
 
     def monitor_command(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
         """Send a command to Ceph's monitors. Return its decoded JSON, or else its bytes."""
@@ -134,8 +143,8 @@ class Pool:
     Each has bytes, and in a replicated pool also a sorted map (its omap).
     """
 
-    def __init__(self, handle: c_void_p) -> None:
-        self._handle = handle
+    def __init__(self, handle: c_void_p, connection: Connection) -> None:
+        self._handle, self._connection = handle, connection  # which must outlive the handle
 
     def write(self, name: str, data: memoryview) -> None:
         """Replace the object's bytes atomically. They are on every copy's disk on return."""
@@ -246,6 +255,13 @@ class Pool:
             _check(library.rados_write_op_operate(operation, *target, None, _FULL_TRY))
         finally:
             library.rados_release_write_op(operation)
+
+
+def _close(pid: int, connection: c_void_p, pools: list[c_void_p]) -> None:
+    if pid == os.getpid():  # a forked child has none of the library's threads
+        for pool in pools:
+            _library().rados_ioctx_destroy(pool)
+        _library().rados_shutdown(connection)
 
 
 def name_hash(name: str) -> int:

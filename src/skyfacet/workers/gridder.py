@@ -62,6 +62,7 @@ from skyfacet.workers.write_behind import BackgroundWriter, UnitWriter, WrittenC
 
 T = TypeVar("T")
 
+OPEN_THREADS = 24  # coordinates are small, so reading them is all waiting for replies
 READ_THREADS = 8
 WRITE_THREADS = 8
 
@@ -142,12 +143,14 @@ class Gridder(WorkerActor[_State]):
         super().__init__(store, memory)
         self._core, self._restoring = threading.Lock(), threading.Lock()
         self._readers = ThreadPoolExecutor(READ_THREADS, "read")
+        self._openers = ThreadPoolExecutor(OPEN_THREADS, "open") if store.remote else self._readers
         self._ahead = ChunkPrefetcher(self._readers, IO_BYTES)
         writers = ThreadPoolExecutor(WRITE_THREADS, "write")
-        self._behind = BackgroundWriter(self._store, writers, IO_BYTES)
+        room = IO_BYTES // 2 if store.remote else IO_BYTES  # its library copies what is put
+        self._behind = BackgroundWriter(self._store, writers, room)
         self._reserve = GridderMemoryReserve(memory)
         disk = node_disk() if store.remote else None
-        self._chunk_cache = ChunkCache(disk, READ_THREADS) if disk else None
+        self._chunk_cache = ChunkCache(disk, READ_THREADS + OPEN_THREADS) if disk else None
         self._log_writer = ThreadPoolExecutor(1, "log")
         self._tidy_soon()
 
@@ -222,8 +225,8 @@ class Gridder(WorkerActor[_State]):
 
     def _open_chunks(self, source: ChunkSource, chunks: list[ChunkOrPart]) -> list[OpenChunk]:
         """Read a unit's coordinates, several at once unless the first and last are in memory."""
-        if len(chunks) < 3:
-            return list(self._readers.map(source.open_member, chunks))
+        if len(chunks) < 3 or self._store.remote:
+            return list(self._openers.map(source.open_member, chunks))
         first, last = self._readers.map(source.open_member, (chunks[0], chunks[-1]))
         each = map if first.is_in_memory() and last.is_in_memory() else self._readers.map
         return [first, *each(source.open_member, chunks[1:-1]), last]
