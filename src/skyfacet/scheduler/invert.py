@@ -350,7 +350,7 @@ class InvertSchedule(Schedule):
 
     def _retire(self, incarnation: FacetIncarnation) -> None:
         self.facets.finish(incarnation.facet)
-        self.actions.append(DropFacetOrder(incarnation))
+        self.actions.append(DropFacetOrder(incarnation, keep_result=True))
 
     def _finish_if_whole(self, incarnation: FacetIncarnation) -> None:
         if self._is_whole(incarnation.facet) and incarnation.facet not in self.tiles:

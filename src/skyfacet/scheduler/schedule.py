@@ -69,6 +69,7 @@ class DropFacetOrder:
     """An order to free a facet from a worker's memory."""
 
     incarnation: FacetIncarnation
+    keep_result: bool = False  # of a finished facet, for a later coordinator
 
 
 @dataclass(frozen=True)

@@ -83,6 +83,9 @@ class _State:
     stays: dict[FacetIncarnation, threading.Lock] = field(default_factory=dict)
     """The facets that are resident or being loaded, each with a lock that its loader holds."""
     facets: dict[FacetIncarnation, ResidentFacet] = field(default_factory=dict)
+    results: dict[FacetIncarnation, tuple[Any, Tally]] = field(default_factory=dict)
+    """What finished facets have written. The catalog names none of it until all have finished, so
+    without this a new coordinator would have to make them again."""
     models: dict[FacetIncarnation, list[ModelTerm]] = field(default_factory=dict)
     surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
     outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
@@ -127,14 +130,16 @@ class FacetWorker(WorkerActor[_State]):
         return state
 
     def _holding(self, job: str, state: _State) -> WorkerHoldings:
-        return WorkerHoldings(job, tuple(state.stays))
+        return WorkerHoldings(job, tuple(state.stays | state.results))
 
     def _facet(self, job: Job, incarnation: FacetIncarnation) -> WorkerFacet:
         return WorkerFacet(self._store, job, incarnation.facet, self._cache, self._spread)
 
     @served_by_thread_pool("control")
-    def drop(self, job: str, incarnation: FacetIncarnation) -> None:
+    def drop(self, job: str, incarnation: FacetIncarnation, keep_result: bool = False) -> None:
         if state := self._jobs.get(job):
+            if not keep_result:
+                state.results.pop(incarnation, None)
             state.stays.pop(incarnation, None)
             state.facets.pop(incarnation, None)
             state.models.pop(incarnation, None)
@@ -180,9 +185,12 @@ class FacetWorker(WorkerActor[_State]):
     ) -> NDArray[np.bool_]:
         """Load a facet into memory, empty or from a checkpoint. Returns the units in its ledger.
 
-        A facet that an earlier coordinator made resident is kept as it is.
+        A facet that an earlier coordinator made resident is kept as it is, and one that it had
+        finished needs no memory.
         """
         state = self._open(job)
+        if incarnation in state.results:
+            return np.ones(job.unit_count, bool)
         replaced = job.run, incarnation.facet, job.operation.CACHED_AS
         self._cache.give_up(lambda cache_key: cache_key[:3] == replaced)
         with state.stays.setdefault(incarnation, threading.Lock()):
@@ -220,7 +228,10 @@ class FacetWorker(WorkerActor[_State]):
         return _resident(self._state(job).facets, incarnation).snapshot().save()
 
     def finish(self, job: str, incarnation: FacetIncarnation) -> tuple[Any, Tally]:
-        return _resident(self._state(job).facets, incarnation).finish()
+        state = self._state(job)
+        if (result := state.results.get(incarnation)) is None:
+            result = state.results[incarnation] = _resident(state.facets, incarnation).finish()
+        return result
 
     def _take(self, state: _State, fence: int, ticket: int, offer: UnitOffer) -> None:
         """Pull a unit's contributions from its gridder, and add them to the offered facets.

@@ -231,8 +231,8 @@ class Pass(ABC, Generic[S, O]):
                     await self._perform_order(DropFacetOrder(incarnation))
                 elif not self.schedule.facets.away:
                     self._feed_all()
-            case DropFacetOrder(incarnation):
-                await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation)
+            case DropFacetOrder(incarnation, keep):
+                await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation, keep)
             case FailRunOrder(reason):
                 causes = (error for text, error in self._missing.items() if reason.endswith(text))
                 raise next(causes, SkyfacetError(reason))
