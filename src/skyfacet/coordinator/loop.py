@@ -481,9 +481,12 @@ class Coordinator:
             others = [demand for id, demand in demands.items() if id != each.job.run]
             with each.contain_errors():
                 self._drainer.vacate(each.schedule, now)
-                each.schedule.move_facets_off_slow_worker(
+                moved = each.schedule.move_facets_off_slow_worker(
                     others, workers, len(fleet.gridders), now, sluggish
                 )
+                for host, reason in moved.items():
+                    about = {"run": each.job.run}
+                    log.warning("Moving the facets of %s: %s", host.name, reason, extra=about)
                 if not fleet.is_facet_worker_starting:
                     usable = workers - sluggish
                     usable -= leader_worker_to_spare(each.schedule.demand(now), usable, self._node)

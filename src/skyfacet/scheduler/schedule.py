@@ -405,15 +405,23 @@ class Schedule(ABC):
         gridders: int,
         now: float,
         sluggish: Collection[Worker] = (),
-    ) -> None:
-        """Move the facets of a worker that is slow or cut off, if the rest have room for them."""
-        hosts = self.facets.by_host()
+    ) -> dict[Worker, str]:
+        """Move the facets of a worker that is slow or cut off, if the rest have room for them.
+
+        Returns each worker whose facets are to move, with the reason.
+        """
+        hosts, moved = self.facets.by_host(), {}
         laggard = self.pace.lagging_worker(list(hosts), gridders, now)
         # Those that take the facets become busier, which must not make them the next to go.
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
         foreseen = sluggish if few and self.fraction_processed < NEARLY_STREAMED else ()
         cut_off = self.cuts.cut_off(hosts, gridders, now)
-        for host in (*cut_off, laggard, *foreseen):
+        suspects = [
+            *((host, "gridders cannot reach it") for host in cut_off),
+            (laggard, "it holds the pass back"),
+            *((host, "its processor or its link is slow") for host in foreseen),
+        ]
+        for host, reason in suspects:
             away = [each for each in self.facets.current.values() if each.facet in self.facets.away]
             # The pass waits for every move, so among many hosts those that are cut off go together.
             joins = host in cut_off and HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
@@ -428,6 +436,8 @@ class Schedule(ABC):
                     self._offences[host] += 1
                     self.cuts.forget(host)
                     self.move_facets_off_workers(hosts[host], now)
+                    moved[host] = reason
+        return moved
 
     def rebalance(
         self, others: Collection[FacetMemoryDemand], workers: set[Worker], now: float
