@@ -14,7 +14,7 @@ from tests.support.clusters import local_cluster
 OPTIONS = {"antennas": 30, "channels": 400, "dumps": 8, "size": 256}
 
 
-def test_a_dense_model_is_stored_in_half_the_bytes_and_read_back_right(
+def test_a_dense_model_is_stored_in_a_third_of_the_bytes_and_read_back_right(
     ceph: Ceph, tmp_path: Path
 ) -> None:
     recipe, url = SimulationRecipe(preset="standin", seed=3, options=OPTIONS), ceph.url_of("packed")
@@ -27,4 +27,4 @@ def test_a_dense_model_is_stored_in_half_the_bytes_and_read_back_right(
         assert client.verify(run.id) == []
         store = open_store(url, create=False)
         stored = sum(len(store.get(key)) for key in store.keys(f"runs/{run.id}/predicted/"))
-        assert 0 < stored < 0.5 * 8 * run.visibilities
+        assert 0 < stored < 0.35 * 8 * run.visibilities

@@ -24,20 +24,37 @@ def predicted(channels: int, sky: tuple, rows: int = 600) -> tuple[np.ndarray, f
 
 @pytest.mark.parametrize("channels", [63, 128, 129, 641])
 @pytest.mark.parametrize("dense", [False, True])
-def test_a_model_s_visibilities_are_halved_within_the_tolerance(channels: int, dense: bool) -> None:
+def test_a_model_s_visibilities_lose_most_of_their_bytes_within_the_tolerance(
+    channels: int, dense: bool
+) -> None:
     rng = np.random.default_rng(0)
     sky = (*rng.integers(IMAGE.size, size=(2, 20)), rng.standard_normal(20)) if dense else CORNER
     values, cycles = predicted(channels, sky)
     packed = packing.pack(values, cycles, 1e-6)
-    assert packed is not None and len(packed) < 0.52 * values.nbytes and len(packed) % 8 == 0
+    assert packed is not None and len(packed) < 0.4 * values.nbytes and len(packed) % 8 == 0
     assert reference.error(packing.unpack(packed.data), values) <= packing.ERROR_SHARE * 1e-6
 
 
-@pytest.mark.parametrize("spoilt", [0, 1e-3, np.nan, np.inf])
-@pytest.mark.filterwarnings("ignore::RuntimeWarning")
-def test_one_sample_that_does_not_fit_leaves_the_chunk_plain(spoilt: float) -> None:
+def has_basis(values: np.ndarray, cycles: float, accuracy: float = 1e-6) -> bool:
+    """Pack a chunk, check it against its tolerance, and tell whether a basis was used."""
+    packed = packing.pack(values, cycles, accuracy)
+    assert packed is not None and len(packed) <= packing.MAX_SHARE * values.nbytes
+    error = reference.error(packing.unpack(packed.data).astype(complex), values.astype(complex))
+    assert error <= packing.ERROR_SHARE * accuracy
+    return bool(packed[:16].view("<u4")[3])
+
+
+@pytest.mark.parametrize("spoilt", [0, 1e-3, 1e6])
+def test_one_sample_that_does_not_fit_rules_the_basis_out(spoilt: float) -> None:
     values, cycles = predicted(200, CORNER)
     values[-1, -1] = spoilt and values[-1, -1] + spoilt
+    assert not has_basis(values, cycles)
+
+
+@pytest.mark.parametrize("spoilt", [np.nan, np.inf, 3.4e38])
+def test_a_sample_that_is_or_could_become_infinite_leaves_the_chunk_plain(spoilt: float) -> None:
+    values, cycles = predicted(200, CORNER)
+    values[-1, -1] = spoilt
     assert packing.pack(values, cycles, 1e-6) is None
 
 
@@ -45,17 +62,29 @@ def test_one_sample_that_does_not_fit_leaves_the_chunk_plain(spoilt: float) -> N
 def test_values_whose_squares_leave_single_precision_are_judged_like_others(scale: float) -> None:
     values, cycles = predicted(200, CORNER)
     values *= np.float32(scale)
-    packed = packing.pack(values, cycles, 1e-6)
-    assert packed is not None
-    assert reference.error(packing.unpack(packed.data), values.astype(complex)) <= 4e-7
+    assert has_basis(values, cycles)
     values[5, 5] *= np.float32(1.001)
-    assert packing.pack(values, cycles, 1e-6) is None
+    assert not has_basis(values, cycles)
 
 
-@pytest.mark.parametrize("scale", [1e-41, 2e38])
-def test_values_whose_coefficients_lose_digits_or_overflow_are_left_plain(scale: float) -> None:
+def test_values_whose_coefficients_would_lose_digits_are_only_rounded() -> None:
     values, cycles = predicted(200, CORNER)
-    assert packing.pack(values * np.float32(scale), cycles, 1e-6) is None
+    assert not has_basis(values * np.float32(1e-41), cycles)
+
+
+@pytest.mark.parametrize("width", range(49))
+def test_numbers_of_every_width_come_back_exactly(width: int) -> None:
+    rng, largest = np.random.default_rng(width), 2.0 ** (width - 1) * bool(width)
+    values = np.r_[-largest, np.floor(rng.uniform(-0.99, 0.99, 140) * largest)].astype(np.float32)
+    widths, words, found = np.empty(3, np.uint8), np.empty(150, np.uint64), np.empty_like(values)
+    count = _native.encode_bits(values, 1.0, widths, words)
+    assert widths[0] == width and count == widths.sum()
+    _native.decode_bits(widths, words[:count], 1.0, found)
+    assert (found == values).all()
+    assert not count or _native.encode_bits(values, 1.0, widths, words[: count - 1]) == -1
+    assert not count or _native.encode_bits(values, 2.0 ** (width - 49), widths, words) == -1
+    with pytest.raises(ValueError, match="add up"):
+        _native.decode_bits(widths, words[: count + 1], 1.0, found)
 
 
 @pytest.mark.parametrize("name", _native.instruction_sets())
@@ -70,9 +99,15 @@ def test_the_stored_bytes_follow_the_format(name: str, rows: int, channels: int)
     finally:
         _native.use_instruction_set(_native.instruction_sets()[-1])
     *shape, length, terms = packed[:16].view("<u4").tolist()
-    basis = packed[16:].view("<f4")[: length * terms].reshape(length, terms).astype(float)
+    basis = packed[24:].view("<f4")[: length * terms].reshape(length, terms).astype(float)
     starts = [min(start, channels - length) for start in range(0, channels, length)]
-    coefficients = packed[-8 * len(starts) * terms * rows :].view("<c8").reshape(-1, terms, rows)
+    count, rest = 2 * len(starts) * terms * rows, packed[24 + 8 * -(-length * terms // 2) :]
+    widths = rest[: -(-count // 64)].astype(int)
+    bits = np.unpackbits(rest[8 * -(-len(widths) // 8) :], bitorder="little")
+    blocks = zip(np.split(bits, 64 * widths.cumsum()[:-1]), widths, strict=True)
+    codes = np.concatenate([own.reshape(64, n) @ 2 ** np.arange(n) for own, n in blocks])[:count]
+    numbers = np.where(codes % 2, -(codes + 1), codes) / 2 * packed[16:24].view("<f8")
+    coefficients = numbers.view(complex).reshape(-1, terms, rows)
     by_hand = np.empty(shape, complex)
     for start, own in zip(starts, coefficients, strict=True):
         by_hand[:, start : start + length] = (basis @ own).T
@@ -84,20 +119,27 @@ def test_the_stored_bytes_follow_the_format(name: str, rows: int, channels: int)
 @pytest.mark.parametrize("row", [0, 15, 202])
 def test_every_part_of_a_chunk_is_compared(row: int, channel: int) -> None:
     values, cycles = predicted(63, CORNER, 203)
-    assert packing.pack(values, cycles, 1e-6) is not None
+    assert has_basis(values, cycles)
     values[row, channel] += 1e-2j
-    assert packing.pack(values, cycles, 1e-6) is None
+    assert not has_basis(values, cycles)
 
 
-def test_a_wrong_bandwidth_or_a_finer_accuracy_leaves_the_chunk_plain() -> None:
+def test_a_wrong_bandwidth_rules_the_basis_out_and_a_finer_accuracy_all_packing() -> None:
     values, cycles = predicted(200, CORNER)
-    assert packing.pack(values, cycles / 2, 1e-6) is None
+    assert not has_basis(values, cycles / 2)
     assert packing.pack(values, cycles, 1e-8) is None
 
 
 @pytest.mark.parametrize(("rows", "channels"), [(600, 1), (600, 4), (1, 200)])
-def test_a_chunk_with_nothing_to_gain_is_left_plain(rows: int, channels: int) -> None:
-    assert packing.pack(*predicted(channels, CORNER, rows), 1e-6) is None
+def test_a_chunk_with_nothing_to_gain_from_a_basis_is_only_rounded(
+    rows: int, channels: int
+) -> None:
+    assert not has_basis(*predicted(channels, CORNER, rows))
+
+
+@pytest.mark.parametrize("rows", [0, 1])
+def test_a_chunk_that_is_smaller_than_a_header_is_left_plain(rows: int) -> None:
+    assert packing.pack(np.ones((rows, 2), np.complex64), 0.1, 1e-6) is None
 
 
 def test_an_empty_model_unpacks_to_zeros() -> None:

@@ -84,3 +84,25 @@ def test_a_failed_write_gives_its_room_and_its_memory_back(tmp_path):
     for each in writer.objects:
         with pytest.raises(UnavailableError):
             each.result()
+
+
+def test_a_unit_that_cannot_be_written_whole_leaves_nothing_in_the_store(tmp_path, monkeypatch):
+    store, keys = DirectoryStore(tmp_path), map("chunks/{}".format, count())
+    put = store.put
+
+    def put_unless_second(key, *parts) -> None:
+        if key == "chunks/1":
+            raise UnavailableError("The store is full.")
+        put(key, *parts)
+
+    monkeypatch.setattr(store, "put", put_unless_second)
+    with ThreadPoolExecutor(2) as writers:
+        behind = BackgroundWriter(store, writers, 4 * OBJECT_BYTES)
+        failing, whole = UnitWriter(behind, keys.__next__), UnitWriter(behind, keys.__next__)
+        for writer in (failing, failing, failing, whole):
+            writer.next_chunk_array((10, 10))[:] = 1
+            writer.flush()
+        with pytest.raises(UnavailableError):
+            behind.all_or_none(failing.objects)
+        assert len(behind.all_or_none(whole.objects)) == 1
+    assert list(store.keys("chunks/")) == ["chunks/3"]

@@ -4,18 +4,29 @@ A model lies within its image, so along a row's channels its visibilities can tu
 sequence of n values that turns by at most W cycles a step is, to high precision, a combination of
 little more than 2 n W fixed sequences, those of Slepian. Only the coefficients are stored.
 
-Nothing rests on that argument. Each chunk is unpacked again and compared with the original, and it
-is stored as it is unless the two agree. A packed chunk carries its own basis:
+Nor does a float need all its digits. The coefficients are rounded to multiples of one step, a small
+share of the chunk's root mean square, and the many small ones then take few bits. A chunk whose
+rows turn too fast for a basis has its visibilities rounded in the same way.
 
-    rows, channels, n, k     uint32
-    basis                    float32 [n, k]
-    coefficients             complex64 [window, k, row], for windows of n channels
+Nothing rests on the first argument. Each chunk's coefficients are expanded again and compared with
+the original, and the basis is not used unless the two agree. A packed chunk carries its own:
+
+    rows, channels, n, k     uint32, where n and k are 0 if there is no basis
+    step                     float64, a power of two
+    basis                    float32 [n, k], padded to a multiple of 8 bytes
+    widths                   uint8 [block], padded likewise
+    bits                     for each block, 64 numbers of that many bits, lowest bit first
+
+The numbers are the real and imaginary parts of [window, k, row] coefficients, for windows of n
+channels, or else of [row, channel] visibilities. The numbers 0, 1, 2, 3, 4 stand for 0, -1, 1, -2
+and 2 steps, and so on. The last block is filled with zeros.
 
 The last window ends at the last channel, and so may overlap the one before. The basis is symmetric
 about its middle channel in its even terms, counted from 0, and antisymmetric in its odd ones.
 """
 
 import math
+import struct
 from functools import lru_cache
 
 import numpy as np
@@ -28,12 +39,16 @@ from skyfacet.transform import _native
 ERROR_SHARE = 0.4
 """Of a run's accuracy, that packing may use. Every plan keeps half of it as a margin."""
 
-MAX_SHARE = 0.7
+MAX_SHARE = 0.85
 """Of its plain size, above which a chunk is not worth packing."""
 
+_MAX_CYCLES = 0.42  # beyond which a basis saves nothing
+_FINER_STEPS = 2, 16  # for coefficients, whose errors add up; a lone source may need the second
 _BANDWIDTH_STEPS = 128
 _LEAKAGE = 6e-8  # of a basis, at any channel of a pure tone
-_HEADER_BYTES = 16
+_LARGEST_POWER = 1e70  # so that nothing is rounded up to infinity
+_NO_BASIS = np.empty((0, 0), np.float32)
+_HEADER = struct.Struct("<4Id")
 
 
 def bandwidth(image: ImageGeometry, sampling: Sampling) -> float:
@@ -52,47 +67,94 @@ def pack(values: NDArray[np.complex64], cycles: float, accuracy: float) -> NDArr
         cycles: Their `bandwidth`.
         accuracy: The run's relative error, in the L2 norm and at the peak.
     """
-    rows, channels = values.shape
-    if not (values.size and 2 * cycles < MAX_SHARE):
+    values, tolerance = np.ascontiguousarray(values), ERROR_SHARE * accuracy
+    power = _native.sum_of_squares(values.view(np.float32))
+    if not (values.size and power < _LARGEST_POWER):  # which also catches what is not a number
         return None
-    windows = math.ceil(channels / _native.MAX_WINDOW)
-    basis = _basis(math.ceil(channels / windows), max(1, math.ceil(cycles * _BANDWIDTH_STEPS)))
-    length, terms = basis.shape
-    size = _coefficients_start(length, terms) + 8 * math.ceil(channels / length) * terms * rows
-    if size > MAX_SHARE * values.nbytes:
-        return None
-    packed = np.empty(size, np.uint8)
-    packed[: _coefficients_start(length, terms)] = 0
-    packed[:_HEADER_BYTES].view("<u4")[:] = rows, channels, length, terms
-    _, basis_field, coefficients = _fields(packed)
-    basis_field[:] = basis
-    power, peak, missed_power, missed_peak = _native.pack(values, basis, coefficients)
-    allowed = (ERROR_SHARE * accuracy) ** 2
-    # A sum that is infinite, or is not a number, proves nothing.
-    agrees = missed_power <= allowed * power < math.inf and missed_peak <= allowed * peak
-    return packed if agrees else None
+    # Rounding moves a visibility by less than a step, which is within the tolerance of any norm.
+    step = 2.0 ** math.floor(math.log2(tolerance * math.sqrt(power / values.size) or 1))
+    most = int(MAX_SHARE * values.nbytes)
+    packed = _pack_coefficients(values, cycles, tolerance, step, most)
+    return _encode(values.shape, _NO_BASIS, values, step, most) if packed is None else packed
 
 
 def unpack(data: memoryview) -> NDArray[np.complex64]:
     """Return the [row, channel] visibilities of a packed chunk."""
-    shape, basis, coefficients = _fields(np.frombuffer(data, np.uint8))
-    values = np.empty(shape, np.complex64)
-    _native.unpack(coefficients, basis, values)
+    rows, channels, length, terms, step = _HEADER.unpack_from(data)
+    values = np.empty((rows, channels), np.complex64)
+    numbers = _empty_coefficients(values, length, terms) if terms else values
+    basis, widths, words = _fields(np.frombuffer(data, np.uint8), (length, terms), numbers)
+    _native.decode_bits(widths, words, step, numbers.view(np.float32))
+    if terms:
+        _native.unpack(numbers, basis, values)
     return values
 
 
+def _pack_coefficients(
+    values: NDArray[np.complex64], cycles: float, tolerance: float, step: float, most: int
+) -> NDArray[np.uint8] | None:
+    """Pack a chunk by way of a basis, or return None if that would be inexact or save nothing."""
+    if not cycles < _MAX_CYCLES:
+        return None
+    rows, channels = values.shape
+    windows = math.ceil(channels / _native.MAX_WINDOW)
+    basis = _basis(math.ceil(channels / windows), max(1, math.ceil(cycles * _BANDWIDTH_STEPS)))
+    length, terms = basis.shape
+    if terms * (length + 2 * rows * windows) >= 2 * values.size:
+        return None
+    coefficients = _empty_coefficients(values, length, terms)
+    for finer in _FINER_STEPS:
+        power, peak, missed_power, missed_peak = _native.pack(
+            values, basis, step / finer, coefficients
+        )
+        if missed_power <= tolerance**2 * power and missed_peak <= tolerance**2 * peak:
+            return _encode(values.shape, basis, coefficients, step / finer, most)
+    return None
+
+
+def _empty_coefficients(
+    values: NDArray[np.complex64], length: int, terms: int
+) -> NDArray[np.complex64]:
+    return np.empty((math.ceil(values.shape[1] / length), terms, len(values)), np.complex64)
+
+
+def _encode(
+    shape: tuple[int, ...],
+    basis: NDArray[np.float32],
+    numbers: NDArray[np.complex64],
+    step: float,
+    most: int,
+) -> NDArray[np.uint8] | None:
+    """Lay out a packed chunk, or return None if it would take more than `most` bytes."""
+    start = _starts(basis.shape, numbers)[-1]
+    if most < start:
+        return None
+    packed = np.empty(most // 8 * 8, np.uint8)
+    packed[:start] = 0
+    _HEADER.pack_into(packed.data, 0, *shape, *basis.shape, step)
+    basis_field, widths, words = _fields(packed, basis.shape, numbers)
+    basis_field[:] = basis
+    count = _native.encode_bits(numbers.view(np.float32), step, widths, words)
+    return packed[: start + 8 * count] if count >= 0 else None
+
+
 def _fields(
-    packed: NDArray[np.uint8],
-) -> tuple[tuple[int, int], NDArray[np.float32], NDArray[np.complex64]]:
-    """Return a packed chunk's shape, and views of its basis and its coefficients."""
-    rows, channels, length, terms = packed[:_HEADER_BYTES].view("<u4").tolist()
-    basis = packed[_HEADER_BYTES:][: 4 * length * terms].view("<f4").reshape(length, terms)
-    coefficients = packed[_coefficients_start(length, terms) :].view("<c8")
-    return (rows, channels), basis, coefficients.reshape(-1, terms, rows)
+    packed: NDArray[np.uint8], basis_shape: tuple[int, ...], numbers: NDArray[np.complex64]
+) -> tuple[NDArray[np.float32], NDArray[np.uint8], NDArray[np.uint64]]:
+    """Return views of a packed chunk's basis, its widths and its bits."""
+    widths, bits = _starts(basis_shape, numbers)
+    basis = packed[_HEADER.size :].view("<f4")[: math.prod(basis_shape)].reshape(basis_shape)
+    return basis, packed[widths:][: _block_count(numbers)], packed[bits:].view("<u8")
 
 
-def _coefficients_start(length: int, terms: int) -> int:
-    return _HEADER_BYTES + 8 * math.ceil(length * terms / 2)
+def _starts(basis_shape: tuple[int, ...], numbers: NDArray[np.complex64]) -> tuple[int, int]:
+    """Return where a packed chunk's widths start, and where its bits do."""
+    widths = _HEADER.size + 8 * math.ceil(math.prod(basis_shape) / 2)
+    return widths, widths + 8 * math.ceil(_block_count(numbers) / 8)
+
+
+def _block_count(numbers: NDArray[np.complex64]) -> int:
+    return math.ceil(2 * numbers.size / _native.BITS_BLOCK)
 
 
 @lru_cache(maxsize=128)

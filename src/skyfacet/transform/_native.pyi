@@ -12,6 +12,7 @@ TILE: int
 MAX_NODES: int  # samples of one track
 BLOCK: int  # steps of a ray that are stored and spread together
 MAX_DENSITY: int  # steps of a ray in one tile
+BITS_BLOCK: int  # packed numbers that share a width
 MAX_WINDOW: int  # channels that are packed together; more would save little, and cost arithmetic
 PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
@@ -67,14 +68,31 @@ def clean_peaks(
     """
 
 def pack(
-    values: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
+    values: NDArray[np.complex64],
+    basis: NDArray[np.float32],
+    step: float,
+    out: NDArray[np.complex64],
 ) -> tuple[float, float, float, float]:
     """Project [row, channel] values on a [channel, term] basis, into [window, term, row].
+
+    The coefficients are rounded to multiples of `step`, which is a power of two.
 
     Returns the sum and the greatest of the values' squared moduli, and then the same two of the
     differences between the values and what `unpack` would give.
     """
 
+def sum_of_squares(values: NDArray[np.float32]) -> float: ...
+def encode_bits(
+    values: NDArray[np.float32], step: float, widths: NDArray[np.uint8], words: NDArray[np.uint64]
+) -> int:
+    """Write the nearest multiples of `step`, as `state/packing.py` describes.
+
+    Returns how many words that took, or -1 if they are too few or a value is too large.
+    """
+
+def decode_bits(
+    widths: NDArray[np.uint8], words: NDArray[np.uint64], step: float, out: NDArray[np.float32]
+) -> None: ...
 def unpack(
     coefficients: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
 ) -> None: ...

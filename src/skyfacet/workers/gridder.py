@@ -313,7 +313,7 @@ class Gridder(WorkerActor[_State]):
         """
         if (writes := self._state(job).writing.get(attempt)) is None:
             raise WorkAbandonedError
-        refs, ranges = zip(*(each.result() for each in writes.objects), strict=True)
+        refs, ranges = zip(*self._behind.all_or_none(writes.objects), strict=True)
         index = encode(ChunkIndex(refs, tuple(chain(*ranges))))
         return Receipt(writes.tally, write(self._store, writes.index_key, index))
 

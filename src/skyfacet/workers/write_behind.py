@@ -9,14 +9,16 @@ import mmap
 import time
 from collections.abc import Callable
 from concurrent.futures import FIRST_COMPLETED, Executor, Future, wait
+from contextlib import suppress
 from copy import copy
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.errors import UnavailableError
 from skyfacet.state.artifacts import ChunkRange
-from skyfacet.store import Ref, Store, checksum, write
+from skyfacet.store import Ref, Store, checksum, delete_many, write
 
 OBJECT_BYTES = 16 * 2**20
 """The most bytes in one object, unless it is a single chunk. A put costs as much as copying a few
@@ -94,6 +96,17 @@ class BackgroundWriter:
         written = self._writers.submit(put)
         self._waiting[written] = len(buffer)
         return written
+
+    def all_or_none(self, objects: list[Future[WrittenChunksObject]]) -> list[WrittenChunksObject]:
+        """Wait for a unit's writes, from any thread. If one fails, delete the rest and raise.
+
+        No receipt will name them, and in a full store they would hold the room that the run needs.
+        """
+        written = [each.result() for each in objects if not each.exception()]
+        if len(written) < len(objects):
+            with suppress(UnavailableError):  # the sweep at the run's end will find them
+                delete_many(self._store, (each.ref.key for each in written))
+        return [each.result() for each in objects]
 
 
 class UnitWriter:

@@ -149,6 +149,7 @@ struct Packing {
   const float* basis;
   ptrdiff_t rows, channels;
   int length, terms;
+  double step = 0;  // a power of two, to whose multiples the coefficients are rounded
 };
 
 // The sum and the greatest of the squared moduli of a chunk's values, and of what packing changes in them.

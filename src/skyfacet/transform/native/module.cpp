@@ -19,6 +19,7 @@
 #include <immintrin.h>
 #endif
 
+#include "bits.hpp"
 #include "data.hpp"
 
 namespace py = pybind11;
@@ -456,9 +457,11 @@ Packing checked_packing(const Packed<std::complex<float>>& values, const Packed<
           basis.data(), rows, channels, int(length), int(terms)};
 }
 
-std::array<double, 4> pack(Packed<std::complex<float>> values, Packed<float> basis, Packed<std::complex<float>> out) {
+std::array<double, 4> pack(Packed<std::complex<float>> values, Packed<float> basis, double step,
+                           Packed<std::complex<float>> out) {
   require(out.writeable(), "the output is read-only");
-  const Packing chunk = checked_packing(values, basis, out);
+  Packing chunk = checked_packing(values, basis, out);
+  chunk.step = step;
   py::gil_scoped_release release;
   const PackingErrors errors = loops->pack(chunk);
   return {errors.power, errors.peak, errors.missed_power, errors.missed_peak};
@@ -469,6 +472,32 @@ void unpack(Packed<std::complex<float>> coefficients, Packed<float> basis, Packe
   const Packing chunk = checked_packing(out, basis, coefficients);
   py::gil_scoped_release release;
   loops->unpack(chunk);
+}
+
+double sum_of_squares(Packed<float> values) {
+  py::gil_scoped_release release;
+  return bits::sum_of_squares(values.data(), values.size());
+}
+
+int64_t encode_bits(Packed<float> values, double step, Packed<uint8_t> widths, Packed<uint64_t> words) {
+  require(widths.size() == bits::block_count(values.size()), "give a width for each block");
+  uint8_t* const first_width = widths.mutable_data();
+  uint64_t* const first_word = words.mutable_data();
+  py::gil_scoped_release release;
+  return bits::encode(values.data(), values.size(), step, first_width, first_word, words.size());
+}
+
+void decode_bits(Packed<uint8_t> widths, Packed<uint64_t> words, double step, Packed<float> out) {
+  require(widths.size() == bits::block_count(out.size()), "give a width for each block");
+  py::ssize_t total = 0;
+  for (py::ssize_t i = 0; i < widths.size(); ++i) {
+    require(widths.data()[i] <= bits::MAX_WIDTH, "bad width");
+    total += widths.data()[i];
+  }
+  require(total == words.size(), "the widths do not add up to the words");
+  float* const first = out.mutable_data();
+  py::gil_scoped_release release;
+  bits::decode(widths.data(), words.data(), step, first, out.size());
 }
 
 int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allowed, float level, float gain,
@@ -573,6 +602,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_NODES") = Run::MOST_NODES;
   module.attr("BLOCK") = BLOCK;
   module.attr("MAX_DENSITY") = MAX_DENSITY;
+  module.attr("BITS_BLOCK") = bits::BLOCK;
   module.attr("MAX_WINDOW") = MAX_WINDOW;
   module.attr("PIECES") = PIECES;
   module.attr("PHASE_TAPS") = PHASE_TAPS;
@@ -588,7 +618,10 @@ PYBIND11_MODULE(_native, module) {
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
   module.def("clean_peaks", clean_peaks, "residual"_a.noconvert(), "psf"_a, "allowed"_a, "level"_a, "gain"_a,
              "iterations"_a, "negative"_a, "slope_weight"_a, "components"_a.noconvert());
-  module.def("pack", pack, "values"_a, "basis"_a, "out"_a.noconvert());
+  module.def("pack", pack, "values"_a, "basis"_a, "step"_a, "out"_a.noconvert());
+  module.def("sum_of_squares", sum_of_squares, "values"_a);
+  module.def("encode_bits", encode_bits, "values"_a, "step"_a, "widths"_a.noconvert(), "words"_a.noconvert());
+  module.def("decode_bits", decode_bits, "widths"_a, "words"_a, "step"_a, "out"_a.noconvert());
   module.def("unpack", unpack, "coefficients"_a, "basis"_a, "out"_a.noconvert());
   module.def("narrow", narrow, "values"_a, "rows"_a, "out"_a.noconvert());
   module.def("read_stretches", read_stretches, "file"_a, "offsets"_a, "sizes"_a, "out"_a.noconvert());

@@ -82,6 +82,7 @@ class Packer {
 
   // From `given` to `rounded_terms`.
   void project() {
+    const double rounder = bits::ROUNDER * chunk.step;
     for (int parity = 0; parity < 2; ++parity) {
       for (int c = 0; c < half; ++c) {
         const int mirror = chunk.length - 1 - c;
@@ -89,7 +90,7 @@ class Packer {
         for (int i = 0; i < VECTORS; ++i) inputs[c][i] = given[c].get(i) + given[mirror].get(i) * sign;
       }
       multiply(matrix(parity), stride, 1, half, terms[parity], [&](int k, int i, const Vector& sum) {
-        rounded_terms[2 * k + parity].set(i, sum);
+        rounded_terms[2 * k + parity].set(i, (sum + rounder) - rounder);
       });
     }
   }
