@@ -13,12 +13,13 @@ import numpy as np
 from skyfacet.api.schemas import ObservationInfo, RunStatus
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
+from skyfacet.state.artifacts import ChunkIndex
 from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.chunk_objects import StoredChunk, locate
-from skyfacet.state.records import VISIBILITY_BYTES
+from skyfacet.state.packing import unpack
+from skyfacet.state.records import VISIBILITY_BYTES, decode
 from skyfacet.state.runs import folder
-from skyfacet.store import Ref, Store, checksum
-from skyfacet.workers.write_behind import OBJECT_BYTES
+from skyfacet.store import Ref, Store, checksum, read
 from tests.faults.history import History, Objects, Planned, SavedWork
 
 ROUNDING = 1e-9
@@ -30,7 +31,7 @@ class Witness:
         self._store, self._history = store, history
         self._plan = lru_cache(64)(self._read_plan)
         self._ledger_share = lru_cache(4096)(self._read_ledger_share)
-        self._size = lru_cache(4096)(lambda key: len(store.get(key)))
+        self._values_held = lru_cache(4096)(self._count_values)
 
     def chunk_accepted(
         self, observation: ObservationInfo, index: int, request: dict[int, bytes]
@@ -75,19 +76,23 @@ class Witness:
         return float(best.mean())
 
     def _predicted_share(self, run: str, keys: list[str]) -> float:
-        """A unit's objects are named by its first chunk. They must hold all of its bytes.
-
-        Only a unit that is too large for one object may have its bytes in several.
-        """
-        plan, sizes = self._plan(run), defaultdict[int, list[int]](lambda: [0])
+        """A unit's index is named by its first chunk. What it names must hold all of its values."""
+        plan, held = self._plan(run), defaultdict[int, int](int)
         for key in keys:
-            with suppress(NotFoundError):
-                sizes[_number(key)].append(self._size(key))
-        whole = [
-            (sum if needed > OBJECT_BYTES else max)(sizes[int(plan.unit(unit)[0])]) >= needed
-            for unit, needed in enumerate((VISIBILITY_BYTES * plan.sizes).tolist())
-        ]
+            with suppress(NotFoundError, DamagedError):
+                held[_number(key)] = max(held[_number(key)], self._values_held(key))
+        whole = [held[int(plan.unit(unit)[0])] >= size for unit, size in enumerate(plan.sizes)]
         return float(plan.costs[whole].sum() / plan.costs.sum())
+
+    def _count_values(self, key: str) -> int:
+        """Read every chunk that this index names, and check its checksum."""
+        index, count = decode(ChunkIndex, self._store.get(key)), 0
+        objects = [memoryview(read(self._store, ref)) for ref in index.refs]
+        for place in index.ranges:
+            data = objects[place.object][place.start : place.start + place.size]
+            if checksum(data) == place.checksum:
+                count += unpack(data).size if place.packed else len(data) // VISIBILITY_BYTES
+        return count
 
     def _read_ledger_share(self, run: str, key: str) -> float:
         data, costs = self._store.get(key), self._plan(run).costs
@@ -116,7 +121,7 @@ class Witness:
 
 _EVIDENCE = {
     "invert": ("checkpoints", Witness._checkpointed_share),
-    "predict": ("predicted", Witness._predicted_share),
+    "predict": ("indices", Witness._predicted_share),
 }
 
 
