@@ -51,6 +51,7 @@ class Site(msgspec.Struct):
     seconds: float  # after which every fault has ended
     nodes: list[str]  # the machines that run `skyfacet node`
     stores: list[str]  # the others, which run `skyfacet site serve`
+    members: list[str]  # those of them that run etcd and a monitor
     clients: list[str]  # the machines of the load
     start: str  # a command that starts this machine's program in the background, unless it runs
     pid_file: str  # where that command leaves the program's process id
@@ -238,6 +239,9 @@ def roll_back_disk(machine: Machine, entry: Entry, _: Random) -> None:
     with machine.stopped():
         empty(disk)
         _copy(copy, disk)
+        for path in disk.glob("osd/*/block"):  # the copy lacks the space that was reserved for it
+            with path.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, path.stat().st_size)
         os.sync()
     empty(copy)
 
@@ -274,7 +278,7 @@ def _found(things: list) -> list:
 @dataclass(frozen=True)
 class Kind:
     strike: Strike
-    group: str  # "nodes" or "stores"
+    group: str  # a field of `Site`
     count: int | None = 1  # of the group's machines; None for all
 
 
@@ -301,13 +305,14 @@ def _catalogue() -> dict[str, Kind]:
         kinds[f"{verb}-node"] = Kind(strike, "nodes")
         kinds[f"{verb}-store"] = Kind(strike, "stores")
         kinds[f"{verb}-leader"] = Kind(partial(if_leader, strike), "nodes", None)
+    groups = {"etcd": "members", "monitor": "members", "osd": "stores"}
     for verb, one in (("kill", kill_one), ("pause", pause_one)):
         for role, command in (ROLES | SERVERS).items():
             name, strike = f"{verb}-{role}".replace("_", "-"), partial(one, command)
             if role in ("head", "redis", "coordinator"):
                 kinds[name] = Kind(partial(if_leader, strike), "nodes", None)
             else:
-                kinds[name] = Kind(strike, "stores" if role in SERVERS else "nodes")
+                kinds[name] = Kind(strike, groups.get(role, "nodes"))
     return kinds | {f"stop-at-step-{n}": Kind(stop_at_a_step, "nodes", None) for n in range(6)}
 
 
