@@ -3,7 +3,8 @@
     python -m tests.faults.timetable SITE.toml MACHINE
 
 Run it as root on every machine of the cluster, with the same file, whose keys are the fields of
-`Site`. Every machine deals the same timetable from the seed, so none needs to hear from another.
+`Site`, but for those that describe the machine's own program. A machine that runs both a node and
+storage needs one for each. All deal the same timetable from the seed, so none hears from another.
 Start it again after a power cut, which it cannot apply itself: it then undoes what it left
 behind, logs the time for which it was away, and goes on. `read_logs` joins the machines' logs.
 """
@@ -50,10 +51,11 @@ class Site(msgspec.Struct):
     begin: float  # Unix time
     seconds: float  # after which every fault has ended
     nodes: list[str]  # the machines that run `skyfacet node`
-    stores: list[str]  # the others, which run `skyfacet site serve`
+    stores: list[str]  # those that run `skyfacet site serve`
     members: list[str]  # those of them that run etcd and a monitor
     clients: list[str]  # the machines of the load
-    start: str  # a command that starts this machine's program in the background, unless it runs
+    is_node: bool  # whether this machine's program, of which the rest tells, is a node
+    start: str  # a command that starts it in the background, unless it runs
     pid_file: str  # where that command leaves the program's process id
     disk: str  # the program's folder
     control: str  # the control folder of the hooks in this machine's node
@@ -86,6 +88,7 @@ class MissedError(Exception):
 class Machine:
     def __init__(self, site: Site, name: str) -> None:
         self.site, self.name, self.folder = site, name, Path(site.folder)
+        self.table = "table ip " + ("node_fault" if site.is_node else "store_fault")
         self.down = threading.Lock()
         """Held by whoever needs the program to stay down."""
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -123,7 +126,8 @@ class Machine:
         self._clear_up()
         for entry in deal(self.site):
             due = self.site.begin + entry.at
-            if self.name in entry.machines and due > self.now() - 1:
+            is_ours = (KINDS[entry.kind].group == "nodes") == self.site.is_node
+            if is_ours and self.name in entry.machines and due > self.now() - 1:
                 threading.Timer(max(due - self.now(), 0), self._apply, [entry]).start()
         while self.now() < self.site.begin + self.site.seconds:
             (self.folder / "alive.new").write_text(str(self.now()))
@@ -135,7 +139,7 @@ class Machine:
             self._log(-1, STOPPED, float(alive.read_text()))
             self.set_clock(0)
         for line in _nft("list tables").splitlines():
-            if line.startswith("table ip fault"):
+            if line.startswith(self.table):
                 _nft(f"delete {line}")
         for left in (*Path(self.site.control).glob("*-*-*"), _ballast(self)):
             left.unlink(missing_ok=True)
@@ -203,9 +207,9 @@ def if_leader(strike: Strike, machine: Machine, entry: Entry, dice: Random) -> N
 
 def cut(peers: str, ways: str, machine: Machine, entry: Entry, dice: Random) -> None:
     """Silently lose what comes "in" from, or goes "out" to, the machines of these groups."""
-    names = [name for group in peers.split() for name in getattr(machine.site, group)]
+    names = {name for group in peers.split() for name in getattr(machine.site, group)}
     addresses = ", ".join(socket.gethostbyname(name) for name in names if name != machine.name)
-    table = f"table ip fault{entry.number}"
+    table = f"{machine.table}{entry.number}"
     chains = {"in": ("input", "saddr"), "out": ("output", "daddr")}
     rules = (
         f"chain {hook} {{ type filter hook {hook} priority 0; ip {end} {{ {addresses} }} drop; }}\n"
