@@ -123,6 +123,7 @@ class UnitPredictedReport:
     spent: UnitCoreTime
     contributions: int
     pulls: dict[Worker, tuple[float, int]]  # seconds and bytes, by facet worker
+    read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
 
 
 class WorkAbandonedError(Exception):

@@ -75,6 +75,7 @@ class PredictSchedule(Schedule):
     def on_unit_predicted(
         self, attempt: UnitAttempt, result: UnitPredictedReport, receipt: Receipt, now: float
     ) -> None:
+        self.counts.update(result.read)
         if not self._record_success(attempt, result.spent, now):
             return
         self._written[attempt.unit] = True

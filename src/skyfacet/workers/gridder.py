@@ -303,7 +303,8 @@ class Gridder(WorkerActor[_State]):
             tally = replace(tally, chunks=sum(map(counts_as_chunk, chunks)))
             index_key = _predicted_key(job, indices[0], "indices")
             state.writing[attempt] = _PendingWrites(writer.objects, tally, index_key)
-            result = UnitPredictedReport(spent, subgrids * job.layout.facet_count, model.pulls)
+            contributions, read = subgrids * job.layout.facet_count, state.reader.take_counts()
+            result = UnitPredictedReport(spent, contributions, model.pulls, read)
             return state.keep_result(attempt, result)
 
     @served_by_thread_pool("receipts")
