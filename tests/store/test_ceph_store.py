@@ -1,5 +1,6 @@
 """What the Ceph backend does beyond the contract in test_store.py, against a real cluster."""
 
+import errno
 import itertools
 import os
 import subprocess
@@ -141,6 +142,28 @@ def test_a_remembered_index_entry_outlasts_neither_a_delete_nor_its_time(ceph, m
     for data in (b"rotten", b"mended"):
         writer.put("object", data * 1000)
         assert reader.get("object", 5, 1) == data[1:]
+
+
+@pytest.mark.parametrize("others_are_answered", [False, True])
+def test_a_session_is_replaced_once_it_is_silent_for_a_whole_timeout(
+    ceph, monkeypatch, others_are_answered
+):
+    store = plain_store(ceph, timeout=17.0 + others_are_answered)  # for a session of its own
+    store.put("kept", b"data")
+
+    def time_out(*_):
+        if others_are_answered:
+            store.health()
+        raise OSError(errno.ETIMEDOUT, "Connection timed out")
+
+    with store._session() as before, monkeypatch.context() as patch:
+        patch.setattr(Pool, "update", time_out)
+        with pytest.raises(UnavailableError):
+            store.put("lost", b"data")
+    with store._session() as after:
+        assert (after is before) == others_are_answered
+    del before
+    assert store.get("kept") == b"data"
 
 
 def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):

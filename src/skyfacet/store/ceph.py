@@ -138,6 +138,7 @@ class _Session:
 
     def __init__(self, connection: Connection, pool: str, host: str = "") -> None:
         self.connection, self.host = connection, host
+        self.answered = time.monotonic()  # when a request last succeeded
         self.index, self.data = connection.pool(index_pool(pool)), connection.pool(pool)
 
 
@@ -314,9 +315,14 @@ class CephStore:
     @contextmanager
     def _session(self) -> Iterator[_Session]:
         """Yield this process's session, and turn the library's errors into the contract's."""
+        session, began = None, time.monotonic()
         try:
-            yield _sessions.get((os.getpid(), self._cluster, self._pool)) or self._connect()
+            session = _sessions.get((os.getpid(), self._cluster, self._pool)) or self._connect()
+            yield session
+            session.answered = time.monotonic()
         except OSError as error:
+            if error.errno == errno.ETIMEDOUT and session and session.answered <= began:
+                self._abandon(session)
             log.info("The Ceph pool %s failed: %s", self._pool, error)
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
                 raise UnavailableError(
@@ -327,16 +333,29 @@ class CephStore:
                 "it has been prepared, and the keyring."
             ) from None
 
+    def _abandon(self, session: _Session) -> None:
+        """Let the next request connect afresh, since this session has been silent for a timeout.
+
+        The machine has probably been cut off. TCP doubles its wait after each lost packet, so the
+        old sockets could stay silent for as long again once the network is back.
+        """
+        cluster = os.getpid(), self._cluster
+        if _sessions.get((*cluster, self._pool)) is session:
+            _sessions.pop((*cluster, self._pool), None)
+        if _connections.get(cluster) is session.connection:
+            _connections.pop(cluster, None)
+        session.connection.close_when_unused()
+
     def _connect(self) -> _Session:
         if not self._connecting.acquire(timeout=self._cluster[-1]):
             raise OSError(errno.ETIMEDOUT, "No monitor answers")
         try:
             cluster = os.getpid(), self._cluster
-            if cluster not in _connections:
-                _connections[cluster] = connect(*self._cluster)
-            if (*cluster, self._pool) not in _sessions:
-                _sessions[*cluster, self._pool] = _Session(_connections[cluster], self._pool)
-            return _sessions[*cluster, self._pool]
+            if (connection := _connections.get(cluster)) is None:
+                connection = _connections[cluster] = connect(*self._cluster)
+            if (session := _sessions.get((*cluster, self._pool))) is None:
+                session = _sessions[*cluster, self._pool] = _Session(connection, self._pool)
+            return session
         finally:
             self._connecting.release()
 
