@@ -23,7 +23,10 @@ BY_KIND = "requests", "replies", "nothing"
 """What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
-"""The first request of a kind always fails, and the nth with a chance of this over n + 8."""
+"""The nth request of one kind fails with a chance of this over n + 8."""
+
+CALM_SECONDS = 1.0
+"""A kind of request that has never failed does so if its sender has had none for so long."""
 
 
 class Faults:
@@ -46,6 +49,8 @@ class Faults:
         self._traps: dict[str, list[str]] = {"before": [], "after": []}  # steps of commits
         self._doubts = self._losses = 0  # writes and calls that are to go wrong
         self._requests = Counter[tuple[str, ...]]()  # by kind
+        self._failed_kinds: set[tuple[str, ...]] = set()
+        self._last_failures: dict[str, float] = {}  # by kind of sender
         disruptive = [
             self.kill_process,
             self.kill_node,
@@ -224,13 +229,17 @@ class Faults:
             sender.pause(self._duration(3))
 
     def _request_fails(self, sender: Process, verb: str, keys: Collection[str]) -> bool:
-        if self.left <= 0 or self._by_kind != "requests":
+        if self._by_kind != "requests":
             return False
         kind = re.sub(r"\d", "", sender.name), verb, *sorted(set(map(self._kind_of_key, keys)))
         self._requests[kind] += 1
-        nth = self._requests[kind]
-        if nth > 1 and self._random.random() >= RARE_REQUEST_ODDS / (nth + 8):
+        # A second failure soon after would hide what the sender makes of the first.
+        is_calm = self._world.now > self._last_failures.get(kind[0], 0.0) + CALM_SECONDS
+        chance = RARE_REQUEST_ODDS / (self._requests[kind] + 8) if self.left > 0 else 0.0
+        if not (is_calm and kind not in self._failed_kinds) and self._random.random() >= chance:
             return False
+        self._failed_kinds.add(kind)
+        self._last_failures[kind[0]] = self._world.now
         self._counts["further requests failed, chosen by kind"] += 1
         self._world.record(f"FAULT in a request: {' '.join(kind)}")
         return True
