@@ -18,6 +18,18 @@ Its first 12,000 faults found nothing, so we looked at what they had reached.
 A planted bug must break the promise that it is aimed at. `delete-before-commit`, which 125 tests of a copy of the
 coordinator had let through, is caught at the moment of the delete, with no crash needed.
 
+## What was added last
+
+The client's repeating of a slow upload at a second node had no place in the simulation. Chunks now travel through the client's own `Connection`, with a simulated
+transport under it. The attempt that loses goes on, and may arrive after its observation is deleted. Messages had also never been slow for long enough to have a node retired for its link, and nobody scrubbed.
+In the first 4,500 faults after these changes, 72 transfers were repeated, 10 links were found slow and 33 scrubs were made.
+
+Every such change gives each seed a new history, and that exposed two weak tests of planted bugs.
+
+- **`sweep-without-manifest` was caught by luck**, in 4 episodes of 24, while its test plays four. It needs a complete run to be swept, and one read of that sweep to fail. Each user now waits for one sweep,
+  and each kind of request is made to fail once. That gave only 8 of 18, because the sweep's next request was also the first of its kind, and its failure hid the bug. With a second of calm before each such failure, it is caught in 18 of 24.
+- **`non-atomic-chunk` had stopped doing anything.** It blanked the second half of an object, and once predictions were packed more tightly, that half was only padding. It now tears the contents.
+
 ## Speed
 
 A profile is flat: the product's gridding, planning and coordinator take about three quarters of the time, and no

@@ -1,0 +1,3 @@
+# The last trials of recovery
+
+These are still to be made, on the final code.
