@@ -54,7 +54,8 @@ def non_atomic_chunk(store: Any) -> None:
         data = b"".join(parts)
         if "/predicted/" in key:
             _put_late(put, self, key, data)
-            data = data[: len(data) // 2].ljust(len(data), b"\0")
+            half = len(data.rstrip(b"\0")) // 2  # a small object is mostly padding
+            data = data[:half].ljust(len(data), b"\0")
         put(self, key, data)
 
     store.put = in_halves
