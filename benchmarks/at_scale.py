@@ -27,12 +27,13 @@ from skyfacet.cli.parsing import shard
 from skyfacet.client import Client, RunOptions, RunStatus, wording
 from skyfacet.client.ingest import nearby_urls
 from skyfacet.client.models import upload_model
-from skyfacet.client.parallel import in_threads
+from skyfacet.client.parallel import in_processes, in_threads
 from skyfacet.errors import SkyfacetError
 from skyfacet.science.weighting import NATURAL
 
 SUSTAINED_SECONDS = 180.0
 _TRACE_SECONDS = 2.0
+_READERS = 5  # in each process
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help=__doc__)
 say = partial(print, file=sys.stderr, flush=True)
@@ -158,19 +159,25 @@ def dropped(name: str, notes: Path, facets: int = 64) -> None:
 
 
 @app.command()
-def read_back(run: str, share: str = "0/1", start_at: float = 0, threads: int = 12) -> None:
-    """Time reading a share of a predict's chunks through the API. Start all machines together."""
+def read_back(run: str, share: str = "0/1", start_at: float = 0, processes: int = 3) -> None:
+    """Time reading a share of a predict's chunks through the API. Start all machines together.
+
+    One Python process receives only about 115 MB/s over TLS, so there are several.
+    """
     number, count = shard(share)
     with Client() as client:
-        client.connection.preferred = nearby_urls(client.nodes(), count)
-        own = np.array_split(client.predicted(run), count)[number].tolist()
+        urls, own = nearby_urls(client.nodes(), count), client.predicted(run)[number::count]
+    start_at, shares = max(start_at, time.time()), [own[i::processes] for i in range(processes)]
+    size = sum(in_processes(partial(_read_chunks, run, urls, start_at), shares, processes))
+    print(f"read {size / 1e6:.0f} MB in {time.time() - start_at:.1f} s")
+
+
+def _read_chunks(run: str, urls: tuple[str, ...], start_at: float, indices: list[int]) -> int:
+    with Client() as client:
+        client.connection.preferred = urls
         time.sleep(max(0, start_at - time.time()))
-        began, chunks = (
-            time.monotonic(),
-            in_threads(partial(client.predicted_chunk, run), own, threads),
-        )
-        size = sum(chunk.visibilities.nbytes for chunk in chunks)
-    print(f"read {size / 1e6:.0f} MB in {time.monotonic() - began:.1f} s")
+        chunks = in_threads(partial(client.predicted_chunk, run), indices, _READERS)
+        return sum(chunk.visibilities.nbytes for chunk in chunks)
 
 
 def _cycle(client: Client, name: str, options: RunOptions) -> Cycle:

@@ -612,6 +612,28 @@ class TestSharing:
         assert choose_run_and_unit(G1, [long, small], 2, 0.0) == (small, 0)
 
 
+def test_a_predict_into_a_remote_store_takes_its_cheapest_dense_units_first():
+    costs, sizes = np.array([7.0, 9, 8, 3, 2, 1]), np.array([1, 1, 1, 50, 50, 50])
+    schedule = PredictSchedule(replace(plan(6), slots=100, costs=costs, sizes=sizes), (), 0.0, True)
+    schedule.facets.away.clear()
+    units = []
+    while attempt := feed(schedule, G1):
+        units.append(attempt.unit)
+        write(schedule, attempt)
+    assert units == [1, 5, 4, 2, 3, 0]
+
+
+@pytest.mark.parametrize("remote", [False, True])
+def test_a_unit_is_handed_out_early_if_it_must_wait_for_a_remote_store(remote):
+    schedule = PredictSchedule(replace(plan(4), costs=np.ones(4)), (), 0.0)
+    schedule.facets.away.clear()
+    schedule.remote_store = remote
+    schedule.begin(0, G1, 0.0)
+    assert (schedule.next_unit(G1, False, 2, 0.0) is not None) == remote
+    schedule.on_attempt_computed(schedule.begin(1, G2, 0.0))
+    assert schedule.next_unit(G1, False, 2, 0.0) is None
+
+
 @pytest.mark.parametrize(("slots", "wanted"), [(100, [1, 3, 2, 4, 0, 5]), (0, [0, 1, 2, 3, 4, 5])])
 def test_a_predict_mixes_dense_units_with_costly_ones_if_all_planes_are_resident(slots, wanted):
     costs, sizes = np.array([7.0, 9, 8, 3, 2, 1]), np.array([1, 1, 1, 50, 50, 50])

@@ -13,11 +13,21 @@ from skyfacet.scheduler.schedule import Schedule, UnitAttempt
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 
+DENSE_UNITS_END = 0.85
+"""The share of a pass by which its dense units have been handed out, if the store is the limit."""
+
 
 class PredictSchedule(Schedule):
     """The state machine of a predict: which units to hand out, and which receipts to commit."""
 
-    def __init__(self, plan: Plan, committed: Iterable[tuple[int, Receipt]], now: float) -> None:
+    def __init__(
+        self,
+        plan: Plan,
+        committed: Iterable[tuple[int, Receipt]],
+        now: float,
+        store_is_the_limit: bool = False,
+    ) -> None:
+        self._store_is_the_limit = store_is_the_limit
         super().__init__(plan, now)
         self.tally = Tally()
         """The total of the chunks whose receipts have been committed."""
@@ -58,6 +68,8 @@ class PredictSchedule(Schedule):
         limit.
 
         Most bytes are in cheap, dense units. Those denser than the mean are merged with the rest.
+        If the store is known to be the limit, it must never be idle. So the cheapest dense units
+        go first, and the last are written while sparse ones are still computed.
         """
         costs, sizes = self.plan.costs, self.plan.sizes
         order = np.argsort(super()._unit_sort_keys(), kind="stable")
@@ -65,6 +77,11 @@ class PredictSchedule(Schedule):
         turns = np.empty(len(order))
         for units in (order[dense], order[~dense]):
             turns[units] = (costs[units].cumsum() - costs[units]) / costs[units].sum()
+        if self._store_is_the_limit:
+            units = order[dense][::-1]
+            turns[units] = (
+                DENSE_UNITS_END * (sizes[units].cumsum() - sizes[units]) / sizes[units].sum()
+            )
         return turns
 
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:

@@ -111,13 +111,15 @@ class Schedule(ABC):
         """How many cores of the facet workers this pass's minor cycles keep busy."""
         self.winding_down = False
         """Whether the pass is stopping: it begins no more units, and makes all its work durable."""
+        self.remote_store = False
+        """Whether a unit must first wait for the network, so that it pays to hand it out early."""
         self._ids = count()
         # The plan numbers units plane by plane, which matters only if some are not resident.
         any_order = plan.slots >= plan.layout.plane_count
         self._turns = self._unit_sort_keys().tolist() if any_order else range(plan.unit_count)
         self._pending: list[tuple[float, int]] = []  # a heap, so that a replay goes first
         self._is_pending: set[int] = set()
-        self._pending_cost = 0.0
+        self._pending_cost = self._cost_on_cores = 0.0
         self._by_home: UnitQueuesByNode | None = None
         self._by_gridder: defaultdict[Worker, list[UnitAttempt]] = defaultdict(list)
         self._off_cores: dict[int, UnitAttempt] = {}  # running, but only to write their results
@@ -251,7 +253,9 @@ class Schedule(ABC):
             unit = chosen
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
-        in_time = self._seconds_until_finished(unit, gridder) * gridders <= self._pending_cost
+        # With a remote store the rest includes the units under way, which lets more units queue.
+        rest = self._pending_cost + self.remote_store * self._cost_on_cores
+        in_time = self._seconds_until_finished(unit, gridder) * gridders <= rest
         return unit if idle or in_time or not gridders else None
 
     def _seconds_until_finished(self, unit: int, gridder: Worker) -> float:
@@ -274,6 +278,7 @@ class Schedule(ABC):
             self._by_home.begun(gridder.node, now)
         self.running[attempt.id] = attempt
         self._by_gridder[gridder].append(attempt)
+        self._cost_on_cores += self.plan.costs[unit]
         self._by_unit.setdefault(unit, []).append(attempt)
         self.held[gridder] += self.unit_bytes
         self.first_begun = self.first_begun or now
@@ -287,7 +292,7 @@ class Schedule(ABC):
         A unit that is being tried alone keeps its gridder.
         """
         if attempt.id in self.running and not attempt.trial:
-            self._by_gridder[attempt.gridder].remove(attempt)
+            self._leave_core(attempt)
             self._off_cores[attempt.id] = attempt
             self._writing[attempt.gridder] += 1
 
@@ -342,10 +347,14 @@ class Schedule(ABC):
         if self._off_cores.pop(attempt.id, None):
             self._writing[attempt.gridder] -= 1
         else:
-            self._by_gridder[attempt.gridder].remove(attempt)
+            self._leave_core(attempt)
         if rivals := [each for each in self._by_unit.pop(attempt.unit, ()) if each != attempt]:
             self._by_unit[attempt.unit] = rivals
         return True
+
+    def _leave_core(self, attempt: UnitAttempt) -> None:
+        self._by_gridder[attempt.gridder].remove(attempt)
+        self._cost_on_cores -= self.plan.costs[attempt.unit]
 
     def _is_open(self, unit: int) -> bool:
         return unit not in self._by_unit and self._needs_computing(unit)

@@ -45,7 +45,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
     if isinstance(operation, Map | Rewrite):
         now = context.clock.now()
         schedule = await retry_until_available(
-            lambda: PredictSchedule(plan, runs.receipts(run), now)
+            lambda: PredictSchedule(plan, runs.receipts(run), now, store.remote)
         )
         if isinstance(operation, Rewrite):
             return RewritePass(context, fenced, job, schedule, runs)

@@ -112,6 +112,7 @@ class Pass(ABC, Generic[S, O]):
         self._store, self._fenced = context.store, fenced
         self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing = asyncio.Lock()
+        schedule.remote_store = context.store.remote
         schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = PassProgressReport(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
