@@ -32,7 +32,7 @@ attempt away from a slow machine, and steers writes away from a disk that is ful
 Only gridders prefer their own machine. If uploads did, an observation that came through one node would have a copy of
 every stripe on that node's disk, which would fill first, and under an erasure code every read would pass through it.
 
-We do not cache index entries. A damaged object is mended by putting it again, and a cached entry would go on naming
+Index entries are cached for only ten seconds. A damaged object is mended by putting it again, and a cached entry goes on naming
 the damaged stripes.
 
 ## Against SeaweedFS, and copies against a code

@@ -54,12 +54,12 @@ Two predicts stopped because the store was full, as did a repeat of the first. T
 Ingest, with its generating, took 55 to 95 s.
 
 The predict is no faster than it was on SeaweedFS with two copies, on other such machines, although it writes half the bytes. Its gridders are busy for a fifth of the time,
-and each machine sends about 125 MB/s, where the network alone gave 320. For the first 8 to 15 s hardly a unit is durable. We did not find why.
+and each machine sends about 125 MB/s, where the network alone gave 320. For the first 8 to 15 s hardly a unit is durable. We did not find why [until later](writing-to-a-busy-store.md).
 
 **A leak.** After the store had been full for four minutes, some of the predict's gridders passed their memory cap and were killed.
 They were replaced, and the run went on waiting. A failed write to Ceph left its bytes in a cycle of references through its error, which only Python's
 collector frees. That is mended and has a test, but the full store has not been tried again, so it may not be the only cause.
-The copy that the store makes of each write, for a second attempt, is still not in a gridder's plan.
+The copy that the store makes of each write, for a second attempt, was still not in a gridder's plan. [Both have since been dealt with](writing-to-a-busy-store.md#memory-and-a-full-store).
 
 ## Two things that only a large Ceph site showed
 

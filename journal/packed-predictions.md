@@ -57,3 +57,32 @@ Ceph with three copies, from submit to complete. The plain runs are of the same 
 
 Two more plain runs on the five took 23.8 and 28.9 s, so single runs differ by a quarter. Another packed run on the 63 took 27.6 s, while
 files were being copied to all the machines, and only its counts were checked.
+
+## Rounding
+
+Five machines were still [limited by their network](writing-to-a-busy-store.md), and a third of `standin`'s chunks were left plain. A coefficient had 32 bits, although the
+last ten or so of each row are tiny, and the accuracy needs only about 23 bits of the largest.
+
+| option | verdict |
+|---|---|
+| 24 bits for every number | it saves a quarter, and nothing more on small coefficients. Not built |
+| a general compressor | the low bits of a float are noise to it. Not built |
+| a library for lossy floats, such as ZFP or SZ | these predict a value from smooth neighbours, which the basis has already done, and the rounding must come before our comparison. Not built |
+| **one step for the whole chunk, and each 64 numbers in as few bits as their largest needs** | chosen |
+
+The step is a power of two, so a rounded coefficient is still exactly a float, and the comparison sees what a reader will get. A chunk that fails it is tried with a finer step, and then without a basis.
+Without one the error is at most 0.71 of a step, whatever the data, so no comparison is needed, and a quarter of the bytes still go.
+
+The same benchmark, with the native loops, on a busy machine:
+
+| | sources | bytes a visibility, before | now | ns to pack | to unpack | worst error of a chunk |
+|---|---|---|---|---|---|---|
+| `karoo` | 12 | 3.3 | 2.6 | 8.1 | 4.7 | 1.1e-7 |
+| | 1, in a corner | 3.1 | 1.8 | 5.5 | 3.2 | 3.9e-7 |
+| `wedge` | 12 | 3.8 | 2.5 | 6.3 | 4.1 | 1.1e-7 |
+| | 1 | 3.5 | 2.3 | 5.6 | 3.7 | 2.6e-7 |
+| `standin` | 12 | 4.4 | 2.9 | 7.5 | 4.9 | 1.1e-7 |
+| | 1 | 4.1 | 2.4 | 6.5 | 4.1 | 3.6e-7 |
+
+No chunk was left plain. The error of a whole predict on the five machines rose from 8.0e-8 to 9.2e-8. **The size now depends on the model**, which it did not before, so one source
+flatters it. Our runs on separate machines have points in every facet, which are like the twelve.
