@@ -33,6 +33,16 @@ TUNINGS = {
 STORED_GIGABYTES = {"wedge": 25, "standin": 17, "cored": 7, "wide": 2}
 PREDICTED_GIGABYTES = {"wedge": 17, "standin": 17, "cored": 5, "wide": 2}
 
+HALVES = {
+    "wedge": "--set size=2896",
+    "standin": "--set size=5792 --set dumps=32",
+    "wide": "--set size=2896 --set dumps=20",
+    "cored": "--set size=2896 --set dumps=16",
+}
+"""Half the visibilities on half the pixels, for comparisons that would otherwise take too long."""
+
+QUARTER_STANDIN = "--set size=4096 --set dumps=16"
+
 
 @dataclass(frozen=True)
 class Job:
@@ -51,14 +61,17 @@ def gigabytes(shape: str, only: str = "") -> float:
 
 
 def beside_ducc(shape: str, seconds: float, only: str = "", rounds: int = 3, cores: int = 8) -> Job:
+    """On 8 cores, the shapes that take ducc0 minutes are halved."""
     nodes = -(-cores // LANE_CORES)
+    half = HALVES[shape] if nodes == 1 and shape in ("wedge", "standin", "wide") else ""
     invert, predict = TUNINGS.get(shape, TUNINGS["wedge"])
     command = (
         f"beside_ducc {shape} --nodes {nodes} --cores-per-node {cores // nodes} --rounds {rounds} "
-        f"--first-right --invert {invert} --predict {predict} "
+        f"{half} --first-right --invert {invert} --predict {predict} "
         f"--disk-lock {tempfile.gettempdir()}/disk.lock {only and '--only'} {only}"
     )
-    return Job(f"{shape} {only}".strip(), command, seconds, gigabytes(shape, only), 8 * nodes)
+    disk = gigabytes(shape, only) / (2 if half else 1)
+    return Job(f"{shape} {only}".strip(), command, seconds, disk, 8 * nodes)
 
 
 def earlier(shape: str, seconds: float, checkout: Path) -> list[Job]:
@@ -73,10 +86,10 @@ def earlier(shape: str, seconds: float, checkout: Path) -> list[Job]:
 
 
 def beside_wsclean(cores: int, seconds: float, gigabytes: float) -> Job:
-    """Runs on the same day share one Measurement Set of 25 GB, which stays in build/sets."""
+    """Runs on the same day share one Measurement Set of 12 GB, which stays in build/sets."""
     command = (
         f"beside_wsclean cored --cores {cores} --turns 3 --keep build/sets "
-        f"--seed {time.strftime('%Y%m%d')}"
+        f"{HALVES['cored']} --seed {time.strftime('%Y%m%d')}"
     )
     return Job(f"wsclean {cores}", command, seconds, gigabytes, cores)
 
@@ -87,22 +100,23 @@ def stages(preset: str, instructions: str = "") -> Job:
 
 
 def parts(checkout: Path) -> dict[str, list[Job]]:
-    """`checkout` holds the earlier commit, with its own .venv."""
+    """`checkout` holds the earlier commit, with its own .venv: for "first", the baseline."""
     return {
         "first": [
-            beside_ducc("standin", 850, "invert"),
-            beside_ducc("standin", 800, "predict"),
-            beside_ducc("wide", 800, "invert"),
-            beside_ducc("cored", 450),
+            Job("baseline", f"in_turn {checkout} standin {QUARTER_STANDIN} {ONE_NODE}", 700, 9),
+            beside_ducc("standin", 600, "invert"),
+            beside_ducc("wedge", 650),
+            beside_ducc("standin", 500, "predict"),
             beside_ducc("snapshot", 250),
             beside_ducc("32-channels", 300),
         ],
         "second": [
-            beside_ducc("wedge", 800, "predict", cores=3),  # more would outrun the disk
-            beside_ducc("wedge", 800, "invert"),
-            beside_ducc("wide", 600, "predict"),
-            beside_ducc("few-channels", 500),
-            beside_ducc("sparse", 400),
+            beside_wsclean(8, 480, 16),
+            beside_ducc("wide", 480, "invert"),
+            beside_ducc("cored", 450),
+            beside_ducc("few-channels", 400),
+            beside_ducc("wide", 300, "predict"),
+            beside_ducc("sparse", 300),
         ],
         "earlier": [
             job
@@ -128,7 +142,7 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
             ),
             Job("cored weights", f"weights_and_gains cored {ONE_NODE}", 400, 7),
         ],
-        "wsclean": [beside_wsclean(32, 450, 31), beside_wsclean(8, 450, 31)],
+        "wsclean": [beside_wsclean(32, 450, 16)],
         "ingest": [Job("ingest", f"ingest cored {ONE_NODE} --ingests 3", 400, 31)],
         "all-cores": [
             beside_ducc("cored", 150, rounds=1, cores=32),
@@ -246,7 +260,7 @@ def main() -> None:
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="shrink it, to rehearse")
     arguments = parser.parse_args()
     arguments.logs.mkdir(parents=True, exist_ok=True)
-    jobs = parts(arguments.earlier)[arguments.part]
+    jobs = parts(arguments.earlier.absolute())[arguments.part]
     endings = run_all(jobs, arguments)
     print("Seconds, and errors in units of 1e-7:")
     for job in jobs:
