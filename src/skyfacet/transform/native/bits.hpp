@@ -1,19 +1,5 @@
 // Floats as whole multiples of a step, each block of them in as few bits as its largest needs.
 // state/packing.py has the format.
-#pragma once
-
-#include <algorithm>
-#include <cstddef>
-#include <cstdint>
-#include <cstring>
-
-namespace bits {
-
-constexpr int BLOCK = 64;       // numbers that share a width, and so fill whole words
-constexpr int MAX_WIDTH = 48;   // so that a double holds each exactly
-constexpr double ROUNDER = 0x1.8p52;  // adding it leaves the nearest whole number in a double's low bits
-
-inline ptrdiff_t block_count(ptrdiff_t numbers) { return (numbers + BLOCK - 1) / BLOCK; }
 
 inline uint64_t raw(double value) {
   uint64_t out;
@@ -21,47 +7,65 @@ inline uint64_t raw(double value) {
   return out;
 }
 
-inline double sum_of_squares(const float* values, ptrdiff_t count) {
-  double sum = 0;
-#pragma omp simd reduction(+ : sum)
-  for (ptrdiff_t i = 0; i < count; ++i) sum += double(values[i]) * values[i];
-  return sum;
+double sum_of_squares(const float* values, ptrdiff_t count) {
+  constexpr int SUMS = 32;  // on every processor, so that the order of the additions is the same
+  Vector sums[SUMS / WIDTH] = {};
+  double total = 0;
+  ptrdiff_t first = 0;
+  for (; first + SUMS <= count; first += SUMS)
+    for (int i = 0; i < SUMS / WIDTH; ++i) sums[i] += widened(values + first + i * WIDTH) * widened(values + first + i * WIDTH);
+  for (; first < count; ++first) total += double(values[first]) * values[first];
+  for (int i = 0; i < SUMS; ++i) total += sums[i / WIDTH][i % WIDTH];
+  return total;
+}
+
+// Lays a block's codes end to end. With a constant width, every shift is a constant and there is no branch.
+template <int Width>
+void join_codes(const uint64_t* __restrict codes, uint64_t* __restrict words) {
+  uint64_t word = 0;
+#pragma GCC unroll 64
+  for (int i = 0; i < BITS_BLOCK; ++i) {
+    const int filled = i * Width % 64;
+    word |= codes[i] << filled;
+    if (filled + Width >= 64) *words++ = word, word = codes[i] >> (64 - filled);
+  }
+}
+
+template <size_t... Width>
+constexpr auto joiners(std::index_sequence<Width...>) {
+  return std::array{join_codes<Width>...};
 }
 
 // Returns how many words were written, or -1 if a number is too large or they need more than `room`.
-inline ptrdiff_t encode(const float* values, ptrdiff_t count, double step, uint8_t* widths, uint64_t* words, ptrdiff_t room) {
+ptrdiff_t encode_bits(const float* values, ptrdiff_t count, double step, uint8_t* widths, uint64_t* words, ptrdiff_t room) {
+  static constexpr auto JOINERS = joiners(std::make_index_sequence<MAX_BITS + 1>());
   const double inverse = 1 / step;
   ptrdiff_t used = 0;
-  for (ptrdiff_t first = 0; first < count; first += BLOCK) {
-    uint64_t codes[BLOCK] = {}, any = 0;
-    for (int i = 0, end = int(std::min<ptrdiff_t>(BLOCK, count - first)); i < end; ++i) {
-      const uint64_t whole = raw(values[first + i] * inverse + ROUNDER) - raw(ROUNDER);
-      const uint64_t sign = -(whole >> 63);
-      codes[i] = whole << 1 ^ sign, any |= whole ^ sign;
+  for (ptrdiff_t first = 0; first < count; first += BITS_BLOCK) {
+    float last[BITS_BLOCK];
+    const float* own = values + first;
+    if (count - first < BITS_BLOCK) std::fill(std::copy(own, values + count, last), std::end(last), 0.0f), own = last;
+    uint64_t codes[BITS_BLOCK], magnitudes = 0, any = 0;
+    for (int i = 0; i < BITS_BLOCK; ++i) {
+      const uint64_t whole = raw(own[i] * inverse + ROUNDER) - raw(ROUNDER), sign = -(whole >> 63);
+      codes[i] = whole << 1 ^ sign, magnitudes |= whole ^ sign, any |= codes[i];
     }
-    if (any >> (MAX_WIDTH - 1)) return -1;
-    for (uint64_t code : codes) any |= code;
     const int width = any ? 64 - __builtin_clzll(any) : 0;
-    if (used + width > room) return -1;
-    *widths++ = uint8_t(width);
-    uint64_t word = 0;
-    int filled = 0;
-    for (uint64_t code : codes) {
-      word |= code << filled, filled += width;
-      if (filled >= 64) words[used++] = word, filled -= 64, word = code >> (width - filled);
-    }
+    if (magnitudes >> (MAX_BITS - 1) || used + width > room) return -1;
+    JOINERS[width](codes, words + used);
+    *widths++ = uint8_t(width), used += width;
   }
   return used;
 }
 
-// The widths must be at most MAX_WIDTH, and add up to the number of words.
-inline void decode(const uint8_t* widths, const uint64_t* words, double step, float* values, ptrdiff_t count) {
-  for (ptrdiff_t first = 0; first < count; first += BLOCK) {
+// The widths must be at most MAX_BITS, and add up to the number of words.
+void decode_bits(const uint8_t* widths, const uint64_t* words, double step, float* values, ptrdiff_t count) {
+  for (ptrdiff_t first = 0; first < count; first += BITS_BLOCK) {
     const int width = *widths++;
-    uint64_t block[MAX_WIDTH + 1];
+    uint64_t block[MAX_BITS + 1];
     std::memcpy(block, words, 8 * width), block[width] = 0, words += width;
     const uint64_t mask = (uint64_t(1) << width) - 1;
-    for (int i = 0, end = int(std::min<ptrdiff_t>(BLOCK, count - first)); i < end; ++i) {
+    for (int i = 0, end = int(std::min<ptrdiff_t>(BITS_BLOCK, count - first)); i < end; ++i) {
       uint64_t code;
       std::memcpy(&code, (const char*)block + i * width / 8, sizeof code);
       code = code >> i * width % 8 & mask;
@@ -69,5 +73,3 @@ inline void decode(const uint8_t* widths, const uint64_t* words, double step, fl
     }
   }
 }
-
-}  // namespace bits

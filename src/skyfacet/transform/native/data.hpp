@@ -141,7 +141,12 @@ struct CleanTask {
   bool negative;
 };
 
-constexpr int MAX_WINDOW = 128;  // channels that are packed together
+constexpr int MAX_WINDOW = 128;       // channels that are packed together
+constexpr int BITS_BLOCK = 64;        // numbers that share a width in bits, and so fill whole words
+constexpr int MAX_BITS = 48;          // of one number, so that a double holds it exactly
+constexpr double ROUNDER = 0x1.8p52;  // adding it leaves the nearest whole number in a double's low bits
+
+inline ptrdiff_t bit_block_count(ptrdiff_t numbers) { return (numbers + BITS_BLOCK - 1) / BITS_BLOCK; }
 
 // A chunk's values, [row][channel], and their coefficients, [window][term][row], in a basis [length][term].
 struct Packing {
@@ -355,4 +360,7 @@ struct Loops {
   void (*evaluate)(const Screen&, int y, const std::vector<double>& terms, double* out);
   PackingErrors (*pack)(const Packing&);
   void (*unpack)(const Packing&);
+  double (*sum_of_squares)(const float* values, ptrdiff_t count);
+  ptrdiff_t (*encode_bits)(const float* values, ptrdiff_t count, double step, uint8_t* widths, uint64_t* words, ptrdiff_t room);
+  void (*decode_bits)(const uint8_t* widths, const uint64_t* words, double step, float* values, ptrdiff_t count);
 };

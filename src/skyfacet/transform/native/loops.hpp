@@ -2,6 +2,7 @@
 // defines NAME, WIDTH, REGISTERS, store_past_cache and finish_streaming.
 
 #include "lanes.hpp"
+#include "bits.hpp"
 #include "clean.hpp"
 #include "fft.hpp"
 #include "lattice.hpp"
@@ -116,4 +117,4 @@ const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,      
                   to_rays, from_rays,   clean_peaks,
                   merge<true>,  merge<false>, filter_lattice, places,
                   scale,   sum_rows,    all_finite,   phasors,      to_image,       to_grid,
-                  evaluate, pack,       unpack};
+                  evaluate, pack,       unpack,       sum_of_squares, encode_bits,  decode_bits};

@@ -19,7 +19,6 @@
 #include <immintrin.h>
 #endif
 
-#include "bits.hpp"
 #include "data.hpp"
 
 namespace py = pybind11;
@@ -476,28 +475,28 @@ void unpack(Packed<std::complex<float>> coefficients, Packed<float> basis, Packe
 
 double sum_of_squares(Packed<float> values) {
   py::gil_scoped_release release;
-  return bits::sum_of_squares(values.data(), values.size());
+  return loops->sum_of_squares(values.data(), values.size());
 }
 
 int64_t encode_bits(Packed<float> values, double step, Packed<uint8_t> widths, Packed<uint64_t> words) {
-  require(widths.size() == bits::block_count(values.size()), "give a width for each block");
+  require(widths.size() == bit_block_count(values.size()), "give a width for each block");
   uint8_t* const first_width = widths.mutable_data();
   uint64_t* const first_word = words.mutable_data();
   py::gil_scoped_release release;
-  return bits::encode(values.data(), values.size(), step, first_width, first_word, words.size());
+  return loops->encode_bits(values.data(), values.size(), step, first_width, first_word, words.size());
 }
 
 void decode_bits(Packed<uint8_t> widths, Packed<uint64_t> words, double step, Packed<float> out) {
-  require(widths.size() == bits::block_count(out.size()), "give a width for each block");
+  require(widths.size() == bit_block_count(out.size()), "give a width for each block");
   py::ssize_t total = 0;
   for (py::ssize_t i = 0; i < widths.size(); ++i) {
-    require(widths.data()[i] <= bits::MAX_WIDTH, "bad width");
+    require(widths.data()[i] <= MAX_BITS, "bad width");
     total += widths.data()[i];
   }
   require(total == words.size(), "the widths do not add up to the words");
   float* const first = out.mutable_data();
   py::gil_scoped_release release;
-  bits::decode(widths.data(), words.data(), step, first, out.size());
+  loops->decode_bits(widths.data(), words.data(), step, first, out.size());
 }
 
 int64_t clean_peaks(Packed<float> residual, Packed<float> psf, Packed<bool> allowed, float level, float gain,
@@ -602,7 +601,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_NODES") = Run::MOST_NODES;
   module.attr("BLOCK") = BLOCK;
   module.attr("MAX_DENSITY") = MAX_DENSITY;
-  module.attr("BITS_BLOCK") = bits::BLOCK;
+  module.attr("BITS_BLOCK") = BITS_BLOCK;
   module.attr("MAX_WINDOW") = MAX_WINDOW;
   module.attr("PIECES") = PIECES;
   module.attr("PHASE_TAPS") = PHASE_TAPS;

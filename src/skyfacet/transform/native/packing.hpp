@@ -29,8 +29,7 @@ class Packer {
   PackingErrors pack() {
     Vector power = {}, missed_power = {}, peak = {}, missed_peak = {};
     each_block([&](std::complex<float>* samples, std::complex<float>* coefficients, int rows) {
-      for (int row = 0; row < ROWS; ++row)
-        for (int c = 0; c < chunk.length; ++c) given[c].rows[row] = row < rows ? samples[row * chunk.channels + c] : 0;
+      load(samples, rows);
       project();
       for (int k = 0; k < chunk.terms; ++k) copy_rows(rounded_terms[k].rows, coefficients + k * chunk.rows, rows);
       expand();
@@ -75,6 +74,24 @@ class Packer {
     else std::copy_n(from, rows, to);
   }
 
+  // Fills `given` with a window of these rows, and with zeros in place of any that are missing.
+  void load(const std::complex<float>* samples, int rows) {
+    int c = 0;
+    for (; rows == ROWS && c + WIDTH <= chunk.length; c += WIDTH)
+      for (int first = 0; first < ROWS; first += WIDTH) {
+        Part square[WIDTH] = {};  // each double is one sample's bytes
+        each_constant<WIDTH>([&](auto i) INLINE_LAMBDA {
+          const std::complex<float>* const own = samples + (first + i) * chunk.channels + c;
+          std::memcpy(&square[i].real, own, sizeof(Vector));
+          __builtin_prefetch(own + ROWS * chunk.channels, 0, 2);
+        });
+        transpose(square);
+        each_constant<WIDTH>([&](auto i) INLINE_LAMBDA { *(Unaligned*)(given[c + i].rows + first) = square[i].real; });
+      }
+    for (; c < chunk.length; ++c)
+      for (int row = 0; row < ROWS; ++row) given[c].rows[row] = row < rows ? samples[row * chunk.channels + c] : 0;
+  }
+
   static void add_squares(const Vector& values, Vector& sum, Vector& greatest) {
     const Vector squares = values * values, moduli = squares + swapped(squares);
     sum += squares, greatest = moduli > greatest ? moduli : greatest;
@@ -82,7 +99,7 @@ class Packer {
 
   // From `given` to `rounded_terms`.
   void project() {
-    const double rounder = bits::ROUNDER * chunk.step;
+    const double rounder = ROUNDER * chunk.step;
     for (int parity = 0; parity < 2; ++parity) {
       for (int c = 0; c < half; ++c) {
         const int mirror = chunk.length - 1 - c;
