@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import time
+from bisect import bisect_left, insort
 from collections import defaultdict, deque
 from collections.abc import Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
@@ -41,6 +42,9 @@ SETTLE_SECONDS = 10.0
 ADOPTION_SECONDS = 3.0
 """How long a new coordinator waits to hear what the workers hold. Later answers are not used."""
 
+ADOPTION_LULL_SECONDS = 1.5
+"""It waits on until none has answered for this long, since greeting a thousand takes longer."""
+
 REPLACEMENT_SECONDS = 5.0
 """The longest that facets wait for a replacement facet worker on a node that is otherwise well."""
 
@@ -62,6 +66,9 @@ PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
 LINK_SECONDS = 1.0
+LINK_NODES = 128
+"""Among more nodes than this, links are timed less often, in proportion."""
+
 LINK_PEERS = 3
 """The number of other nodes that time one node's link, since each pair keeps a connection."""
 
@@ -145,6 +152,7 @@ class WorkerFleet:
         self._runtime, self.fence, self._clock, self._spawn = runtime, fence, clock, spawn
         self._on_loss, self._on_overflow = on_loss, on_overflow
         self._processes: dict[tuple[str, int], Worker] = {}  # facet workers, by node and process id
+        self._ring: list[Worker] = []  # the facet workers in order, for timing links
         self._members: dict[Worker, _Member] = {}
         self._raylets: dict[str, list[Worker]] = {}  # living ones, by Ray's id
         self._node_of: dict[str, str] = {}  # the name of each
@@ -386,7 +394,9 @@ class WorkerFleet:
         if was_facet_worker and worker.node not in self.links.slow:
             self._replacing[worker.node] = self._clock.now() + REPLACEMENT_SECONDS
         self.gridders.discard(worker)
-        self.facet_workers.discard(worker)
+        if was_facet_worker:
+            self.facet_workers.remove(worker)
+            self._ring.remove(worker)
         if not any(each.node == worker.node for each in (*self.facet_workers, *self.gridders)):
             self._heard.pop(worker.node, None)
         self.speeds.forget(worker)
@@ -502,10 +512,14 @@ class WorkerFleet:
         if worker not in self._members:
             raise WorkerLostError
         self.inheritance.add(worker, holdings)
-        if self._unheard:
-            self._unheard.discard(worker.name)
+        if self._unheard and worker.name in self._unheard:
+            if self.adopting:
+                lull_ends = self._clock.now() + ADOPTION_LULL_SECONDS
+                self._adoption_ends = max(self._adoption_ends, lull_ends)
+            self._unheard.remove(worker.name)
         (self.gridders if role is Gridder else self.facet_workers).add(worker)
         if role is FacetWorker:
+            insort(self._ring, worker)
             self._joining.pop(worker.node, None)
             self._replacing.pop(worker.node, None)
             self._processes[worker.node, pid] = worker
@@ -553,7 +567,7 @@ class WorkerFleet:
         """
         node = host.node
         for turn in count():
-            await self._rest(host, LINK_SECONDS)
+            await self._rest(host, LINK_SECONDS * max(1.0, len(self._ring) / LINK_NODES))
             if host not in self.facet_workers:
                 return
             is_slow, nodes = node in self.links.slow, len(self.facet_workers)
@@ -578,8 +592,8 @@ class WorkerFleet:
 
         They are the next by name on other machines, since two nodes of one machine have no link.
         """
-        ring, address = sorted(self.facet_workers), self._addresses[host.node]
-        place = ring.index(host)
+        ring, address = self._ring, self._addresses[host.node]
+        place = bisect_left(ring, host)
         others = (
             each
             for each in ring[place + 1 :] + ring[:place]
