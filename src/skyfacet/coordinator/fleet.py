@@ -66,9 +66,6 @@ PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
 LINK_SECONDS = 1.0
-LINK_NODES = 128
-"""Among more nodes than this, links are timed less often, in proportion."""
-
 LINK_PEERS = 3
 """The number of other nodes that time one node's link, since each pair keeps a connection."""
 
@@ -567,7 +564,7 @@ class WorkerFleet:
         """
         node = host.node
         for turn in count():
-            await self._rest(host, LINK_SECONDS * max(1.0, len(self._ring) / LINK_NODES))
+            await self._rest(host, LINK_SECONDS * self.attention.crowding)
             if host not in self.facet_workers:
                 return
             is_slow, nodes = node in self.links.slow, len(self.facet_workers)

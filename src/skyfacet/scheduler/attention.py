@@ -1,7 +1,8 @@
 """How often the coordinator checks on each node, so that the checks cost the same at any size.
 
 A pass stands still while a node that holds one of its facets is silent, so those nodes are checked
-often. Any other node holds only a few units, and can be missed for longer.
+often. Any other node holds only a few units, and can be missed for longer. Ray's head reports its
+loss within 10 s in any case.
 """
 
 import heapq
@@ -19,21 +20,27 @@ that a silent node is at fault, and not the coordinator."""
 OTHER_NODES = 12
 """All the other nodes together get as many checks as so many would at the full rate."""
 
+CROWD = 128
+"""Beyond so many nodes, those other checks and all timings of links become rarer in proportion,
+which leaves the coordinator more time for units."""
+
 
 class Attention:
     """The choice of the facet workers that are checked often. Each stands for its node."""
 
     def __init__(self) -> None:
         self.close: Set[Worker] = set()
+        self.crowding = 1.0
+        """The number of nodes as a multiple of `CROWD`, and at least 1."""
         self._others: Set[Worker] = set()
 
     def update(self, workers: Set[Worker], hosts: Set[Worker]) -> None:
         """Choose all the `workers` of a small cluster, or else the `hosts` and a few witnesses."""
         close, least = workers & hosts, CLOSE_NODES if len(workers) <= CLOSE_NODES else WITNESSES
         self.close = close | set(heapq.nsmallest(least - len(close), workers - close))
-        self._others = workers - self.close
+        self._others, self.crowding = workers - self.close, max(1.0, len(workers) / CROWD)
 
     def slowness(self, worker: Worker) -> float:
         """Return the time between checks of this worker, as a multiple of the shortest."""
-        shares = len(self.close) / CLOSE_NODES
-        return max(1.0, shares, len(self._others) / OTHER_NODES if worker in self._others else 0)
+        rarely = self.crowding * len(self._others) / OTHER_NODES if worker in self._others else 0
+        return max(1.0, len(self.close) / CLOSE_NODES, rarely)
