@@ -634,6 +634,14 @@ def test_a_unit_is_handed_out_early_if_it_must_wait_for_a_remote_store(remote):
     assert schedule.next_unit(G1, False, 2, 0.0) is None
 
 
+def test_a_long_unit_is_not_queued_behind_another_at_the_end_of_a_pass():
+    schedule = PredictSchedule(replace(plan(4), costs=np.full(4, 10.0)), (), 0.0)
+    schedule.facets.away.clear()
+    schedule.remote_store = True
+    schedule.begin(0, G1, 0.0)
+    assert schedule.next_unit(G1, False, 2, 0.0) is None
+
+
 @pytest.mark.parametrize(("slots", "wanted"), [(100, [1, 3, 2, 4, 0, 5]), (0, [0, 1, 2, 3, 4, 5])])
 def test_a_predict_mixes_dense_units_with_costly_ones_if_all_planes_are_resident(slots, wanted):
     costs, sizes = np.array([7.0, 9, 8, 3, 2, 1]), np.array([1, 1, 1, 50, 50, 50])

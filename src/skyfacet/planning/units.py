@@ -36,6 +36,7 @@ _TRIAL_CHUNKS = 16_000  # cuts are tried on a sample of about this many
 _MIN_TRIAL_CHUNKS = 48  # of each unit
 _UNITS_AT_ONCE = 512
 _EVENING_ROUNDS = 3
+_OVERRUN_SHARE, _OVERRUN_SECONDS = 0.03, 0.4  # by which a unit may end after the rest of a pass
 
 _ARRIVAL = AXES
 """One more axis to cut along: the chunks' numbers, which follow time, and are all different."""
@@ -263,13 +264,13 @@ class WorkUnitCutter:
             seconds = self.costs.seconds(boxes)
             ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
             units, seconds = units.take(ranks), seconds[ranks]
-            share = seconds.sum() / self.gridders
+            allowed = min(_OVERRUN_SHARE * seconds.sum() / self.gridders, _OVERRUN_SECONDS)
             # Gridders are halfway through their units, on average, when another one begins.
             left = seconds[::-1].cumsum()[::-1] / self.gridders
             before = np.r_[0, seconds.cumsum()]
             recent = before[:-1] - before[np.maximum(np.arange(len(left)) - self.gridders, 0)]
             overrun = seconds - left - recent / self.gridders / 2
-            late = (overrun > 0.03 * share) & (units.sizes > 1) & (seconds > 2 * SHORTEST_UNIT)
+            late = (overrun > allowed) & (units.sizes > 1) & (seconds > 2 * SHORTEST_UNIT)
             if not (rounds_left and late.any()):
                 break
             halves = self._best_halves(units.only(late), _LATE_BALANCE)

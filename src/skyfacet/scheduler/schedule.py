@@ -26,6 +26,10 @@ from skyfacet.scheduler.unit_quarantine import UnitQuarantine
 OVERDUE = 3.0
 """A unit is given to a second gridder once it has taken this many times what was expected."""
 
+EARLY_SECONDS = 2.0
+"""With a remote store, a unit may be queued at most so many planned seconds sooner. That hides its
+first reads, while a long unit that is queued behind another would only lengthen the tail."""
+
 FACET_FAILURES = 4
 SHUN_SECONDS = 120.0  # doubled each time
 HOSTS_PER_MOVE = 4
@@ -254,7 +258,8 @@ class Schedule(ABC):
         # A unit queues behind another only if both will end before the rest of the pass does.
         # Otherwise it waits for whichever gridder is free first, which keeps the tail short.
         # With a remote store the rest includes the units under way, which lets more units queue.
-        rest = self._pending_cost + self.remote_store * self._cost_on_cores
+        under_way = min(self._cost_on_cores, EARLY_SECONDS * gridders)
+        rest = self._pending_cost + self.remote_store * under_way
         in_time = self._seconds_until_finished(unit, gridder) * gridders <= rest
         return unit if idle or in_time or not gridders else None
 
