@@ -103,7 +103,7 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
     """`checkout` holds the earlier commit, with its own .venv: for "first", the baseline."""
     return {
         "first": [
-            Job("baseline", f"in_turn {checkout} standin {QUARTER_STANDIN} {ONE_NODE}", 700, 9),
+            Job("baseline", f"in_turn {checkout} standin {QUARTER_STANDIN} {ONE_NODE}", 750, 9),
             beside_ducc("standin", 600, "invert"),
             beside_ducc("wedge", 650),
             beside_ducc("standin", 500, "predict"),
@@ -111,7 +111,7 @@ def parts(checkout: Path) -> dict[str, list[Job]]:
             beside_ducc("32-channels", 300),
         ],
         "second": [
-            beside_wsclean(8, 480, 16),
+            beside_wsclean(8, 600, 16),
             beside_ducc("wide", 480, "invert"),
             beside_ducc("cored", 450),
             beside_ducc("few-channels", 400),

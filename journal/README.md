@@ -7,7 +7,7 @@ and what we guessed wrong.
 |---|---|
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
 | **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [units](units.md), [units in polar terms](polar-units.md) |
-| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
+| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
 | **Imaging** | [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [model and residual in the workers](resident-tiles.md) |
 | **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md) |
 | **Real data** | [wrong answers that exited 0](wrong-answers.md) |

@@ -37,7 +37,7 @@ A chunk that would keep over 70% of its size is not tried, which leaves out long
 | `standin` | 12 | 4.4 | 13 | 5.3 | 10 | 1.0e-7 |
 | | 1 | 4.1 | 12 | 5.1 | 8 | 2.9e-7 |
 
-Writing to a local folder costs 1 ns a visibility, so a directory store is never packed.
+Writing to a local folder costs 1 ns a visibility, so at first a directory store was never packed. It now is [while its disk is behind](packing-for-a-disk.md).
 
 ## What went wrong
 
