@@ -515,3 +515,70 @@ The simulation, with seed 117 and 5,000 faults, had no violation.
 **"A product never changes" was broken**, 8 times from one cause. While a refining solve ran, a request for the manifest of `gains-2` returned that of `gains-1`,
 labelled as such, because a solve took the name of a step that had not begun for its latest. `Run.resolve_product` now knows the steps to come.
 **The audit has not been repeated since that change.** The only other change to `src/` after d32fd0f refuses an absurd `plan --terabytes`.
+
+## A sixth audit: a hundred faults on separate machines
+
+This audit too was made independently of the code. Its first aim was a campaign of 100 faults on separate machines that is judged in full, since
+[the last one](slow-and-repeated-faults.md#a-campaign-of-100-faults-which-was-not-judged-in-full) was not.
+
+### What the harness needed
+
+- **Faults from inside.** Commands from outside are slow, and can only stop or slow a whole machine. So each machine now deals the same seeded
+  timetable and applies its own share (`tests/faults/timetable.py`). Power cuts, slow links, slow disks and the loss of a machine still come from outside.
+  The machines' logs are added to the record, so the judge knows when every node was down at once.
+- **A judge that finishes.** It used to stop at the first result that was missing, and it kept every status whole. It now judges each run or observation
+  by itself, in several processes, and one that it cannot judge is a violation. Equal parts of statuses are kept once. The record of 121,000 requests took about 20 s and 3 GB.
+- **A quicker last reading.** Eight readers share it. Its time limit is unchanged.
+- **Exports under faults.** A new user ingests a Measurement Set with the command line, solves twice, and exports corrected and then residual data.
+  Every sample and weight is compared with the gains that the service gave out.
+- **Scrubs under faults.** Another deletes one of its own objects, or flips a bit of it, and runs `skyfacet scrub`. That must name the object, and nothing that is sound.
+- **Sums for bandpasses and spectra.** The simulation's data were too noisy for a refinement to change either, so counting them twice went unseen.
+  A second test of cut chunks has a bandpass and a source outside the image. We doubled the sums of some units, and it failed by 1e-2 and by 4e-3, for a limit of 1e-4.
+
+### Promises that the earlier lists lacked
+
+We read today's guides against the lists above. These were new, or had been left unchecked.
+
+| promise | where it is made | how it is checked |
+|---|---|---|
+| corrected and residual data are right, and change in one step, while the cluster fails | formats.md | the exporting user |
+| a scrub finds what is lost or damaged, and may run beside other work | storage.md | the scrubbing user |
+| a storage machine with an old or empty disk catches up, with no operator | ceph.md | the timetable, and a machine that is destroyed |
+| machines may start in any order after they all lose power | ceph.md | power cuts of the whole site |
+| a node's own disk is not needed, and its cache and logs are never trusted | promises.md | its folder is emptied or rolled back, and loses unsynced writes |
+| a prediction that is packed and rounded is still within 1e-6 | storage.md | every predict on Ceph; 8,000 random chunks, of 1e-44 to 1e34 Jy, were within 3.7e-7 |
+| a run's statistics say what it read from the caches | storage.md | a run on a damaged chunk is excused only by them |
+
+### Findings
+
+No campaign lost data or gave a wrong answer.
+
+- **X. A predict said that it had read nothing from the caches or the store.** So when one completed from a sound copy in a cache, though the store's
+  copy was damaged, the checker could not excuse it. Its answer was right. Fixed in 597794d.
+- **Y. `skyfacet site status` once died of SIGABRT after printing its answer.** The likely cause is that Ceph's threads outlive Python, while the library's
+  globals are destroyed under them. 03adc2b skips that. We could not make it happen at will, so the cure is not proved.
+- **Z. An OSD whose disk is damaged crashes at every start, for as long as nobody empties it.** A rollback had left its file without the space that is reserved for it,
+  and then its disk was filled. Nothing was lost. It is left to an operator on purpose, and [the guide](../docs/ceph.md#what-happens-without-an-operator) now gives the remedy, which we tried.
+- On Ceph, each step of a self-calibration of 64 pixels and 8 sub-bands took 3 to 4 s with no fault, so that a whole run took four minutes. We did not find out why.
+- A scrub that meets an outage stops, and must begin again. That happened to 4 of 45.
+
+**The harness was wrong once.** Its witness counted a predict's unit as saved only if the store held 8 bytes for each value, and a packed chunk has fewer.
+In seed 311 it reported "0.999 with 0.984 in the store", before the first fault. We made that user's data again from the seed: one chunk packs from 85,632 to 59,592 bytes.
+The witness now reads each unit's index and every value that it names, with their checksums (bbf1ce9). Another review found that stricter.
+
+Our own script also made a mistake in that campaign. After a power cut it took dead programs for living ones, and so left three nodes down for two minutes and
+three storage machines for one. Some faults then had nothing to strike, and are not counted.
+
+### Changes to fault tests since 5ef2fc4
+
+| commit | change | verdict |
+|---|---|---|
+| 0db5480, 5a3cc75 | `test_links.py` is rewritten for the new way of timing links | As strict: each old property is still asserted, now through the real calls, and three are new |
+| 5a3cc75 | the simulation's users send through the real client and scrub, and links become slow | Stricter: it only adds faults and checks |
+| b35b91f | in the simulation the first request of each kind fails, and each user awaits one sweep | Stricter. It was made because a planted bug was no longer caught in that test's four episodes. It is now caught in 8 of 18, so that test can still miss it by chance |
+| bcaa009 | `test_attention.py` expects fewer closely watched nodes on a large cluster | It follows a change of design, and is not a fault test |
+| f16d21e, fb9925e, bbf1ce9 | ours, described above | Checked by another: as strict or stricter |
+
+We read every change to `src/` for ways to lose data or give a wrong answer. The ones that could have done so were reads from Ceph's replicas, remembered index entries,
+reading only part of a gridder's log, keeping a finished facet's result for the next coordinator, and rounding predictions. We found no fault in them.
+The simulation's images are too small for a partial read of a log, so we ran 3,000 faults with blocks of 96 bytes and the unread rows set to NaN. There was no violation, and 38 units came from logs.
