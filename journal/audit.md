@@ -15,7 +15,8 @@ Those commands, and the others below, are as they were run. [One driver](one-fau
 Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
 [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and
-[a last round](#a-last-round-points-between-pixels) the changes since. **[The fifth audit](#a-fifth-audit-spectra-chains-and-shifts) is the latest.**
+[a last round](#a-last-round-points-between-pixels) the changes since. [A fifth](#a-fifth-audit-spectra-chains-and-shifts) covers spectra and chains of gains.
+**[The sixth audit](#a-sixth-audit-a-hundred-faults-on-separate-machines) is the latest.**
 
 ## The promises
 
