@@ -91,5 +91,6 @@ of `wedge` whose units wandered. The model counts the bytes as stored, where it 
 
 ## Not done
 
+[These were measured later](four-to-sixty-four-machines.md).
 The budget ended before 4, 8, 16 and 32 machines were compared, for passes or for ingest. The trial of 40 users with a machine dying did not start, because the benchmark
 had been run on that cluster before and needs a new one. Starting 500 machines and copying files to them took longer than their run, and cost about 120 core-hours.

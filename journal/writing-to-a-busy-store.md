@@ -87,4 +87,17 @@ filled the store again, for good. A gridder now deletes them. That has a test, a
 ## Reading back
 
 It made about 520 MB/s on these machines, with the benchmark's one client on each machine at a full core. Python reads TLS in records of 16 KB, so one process receives about 115 MB/s.
-The benchmark now reads in three processes. [The guide](../docs/scaling.md) has the result.
+The benchmark now reads in three processes, and makes 640 to 730 MB/s by its slowest machine. In the last such run the five took from 7.5 to 25 s.
+
+## Other things that we tried
+
+- **A 3+2 erasure code** should send a third less. It predicted in 16.4 and 17.2 s, against 14.8, 18.7 and 15.3 for copies just before, and its first invert took 45.7 s against 14.3.
+  Every read then passes through a primary, which gathers it from three machines. We still recommend copies.
+- **Eight gridders on the eight cores**, in place of seven, gained nothing: 9.9 to 10.4 s for a cached invert against 9.5 to 10.0, and 21.7 s for a predict against 21.0.
+- **The primary on the writer's machine** was already in use for gridders, and the counters bore it out, with two bytes sent for three written. It would also save a third of
+  the bytes of an invert's tiles, perhaps 0.2 s. We did not try that, because facet workers write checkpoints by the same client, and a lost facet's checkpoint would then always have lost its primary too.
+
+## What is left
+
+[The guide](../docs/scaling.md#the-main-job-on-five-machines) has the final runs, on two more sets of machines. Predicts took from 12.8 to 27.0 s. In the slowest, one machine was losing 1.5 cores to its host,
+and for the last 15 s the links were less than half used. We did not find what that tail waited for. Writes avoid a crowded disk, but not yet a link that is merely slow.
