@@ -158,6 +158,9 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 time.sleep(RESTART_SECONDS)
         if etcd:
             etcd.stop()  # so that a leader hands over, and no commit waits for an election
+        for server in servers.values():
+            if server.process:  # a Ceph manager has been seen to outlive its parent otherwise
+                server.process.kill()
 
 
 @dataclass

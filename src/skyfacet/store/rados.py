@@ -112,8 +112,11 @@ class Connection:
         return self._command(_library().rados_mon_command, (), prefix, data, arguments)
 
     def manager_command(self, prefix: str, **arguments: object) -> Any:
-        """Send a command to Ceph's active manager."""
-        return self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
+        """Send a command to Ceph's active manager, and return its decoded JSON."""
+        answer = self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
+        if isinstance(answer, bytes):  # as has been seen while machines were failing
+            raise OSError(errno.EAGAIN, f"The manager's answer to {prefix} is not JSON")
+        return answer
 
     def osd(self, number: int, prefix: str, data: bytes = b"", **arguments: object) -> Any:
         """Send a command to one object storage daemon (OSD)."""
