@@ -79,6 +79,7 @@ On faba703, 4,000 gridders with 4,000 units and 16 facets took 28 processor seco
 | 2000 | 21f62ca, with hedged requests to the store | 60,000 | 2,696 | 126 | 601 | 0 |
 | 3000 | 31a2ea1, with operations, workflows and the new planner | 50,000 | 2,035 | 94 | 570 | 0 |
 | 4000 | faba703, with workers that outlive the leader | 14,801 | 833 | 40 | 287 | 1 |
+| 38001 and 100 others | 4f367bd, with the client's own transfers, slow links and scrubs | 1,010,000 | 25,986 | not counted | 13,176 | 0 |
 | 500 | 21f62ca, on 500 nodes | 50 | 2 | 0 | 0 | 0 |
 
 Each of the first three struck all 17 steps of commits, both just before and just after. In seed 2000 the rarest was hit 20 times. Seven
@@ -86,6 +87,8 @@ faults in ten are small ones: a short pause or partition, a slow or lost message
 A million faults passed at 12bbe6b. At 2b64262, with checkpoints by Young's formula and units that stream on while a facet is away, 450,000 passed, shared between the three
 settings of `--by-kind`. The million was not reached there, for lack of machine time. A start at fc23c7d was given up, because the simulated users could not yet read a chain of gains. About a hundred episodes
 stopped on that, and one reported a wrong image, which we put down to the same cause without replaying it.
+
+The million at 4f367bd was shared between the three settings of `--by-kind`, and took 16 core-hours on virtual machines. In it 17,926 transfers were repeated at a second node, 2,719 links were found slow, and 9,359 scrubs found nothing missing.
 
 They found one bug in the product, in episode 59 of seed 4000. A user repeated the deletion of a run, and the run was deleted between the repeat's check
 that it was not yet deleted and its reading of the record. The repeat was told that there was no such run, although it must succeed. Observations and

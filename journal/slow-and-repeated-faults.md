@@ -3,6 +3,7 @@
 [The first measurements](quick-failover.md#measured) left three misses: a slow link, a slow disk, and gridders' logs that saved little.
 Losing a worker every minute had not been tried. All the machines here are virtual. Their traffic passes through tunnels that use
 their own cores, and their processors differ by up to a factor of two. Each figure is one trial unless it says otherwise.
+Most have since been [measured again](last-recovery-trials.md), after changes to [the timing of links](timing-links.md) and to [nodes that come back](returning-nodes.md).
 
 ## A worker lost every minute
 
