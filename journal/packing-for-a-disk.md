@@ -51,6 +51,7 @@ The error was 1.3e-7 for a dense model, and 4.9e-7 for one source in a corner.
 ## What it costs elsewhere
 
 - A packed prediction's error is about twice a plain one's. The promise of 1e-6 holds, because the transform is planned for half of it and packing is checked against 0.4.
+- Short predicts of sparse data may be slower. A snapshot and 4 visibilities a pixel took about 7% longer than at 5ef2fc4 in three runs each, with overlapping ranges. `cored` took 18% less.
 - Which chunks are packed depends on the disk, so two predicts of one model differ by about 1e-7.
 - Whoever reads a packed chunk pays 4 ns a visibility, and reads a third of the bytes.
 

@@ -230,3 +230,108 @@ from submit to complete, with every FFT and the durable results. Errors were bel
 | `bd6daa2` | 10,422, 11,661, 12,074 | 13,900, 13,960, 13,740 |
 
 [The journal](exchange.md#two-more-causes) has what changed between them.
+
+## Beside ducc0 at a3649ad
+
+We go from stored chunks, which the page cache holds, to a durable result. ducc0 0.42 goes from memory to memory, on the same cores,
+at its fastest setting within 1e-6. The two took turns for three rounds, at `a3649ad`. This is how many times as fast we were in the
+**worst round**, on 8 cores:
+
+| | visibilities, pixels | invert | aim | | predict | aim | |
+|---|---|---|---|---|---|---|---|
+| `wedge` | 2.0e9, 4,096 | 11.4 | 12 | missed in one round | 9.5, on 3 cores | 10 | missed in one round |
+| `standin` | 2.0e9, 8,192 | 7.6 | 10 | **missed** | 5.4 | 6 | **missed** |
+| `cored` | 5.1e8, 4,096 | 7.9 | 10 | **missed** | 4.1 | 6 | **missed** |
+| `wide` | 2.0e8, 4,096 | 7.0 | 5 | met | 3.4 | 5 | **missed** |
+| 4 visibilities a pixel | 1.3e8, 5,632 | 6.7 | 5 | met | 3.9 | 5 | **missed** |
+| a snapshot | 1.0e8, 4,096 | 6.1 | 5 | met | 4.1 | 5 | **missed** in two rounds |
+| 4 channels | 1.0e8, 2,048 | 3.6 | 5 | **missed** | 3.1 | 5 | **missed** |
+| 32 channels | 1.0e8, 2,048 | 3.3 | | | 2.0 | | |
+
+Our errors were 3e-8 to 9e-8, and ducc0's 3.3e-7 to 9.5e-7. Here is every round. "Busy" is the gridders' share of the pass, and "fixed" is
+the time before the first unit and after the last, each in its worst round. Memory is the highest peak and the plan's figure, in MiB.
+
+| | | our seconds | ducc0's | times as fast | busy, % | fixed, s | gridder | facet worker |
+|---|---|---|---|---|---|---|---|---|
+| `wedge` | invert | 8.65, 9.74, 7.86 | 117.9, 111.1, 107.7 | 13.6, 11.4, 13.7 | 87 | 0.6 | 717 / 1,134 | 451 / 1,430 |
+| | predict, 3 cores | 15.90, 17.28, 18.03 | 194.7, 182.3, 171.1 | 12.2, 10.5, 9.5 | 71 | 0.5 | 797 / 1,394 | 452 / 1,427 |
+| `standin` | invert | 22.04, 24.61, 18.48 | 240.6, 186.6, not finished | 10.9, 7.6 | 91 | 1.8 | 921 / 1,884 | 1,779 / 3,222 |
+| | predict | 23.58, 23.88, 21.66 | 127.1, 132.2, 124.8 | 5.4, 5.5, 5.8 | 70 | 1.2 | 968 / 1,866 | 1,930 / 3,157 |
+| `cored` | invert | 5.04, 3.89, 3.78 | 39.9, 37.6, 37.3 | 7.9, 9.7, 9.9 | 82 | 0.7 | 724 / 1,359 | 683 / 1,592 |
+| | predict | 4.30, 4.11, 5.39 | 20.7, 24.4, 22.1 | 4.8, 5.9, 4.1 | 63 | 0.5 | 733 / 1,359 | 645 / 1,592 |
+| `wide` | invert | 19.17, 18.27, 19.67 | 145.2, 149.1, 137.9 | 7.6, 8.2, 7.0 | 78 | 4.7 | 891 / 1,884 | 2,581 / 3,419 |
+| | predict | 17.63, 15.64, 17.33 | 60.0, 62.0, 64.8 | 3.4, 4.0, 3.7 | 91 | 0.8 | 857 / 1,860 | 2,574 / 3,458 |
+| 4 a pixel | invert | 3.98, 4.17, 4.03 | 27.9, 28.1, 27.2 | 7.0, 6.7, 6.8 | 79 | 0.7 | 749 / 1,334 | 986 / 2,068 |
+| | predict | 4.57, 4.33, 3.94 | 19.7, 16.7, 18.0 | 4.3, 3.9, 4.6 | 78 | 0.5 | 778 / 1,334 | 1,040 / 2,068 |
+| a snapshot | invert | 1.89, 2.06, 1.82 | 11.9, 12.6, 12.3 | 6.3, 6.1, 6.7 | 66 | 0.6 | 531 / 919 | 724 / 1,582 |
+| | predict | 2.15, 1.58, 1.99 | 8.7, 8.6, 8.9 | 4.1, 5.4, 4.5 | 65 | 0.6 | 532 / 919 | 619 / 1,582 |
+| 4 channels | invert | 6.25, 6.65, 6.01 | 26.6, 23.8, 27.0 | 4.3, 3.6, 4.5 | 86 | 0.6 | 770 / 1,121 | 286 / 1,185 |
+| | predict | 6.33, 5.40, 5.49 | 19.3, 17.5, 18.8 | 3.1, 3.2, 3.4 | 86 | 0.5 | 736 / 1,121 | 293 / 1,185 |
+| 32 channels | invert | 5.08, 4.74, 4.79 | 19.9, 16.8, 15.6 | 3.9, 3.5, 3.3 | 88 | 0.5 | 745 / 1,122 | 287 / 1,182 |
+| | predict | 4.09, 4.36, 3.48 | 8.9, 8.5, 8.6 | 2.2, 2.0, 2.5 | 87 | 0.4 | 763 / 1,122 | 310 / 1,182 |
+
+- Up to four of these ran at once, each on its own cores, so both programs shared the memory's bandwidth with others.
+- A time limit ended `standin`'s invert during ducc0's third round, so it has only two ratios.
+- `wedge` is predicted on 3 cores, because 8 would write faster than the disk can.
+- ducc0 predicts in single precision with an epsilon of 4e-6. It inverts with sums in double, at 4e-6, or 2e-6 for `wide`.
+  Those come from [a search on a smaller `standin`](baseline.md), which was not repeated for each shape.
+
+### On 32 cores
+
+Four nodes of 8 cores, with nothing else on the machine. This is **one round** each, at `9f2ed07`. Time limits ended `wedge` and `standin`
+before the figures that are missing.
+
+| | | our seconds | visibilities/s | ducc0's seconds | times as fast | busy, % |
+|---|---|---|---|---|---|---|
+| `wedge` | invert | 4.40 | 4.6e8 | 49.9 | 11.3 | 81 |
+| | predict | 11.03 | 1.8e8 | not measured | | 20 |
+| `standin` | invert | 9.70 | 2.1e8 | not measured | | 87 |
+| | predict | not measured | | | | |
+| `cored` | invert | 2.07 | 2.5e8 | 14.1 | 6.8 | 76 |
+| | predict | 2.61 | 2.0e8 | 7.9 | 3.0 | 47 |
+
+Both predicts wrote about 1.5 GB/s, which is all that the disk takes. The inverts are only about twice as fast as on 8 cores. ducc0 gains 2.2 to 2.7 times,
+so part of that is the machine, whose processors may be hyperthreads.
+
+## Against earlier versions
+
+This is the main job on 32 cores, with the latest code (`d32fd0f`) and `748e812` taking turns. Every answer was checked, and errors were at most 8e-8.
+
+| seconds | `748e812` | `d32fd0f` | by the medians |
+|---|---|---|---|
+| invert | 21.9, 22.3, 18.2 | 12.5, 10.7, 11.9 | 1.8 times as fast |
+| predict | 26.8, 23.5, 19.4 | 13.8, 11.8, 20.2 | 1.7 times as fast |
+
+The last predict was slower than the earlier code's best, with its gridders busy for only 40% of it; we did not find out why. The host was busier during
+the first three of the six runs, two of which were the earlier code's. Among the last three alone, inverts gain 1.5 to 1.7 times, and predicts 0.96 to 1.65.
+
+`748e812` spread every sample in three dimensions, and its simulator sorted all the rows together, which favours it.
+No shape has become slower. These are seconds on 8 cores, one run each, with exact counts but no check against a reference.
+
+| | invert, `748e812` | `7c98706` | predict, `748e812` | `7c98706` |
+|---|---|---|---|---|
+| `standin` | 48.5 | 26.6 | 49.8 | 30.3 |
+| `cored` | 6.5 | 4.4 | 8.1 | 7.0 |
+| `wide` | 24.0 | 19.0 | 29.6 | 21.6 |
+| 4 visibilities a pixel | 8.2 | 5.5 | 9.2 | 6.1 |
+| a snapshot | 3.3 | 1.8 | 7.9 | 1.9 |
+| 4 channels | 8.5 | 5.5 | 9.3 | 5.5 |
+| 32 channels | 5.1 | 4.6 | 6.3 | 4.1 |
+
+Three ran at once on different cores and shared the disk, which slowed some predicts.
+
+[The baseline](baseline.md), `a0e91b4`, inverted `standin` on 8 cores in 71.2 s, in one unchecked run on another VM of the same kind.
+The three rounds beside ducc0 above are 2.9 to 3.9 times as fast. Its predict was not timed again.
+
+## Beside WSClean at 7c98706
+
+This goes from a Measurement Set of `cored` in the page cache (5.1e8 visibilities, 25 GB) to a FITS image of 4,096 pixels.
+We run `skyfacet ingest` and `skyfacet invert -o` as whole commands, on a new cluster that is already up. WSClean 3.1 uses its wgridder at 1e-6.
+The aim of 5 times was met, at `7c98706`.
+
+| cores | ingest + invert, s | WSClean, s | times as fast | our error | WSClean's |
+|---|---|---|---|---|---|
+| 8 | 6.04 + 4.02, 7.45 + 4.74, 5.93 + 4.07 | 90.6, 91.8, 90.3 | 9.0, **7.5**, 9.0 | 5e-8 | 8e-5 |
+| 32 | 6.86 + 2.99, 6.35 + 3.79, 5.22 + 3.02 | 62.0, 65.7, not finished | **6.3**, 6.5 | 5e-8 | 2e-5 |
+
+A time limit ended the third round on 32 cores before its image was checked. Ingest is paid once, however many images are made.
