@@ -117,6 +117,7 @@ class Corners:
         """Its record grows with every step. Here it is swollen by naming one window many times."""
         request = {"kind": "invert", "image": IMAGE, "psf": True, "channels_out": 8}
         request["weighting"] = {"scheme": "uniform"}
+        request["options"] = {"facets": 9, "checkpoint_seconds": 0.2}  # the limit depends on them
 
         def refused(repeats: int, run: str = "") -> bool:
             selection = {"selection": {"windows": [0] * repeats}}
