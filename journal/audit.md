@@ -560,12 +560,18 @@ No campaign lost data or gave a wrong answer.
   globals are destroyed under them. 03adc2b skips that. We could not make it happen at will, so the cure is not proved.
 - **Z. An OSD whose disk is damaged crashes at every start, for as long as nobody empties it.** A rollback had left its file without the space that is reserved for it,
   and then its disk was filled. Nothing was lost. It is left to an operator on purpose, and [the guide](../docs/ceph.md#what-happens-without-an-operator) now gives the remedy, which we tried.
+- Two harmless bugs showed only in the machines' logs. The watcher of Ceph died, and was restarted, when a manager gave an answer that was not JSON. And one manager
+  outlived the end of `serve`. 9097f0e mends both.
 - On Ceph, each step of a self-calibration of 64 pixels and 8 sub-bands took 3 to 4 s with no fault, so that a whole run took four minutes. We did not find out why.
-- A scrub that meets an outage stops, and must begin again. That happened to 4 of 45.
+- A scrub that meets an outage stops, and must begin again. That happened to 16 of the 104 on separate machines.
 
-**The harness was wrong once.** Its witness counted a predict's unit as saved only if the store held 8 bytes for each value, and a packed chunk has fewer.
+**The harness was wrong twice.** Its witness counted a predict's unit as saved only if the store held 8 bytes for each value, and a packed chunk has fewer.
 In seed 311 it reported "0.999 with 0.984 in the store", before the first fault. We made that user's data again from the seed: one chunk packs from 85,632 to 59,592 bytes.
 The witness now reads each unit's index and every value that it names, with their checksums (bbf1ce9). Another review found that stricter.
+
+And `corners` failed with seed 325. Its search for the largest run that is accepted drew the number of facets anew for each try, though the limit depends on it,
+so the run that it finally chose was properly refused. The number is now fixed, and another review found that as strict. The same seed then passed. It had also passed with a first
+mend, which tried ever smaller runs, and which we dropped on finding the cause.
 
 Our own script also made a mistake in that campaign. After a power cut it took dead programs for living ones, and so left three nodes down for two minutes and
 three storage machines for one. Some faults then had nothing to strike, and are not counted.
@@ -577,9 +583,61 @@ three storage machines for one. Some faults then had nothing to strike, and are 
 | 0db5480, 5a3cc75 | `test_links.py` is rewritten for the new way of timing links | As strict: each old property is still asserted, now through the real calls, and three are new |
 | 5a3cc75 | the simulation's users send through the real client and scrub, and links become slow | Stricter: it only adds faults and checks |
 | b35b91f | in the simulation the first request of each kind fails, and each user awaits one sweep | Stricter. It was made because a planted bug was no longer caught in that test's four episodes. It is now caught in 8 of 18, so that test can still miss it by chance |
+| 7870edf | in place of that, each kind of request fails once when its sender has had no failure for a second | Stricter. The same bug is caught in 18 of 24 episodes |
+| 2c9e60f | the planted torn write tears an object's contents | The test was wrong: once chunks were packed, the tear fell in the padding. As strict |
+| 78e5dba, 1a9d925 | `test_packing.py` follows the new formats | Not a fault test. Chunks that were left plain are now held to the same tolerance |
 | bcaa009 | `test_attention.py` expects fewer closely watched nodes on a large cluster | It follows a change of design, and is not a fault test |
 | f16d21e, fb9925e, bbf1ce9 | ours, described above | Checked by another: as strict or stricter |
 
 We read every change to `src/` for ways to lose data or give a wrong answer. The ones that could have done so were reads from Ceph's replicas, remembered index entries,
 reading only part of a gridder's log, keeping a finished facet's result for the next coordinator, and rounding predictions. We found no fault in them.
 The simulation's images are too small for a partial read of a log, so we ran 3,000 faults with blocks of 96 bytes and the unread rows set to NaN. There was no violation, and 38 units came from logs.
+
+### All the runs
+
+Requests, runs and progress are those of both sets of users. Results are the audit's alone, with each sub-band counted. The first set's images and
+predictions were all held to the reference too. Drains count as faults. The final code is ab25b3d, but for the seven lines of 9097f0e.
+
+| commit | seed | what | faults (drains) | requests | runs | results held to a reference | progress held against the store | worst error | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 5ef2fc4 | 3101 | `directory`, a trial of the new judge | 10 (2) | 6,618 | 17 | 36 | 614 | 1.5e-7 | 0 |
+| 5ef2fc4 | 3102 | `directory`, a trial of exports and scrubs | 9 (3) | 3,810 | 17 | | 123 | 1.7e-7 | 0 |
+| 5ef2fc4 | 311 | **ten separate machines** | 105 | 120,898 | 199 | 658 | 3,927 | 2.0e-7 | **1**: the witness |
+| 27967b6 | 3103 | `ceph` | 50 (11) | 28,078 | 31 | 101 | 717 | 1.5e-7 | **1**: X |
+| 597794d | 3103 | the same, after the fix | 52 (13) | 33,093 | 42 | 101 | 668 | 2.0e-7 | 0 |
+| ebc1d6c | 312 | **eight separate machines**, for ten minutes | 70 | 69,386 | 181 | 584 | 2,419 | 1.9e-7 | 0 |
+| ebc1d6c | 3105 | `directory` | 62 (18) | 49,783 | 71 | 157 | 2,100 | 1.7e-7 | 0 |
+| ab25b3d | 3106 | `commands` | | | | | | | 0 of 70 checks |
+| ab25b3d | 3107 | `--crowded` | 30 | 13,261 | 22 | | 408 | | 0 |
+| ab25b3d | 313 | **eight separate machines** | 112 | 96,872 | 197 | 658 | 3,134 | 2.0e-7 | 0 |
+| ab25b3d | 321 | `directory` | 55 (17) | 61,051 | 56 | 90 | 1,518 | 2.1e-7 | 0 |
+| ab25b3d | 322 | `ceph` | 52 (20) | 51,369 | 36 | 134 | 565 | 1.8e-7 | 0 |
+| ab25b3d | 323 | `commands` | | | | | | | 0 of 68 checks |
+| ab25b3d | 324 | `up`: random signals, under the default self-calibration | 21 (6) | 40,631 | 38 | 419 | 2,625 | 1.9e-7 | 0 |
+| ab25b3d | 325 | `corners` | | | | | | 2.3e-7 | **1** of 7 checks: the test. Then 0 |
+| ab25b3d | 326 | `--crowded` | 30 | 17,553 | 47 | | 887 | | 0 |
+
+### The final campaign on separate machines
+
+Seed 313 ran ab25b3d for 14 minutes, over TLS and with no operator. Three machines ran etcd, a monitor and an OSD, two ran an OSD and a node, two ran only a node,
+and one ran the users. From the first fault to the verdict took 18 minutes.
+
+| faults | |
+|---|---|
+| power cuts that drop unsynced writes, one of the whole site and one of all the members of etcd | 7 |
+| storage disks emptied; rolled back by 25 s; filled | 2; 2; 2 |
+| a machine with an OSD and a node destroyed, while Ceph was still rebuilding after the last loss | 1 |
+| nodes' folders emptied or rolled back | 4 |
+| silent machines; partitions; one-way partitions | 6; 11; 11 |
+| kills, two of them of every node; pauses | 26; 23 |
+| kills or pauses at a step of a commit | 10 |
+| clocks stepped by 45 s or an hour | 5 |
+| a slow and lossy link; a slow disk | 1; 1 |
+
+Every fault began while a run was under way. The five promises were kept, and so were the smaller ones that the users try. All 5,265 chunks that were read back were as they had been sent.
+The 20 exports were right, and the 25 scrubs that finished found the damage that had been done and no other. In 30 passes a facet was rebuilt from the gridders' logs.
+Afterwards all three members of etcd voted, and Ceph had every copy.
+
+Not checked: more than four nodes, or images of over 1,900 pixels, under these faults; an erasure code; drains on separate machines; an operator's mistakes; a predict that packs
+because a local disk is behind; exports of chains of gains, or of outliers, under faults; an upgrade from an earlier version; and every figure of speed or recovery time.
+Only two runs in seed 313 had saved work and outlived the loss of every node, so the promise that a run resumes rests mostly on the campaigns on one machine.

@@ -107,6 +107,23 @@ And again once a predict's receipts came by a second call, and the local catalog
 | 45 | bcc325e | 703 | seaweed | | 54 | 46/24/0 | 0 |
 | 46 | bcc325e | 704 | up | | 55 | 72/36/1 | 0 |
 
+Later campaigns have the audit's users too, and [its journal](audit.md#a-sixth-audit-a-hundred-faults-on-separate-machines) gives their figures. These are the latest.
+The runs are those of the first set of users.
+
+| commit | seed | cluster | faults | runs complete/cancelled/failed | violations |
+|---|---|---|---|---|---|
+| 5ef2fc4 | 3101, 3102 | directory | 10, 9 | 11/8/1 | 0 |
+| 5ef2fc4 | 311 | separate machines | 105 | 52/34/0 | **1**: the witness did not know that chunks can be packed |
+| 27967b6 | 3103 | ceph | 50 | 6/13/0 | **1**: a predict did not count what it read from a cache |
+| 597794d | 3103 | ceph | 52 | 11/18/2 | 0 |
+| ebc1d6c | 312 | separate machines | 70 | 39/20/0 | 0 |
+| ebc1d6c | 3105 | directory | 62 | 18/25/0 | 0 |
+| ab25b3d | 3107, 326 | directory, `--crowded` | 30, 30 | 41/28/0 | 0 |
+| ab25b3d | 313 | separate machines | 112 | 56/28/0 | 0 |
+| ab25b3d | 321 | directory | 55 | 9/22/0 | 0 |
+| ab25b3d | 322 | ceph | 52 | 6/14/0 | 0 |
+| ab25b3d | 324 | up | 21 | 9/11/0 | 0 |
+
 ### What they found
 
 **A. A node that restarted while the directory store was unmounted lost acknowledged data.**

@@ -133,7 +133,7 @@ At fc23c7d, four nodes and five storage machines ran the audit's users for 14 mi
 | nodes' folders emptied; storage disks emptied; storage machines destroyed | 11; 2; 1 |
 | slow or lossy links, and a slow disk | 4 |
 
-**This is not a pass.** Two mistakes of ours spoilt its end.
+**This is not a pass.** Two mistakes of ours spoilt its end. [A later campaign](audit.md#the-final-campaign-on-separate-machines) was judged in full, and had no violation.
 
 - The other set of users did not trust the site's certificate, and so did nothing. That is mended.
 - We allowed 150 s for the last reading of everything, and not the usual 300. It was still going, with chunks being read, when that time ran out. The judge counts that as a violation, and then stopped on a record that was missing.
