@@ -617,9 +617,10 @@ predictions were all held to the reference too. Drains count as faults. The fina
 | ab25b3d | 325 | `corners` | | | | | | 2.3e-7 | **1** of 7 checks: the test. Then 0 |
 | ab25b3d | 326 | `--crowded` | 30 | 17,553 | 47 | | 887 | | 0 |
 | 9097f0e | 327 | `ceph`, with faults of the store | 24 (10) | 21,356 | 67 | 142 | 589 | 2.0e-7 | 0 |
+| 9097f0e | 401 | `ceph` | 33 (8) | | | | | 2.0e-7 | 0 |
 
-Only seed 327 ran after 9097f0e, the last change to `src/`. In it a manager again gave an answer that was not JSON, and the watcher tried again.
-It did not test the stopping of `serve`.
+Only seeds 327 and 401 ran after 9097f0e, the last change to `src/`. In the first, a manager again gave an answer that was not JSON, and the watcher tried again.
+Neither tested the stopping of `serve`.
 
 ### The final campaign on separate machines
 

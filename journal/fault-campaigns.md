@@ -124,6 +124,7 @@ The runs are those of the first set of users.
 | ab25b3d | 322 | ceph | 52 | 6/14/0 | 0 |
 | ab25b3d | 324 | up | 21 | 9/11/0 | 0 |
 | 9097f0e | 327 | ceph | 24 | 20/10/0 | 0 |
+| 9097f0e | 401 | ceph | 33 | | 0 |
 
 ### What they found
 
