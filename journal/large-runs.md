@@ -83,6 +83,7 @@ From 69 s until we stopped, at 119 s, the status was almost always "facets to lo
 
 These have tests of the scheduler alone (`tests/scheduler/test_moves_on_many_nodes.py`), and have not run on 500 machines. They may not be enough:
 if it is talking to 500 peers that breaks a one-core machine's links, a facet's next host will fail in the same way.
+[The next tries](five-hundred-machines.md) put the facets on larger machines, and completed.
 
 ## The capacity model
 
