@@ -50,7 +50,7 @@ The code was bcaa009, with links timed less often among many nodes. There were 2
 | 3 | 29 | 135 | **75%** | 0.49 |
 | 4, with a gridder's machine frozen, and then the leader | 27 | 183 | | |
 
-All four had exact counts. TRY1ERROR
+All four had exact counts. Their error was 2.8e-8, by direct sums at the sources and at four pixels of every facet, where we usually take ten.
 Five machines joined only during the first run, because our script's own test of the store had crashed as it exited.
 The gridders missed their 80%, for [reasons that we then found](tail-on-500-machines.md).
 
@@ -73,4 +73,4 @@ We did nothing about the head's 11 s.
 
 ## The second try
 
-TRY2
+It follows, with a shorter tail and a longer pass.
