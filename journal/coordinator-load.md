@@ -88,7 +88,7 @@ In the simulation of 500 one-core nodes, **seven calls in ten were pings and tim
 | 4,000 simulated gridders, without Ray | 0.28 | 0.22 |
 
 The third row's layouts differ, so not all of its gain is the code's. That left no slack. Since Ray's head had proved to notice a lost node first, nodes that
-hold no facet are now pinged four times more seldom again at 500, every 75 s. [The second try](five-hundred-machines.md#the-second-try) has the result.
+hold no facet are now pinged four times more seldom again at 500, every 75 s. In [the second try](five-hundred-machines.md#the-second-try) it took **0.32 to 0.36**, on another machine, whose processor may have been faster.
 The price is that a hung facet worker with no facets, or a slow link of a node with none, can go unnoticed for a minute, or for ten, at that size.
 
 A transport of our own for pings would be cheaper still, but it would not show that a worker's Ray threads are alive, which is what a ping is for.

@@ -73,4 +73,23 @@ We did nothing about the head's 11 s.
 
 ## The second try
 
-It follows, with a shorter tail and a longer pass.
+The code was ab25b3d, with the shorter tail and the rarer pings. The input was new, with 104 dumps and 3.33e12 visibilities, since a longer pass dilutes its ends.
+To fit the budget there was one leader, and the hosts, etcd and four storage machines had 4 cores each. There were 491 gridders. Each run was submitted when
+the last was 88% streamed, so that its planning would not leave the machines idle. We expected 82%.
+
+| run | planning, s | pass, s | gridders busy | coordinator, cores |
+|---|---|---|---|---|
+| 1 | 27 | 177 | **71%** | 0.33 |
+| 2 | 26 | 158 | **79%** | 0.36 |
+| 3 | 31 | 160 | **79%** | 0.32 |
+
+From the start of the first pass to the end of the third, gridders were busy for 79% of the time. **So the 80% was missed again.** All counts were exact. At 648 pixels of
+all 64 facets the error was 3.5e-8, and 1.9e-7 at the faint ones alone. That is within the promised 1e-6, but eight times the first try's, and we have not looked for the reason.
+Three things went wrong.
+
+- **A few units held the first pass for 23 s**, after 99.94% was gridded. None was given to a second gridder. By then the second run had begun, 22 s before the first ended,
+  and a unit is duplicated only on an idle gridder. Our overlap thus spoilt that figure, and the second's. A run's last units should be duplicated even when other runs keep
+  every gridder busy. We did not record which machines held them.
+- **Gridders passed their plan.** The largest peaked at 2,280 MiB while two runs overlapped, and at 2,225 in the third, which began 2 s after the second. The plan was 2,116 and the cap
+  2,300. None was killed. The first try's peaks were 1,753 to 1,928. Memory left over from the previous run is a guess, and we have not found the cause.
+- One gridder's machine was judged to have a slow link during the second run, and its workers were replaced. We do not know whether its link was slow.

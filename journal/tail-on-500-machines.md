@@ -33,3 +33,6 @@ The exchange jumps because the planner has two layouts of nearly equal cost. The
 
 We chose the last row. The two above it give more, but they change the plan of every short pass too, and add up to half as many units again for a coordinator that
 had little to spare. The last changes only passes in which a gridder has more than 13 planned seconds of work.
+
+[On the machines](five-hundred-machines.md#the-second-try), gridders were then 79% busy in passes of 160 s. They were still idle for about 34 s of each, so the gain came from the
+longer pass, and we cannot show that the tail became shorter. The generator's start grows with the dumps, and is the next thing to remove.
