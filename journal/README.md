@@ -5,6 +5,7 @@ and what we guessed wrong.
 
 | | |
 |---|---|
+| **Bugs** | [those of the last round, one page each](bugs/README.md) |
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
 | **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [units](units.md), [units in polar terms](polar-units.md) |
 | **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
