@@ -193,6 +193,7 @@ class NewDelivery(RequestBody):
 
 class DeliveryInfo(ResponseBody):
     sender: int
+    fingerprint: str = Field(default="", description="A digest of the one that it declared.")
     first_chunk: int = Field(description="The chunks of its files follow on from here, in turn.")
     files: list[SourceFile]
     window_numbers: dict[int, int] = Field(
@@ -511,11 +512,25 @@ class ProvenanceInfo(ResponseBody):
     inputs: dict[str, str] = Field(default={}, description="Names, each with its fingerprint.")
 
 
+class RunObservation(ResponseBody):
+    """An observation as a run read it. It may have been deleted since, and its name used again."""
+
+    name: str
+    id: str
+    owner: str
+    fingerprint: str
+    pointing: Pointing = Field(description="The observation's own, whatever the run selected.")
+    dish: float | None = Field(
+        default=None, description="In metres; 0 if it is not known, and null if it was not noted."
+    )
+
+
 class RunStatus(ResponseBody):
     id: str
     owner: str
     kind: Literal["invert", "predict", "solve", "selfcal", "regroup"]
-    observation: str
+    observation: str = Field(description="For display: the names, joined by commas.")
+    observations: list[RunObservation] = []
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
     priority: Priority = "normal"

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from skyfacet.api.schemas import ObservationInfo, RunObservation
 from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
 
@@ -41,12 +42,12 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
         gains.check_outputs(*_gain_files(image))
 
 
-def check_beam(client: Client, observation: str, primary_beam: str) -> None:
+def check_beam(client: Client, observations: list[ObservationInfo], primary_beam: str) -> None:
     """Refuse a primary beam that could not be used, before any work is done."""
     if primary_beam != "auto":
         from skyfacet.client.primary_beam import beam_named
 
-        beam_named(client, observation, primary_beam)
+        beam_named(client, list(map(RunObservation.model_validate, observations)), primary_beam)
 
 
 def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "auto") -> None:
@@ -54,7 +55,7 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     from skyfacet.client.primary_beam import beam_named
     from skyfacet.formats.sources import write_catalogue
 
-    beam = beam_named(client, client.status(run).observation, primary_beam)
+    beam = beam_named(client, client.status(run).observations, primary_beam)
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
         outputs.write_image(client, run, beside(image, product), product)
@@ -65,7 +66,10 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
         client.export_beam_corrected(run, beside(image, name), primary_beam, name != "pb")
         print(f"Wrote {beside(image, name)}, for the primary beam {beam and beam[0]}.")
     if not beam and primary_beam == "auto":
-        print("These data's primary beam is not known: give --primary-beam to correct for one.")
+        print(
+            "These data's primary beam is not known, or is not the same for all of them: "
+            "give --primary-beam to correct for one."
+        )
     components, catalogue = _source_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")

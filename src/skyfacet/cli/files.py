@@ -13,10 +13,11 @@ import typer
 
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, display
-from skyfacet.data.sky import stokes_name
-from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.data.sky import stokes_name, stokes_sibling_names
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 
 if TYPE_CHECKING:
+    from skyfacet.api.schemas import ObservationInfo
     from skyfacet.formats.sorting import ChunkedFile
 
 Column = Annotated[
@@ -62,13 +63,14 @@ def observation_names(
 ) -> list[str]:
     """Return the observations that a job's arguments name, first ingesting any that are files.
 
-    All the files together make one observation. An observation's name wins over a file's.
+    All the files together make one observation. A file that exists wins over an observation
+    of that name, which anybody may have chosen.
     `gains` is an H5parm, which is applied as the files are ingested.
     """
     paths = [each for each in arguments if _looks_like_a_file(each)]
     if paths:
         with connect() as client:
-            paths = [each for each in paths if "/" in each or not _state_of(client, each)]
+            paths = [each for each in paths if _means_the_file(client, each)]
     if gains and len(paths) < len(arguments):
         raise BadInputError(
             "An H5parm is applied as data are ingested: name the Measurement Set itself, "
@@ -86,12 +88,30 @@ def observation_names(
 
 def _looks_like_a_file(argument: str) -> bool:
     path = Path(argument)
-    return "/" in argument or path.suffix.lower() in _FILE_SUFFIXES or (path / "table.dat").exists()
+    if "/" in argument or path.suffix.lower() in _FILE_SUFFIXES:
+        return True
+    if not path.exists():
+        return False
+    from skyfacet.formats.recordings import holds_visibilities
+
+    return holds_visibilities(path)
 
 
-def _state_of(client: Client, name: str) -> str | None:
+def _means_the_file(client: Client, argument: str) -> bool:
+    """Choose between a file and an observation of one name, and say which if there is doubt."""
+    if "/" in argument or (namesake := _observation(client, argument)) is None:
+        return True
+    named = f"the observation {argument}, which belongs to {namesake.owner}"
+    if exists := Path(argument).exists():
+        _remark(f"Taking the file {argument}, and not {named}.")
+    else:
+        _remark(f"There is no file {argument} here, so taking {named}.")
+    return exists
+
+
+def _observation(client: Client, name: str) -> ObservationInfo | None:
     with suppress(NotFoundError, BadInputError):
-        return client.observation(name).state
+        return client.observation(name)
     return None
 
 
@@ -99,18 +119,35 @@ def _ingest_once(files: Sequence[ChunkedFile]) -> str:
     """Ingest the files unless they were ingested as they are now, and return their name.
 
     The name ends in a digest of the files' versions, so edited files are never taken for old ones.
+    Anybody can take a name, so one that holds another owner's data, or other data, is passed over.
     """
+    from skyfacet.client.ingest import fingerprint_of
+    from skyfacet.state.users import CLUSTER
     from skyfacet.store import checksum
 
     stem = re.sub(r"[^\w-]+", "_", files[0].path.stem, flags=re.ASCII).lstrip("-")[:60] or "data"
     with connect() as client:
         user = client.users.me().name
+        ours = client.owner if user == CLUSTER.name else user, fingerprint_of(files)
         digest = checksum(user.encode(), *(each.version().encode() for each in files))
-        name = f"{stem}-{digest[:10]}"
-        if all(_state_of(client, stokes_name(name, each)) == "sealed" for each in files[0].stokes):
-            _remark(f"Using the observation {name}, which was ingested earlier.")
+        refusals = dict[str, ConflictError]()
+        while True:
+            name = f"{stem}-{digest[:10]}"
+            found = {each: _observation(client, each) for each in stokes_sibling_names(name)}
+            if any(each and (each.owner, each.fingerprint) != ours for each in found.values()):
+                digest = checksum(digest.encode())
+                continue
+            wanted = [found[stokes_name(name, each)] for each in files[0].stokes]
+            if all(each and each.state == "sealed" for each in wanted):
+                _remark(f"Using the observation {name}, which was ingested earlier.")
+                return name
+            if name in refusals:
+                raise refusals[name]
+            try:
+                with display.progress_bar("Ingesting") as update:
+                    accepted = client.ingest(files, name, progress=update).accepted
+            except ConflictError as error:  # another command may have come first: look again
+                refusals[name] = error
+                continue
+            _remark(f"Ingested {accepted.visibilities:,} visibilities as the observation {name}.")
             return name
-        with display.progress_bar("Ingesting") as update:
-            accepted = client.ingest(files, name, progress=update).accepted
-    _remark(f"Ingested {accepted.visibilities:,} visibilities as the observation {name}.")
-    return name

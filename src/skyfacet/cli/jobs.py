@@ -129,7 +129,7 @@ def invert(
     h5parm = applied if applied and "." in applied else None  # no run's id has a dot
     names = files.observation_names(names, column, field, stokes, h5parm)
     with connect_with_workers() as (client, ensure_workers):
-        cleaning.check_beam(client, client.find(names, stokes)[0].name, primary_beam)
+        cleaning.check_beam(client, client.find(names, stokes), primary_beam)
         image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:

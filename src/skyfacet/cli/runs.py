@@ -159,8 +159,12 @@ def export(
         status = client.status(run)
         if residual and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict: for --residual, name one that cleaned.")
+        # With -o, a product that is no table of gains names the image, and not the gains.
+        applied = product if product in status.gain_tables or not output else None
         if table or plot:
             client.gains_info(run, product)  # to be refused before any image is written
+        if to_ms and applied and status.kind == "predict":
+            raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
         if output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             cleaning.write_outputs(client, run, output, primary_beam)
@@ -179,7 +183,7 @@ def export(
                 scale_weights=scale_weights,
                 peel=peel,
                 flag_outliers=flag_outliers,
-                product=product if product in status.gain_tables else None,
+                product=applied,
                 ensure_workers=ensure_workers,
             )
 

@@ -74,7 +74,7 @@ def selfcal(
     sizing.check(size, scale)
     names = files.observation_names(names, column, field)
     with connect_with_workers() as (client, ensure_workers):
-        cleaning.check_beam(client, client.find(names)[0].name, primary_beam)
+        cleaning.check_beam(client, client.find(names), primary_beam)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column)
         parent = cycles.parent_named(client, origin) if origin else None

@@ -2,11 +2,13 @@
 
 import secrets
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
+from copy import copy
 from dataclasses import replace
 from datetime import UTC, datetime
 from http import HTTPStatus
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Self
 
 from pydantic import ConfigDict, TypeAdapter
 
@@ -29,6 +31,7 @@ from skyfacet.api.schemas import (
     PixelType,
     PlanRequest,
     Priority,
+    RunObservation,
     RunStatus,
     SelfcalPlanRequest,
     VerificationResult,
@@ -36,6 +39,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.connection import BULK, LABORIOUS, QUICK, Connection, RetryPolicy, escape
 from skyfacet.client.users import Users
 from skyfacet.data.contents import Contents
+from skyfacet.errors import NotFoundError
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.store import Bytes
 
@@ -66,6 +70,27 @@ class Api:
         self.connection = connection
         self._request = connection.request
         self.users = Users(connection)
+        self._ids: dict[str, str] = {}
+
+    def pinned(self, observations: Iterable[RunObservation]) -> Self:
+        """Return a client for which these names mean the observations that a run read.
+
+        Data that have since taken such a name are not found, unless their owner ingested them
+        again from the same source. The client shares this one's connection.
+        """
+        pinned = copy(self)
+        pinned._ids = {}
+        for each in observations:
+            pinned._ids[each.name] = each.id
+            with suppress(NotFoundError):
+                now = ObservationInfo(**self._get(_observation(each.name)))
+                is_same = (now.owner, now.fingerprint) == (each.owner, each.fingerprint)
+                if is_same and now.senders < 2:
+                    pinned._ids[each.name] = now.id
+        return pinned
+
+    def _pin(self, name: str) -> str:
+        return f"?id={self._ids[name]}" if name in self._ids else ""
 
     def nodes(self) -> list[NodeInfo]:
         """List the cluster's live nodes. From now on, requests may go to any of them."""
@@ -88,11 +113,11 @@ class Api:
         return [ObservationInfo(**each) for each in self._get("/observations")]
 
     def observation(self, name: str) -> ObservationInfo:
-        return ObservationInfo(**self._get(_observation(name)))
+        return ObservationInfo(**self._get(_observation(name) + self._pin(name)))
 
     def contents(self, name: str) -> Contents:
         """Fetch the spectral windows, times and antennas of a sealed observation."""
-        answer = self._request("GET", f"{_observation(name)}/contents", LABORIOUS)
+        answer = self._request("GET", f"{_observation(name)}/contents{self._pin(name)}", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
 
     def extent(self, name: str) -> ImagingLimits:
@@ -148,7 +173,7 @@ class Api:
         return self._request("GET", path, BULK).json()
 
     def chunk(self, name: str, index: int) -> "Chunk":
-        return self._chunk(f"{_observation(name)}/chunks/{index}")
+        return self._chunk(f"{_observation(name)}/chunks/{index}{self._pin(name)}")
 
     def seal(self, observation: ObservationInfo, chunks: int) -> ObservationInfo:
         path = f"{_observation(observation.name)}/seal?id={observation.id}"

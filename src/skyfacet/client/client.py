@@ -287,7 +287,7 @@ class Client(Jobs):
             return None
         from skyfacet.client.primary_beam import BeamCorrected, beam_named
 
-        found = beam_named(self, self.status(run).observation, text)
+        found = beam_named(self, self.status(run).observations, text)
         return BeamCorrected(self, run, *found) if found else None
 
     def export_components(self, run: str, path: str | Path) -> None:
@@ -316,9 +316,10 @@ class Client(Jobs):
         from skyfacet.formats.ms import write_model_column
 
         chunk_count = require_visibilities(self, run)
-        name = self.status(run).observation
-        self.require_stokes_i(name)
-        targets = chunks_of_files(self, name, _as_list(paths), chunk_count)
+        [observation] = self.status(run).observations
+        api, name = self.pinned([observation]), observation.name
+        api.require_stokes_i(name)
+        targets = chunks_of_files(api, name, _as_list(paths), chunk_count)
         indices = chain.from_iterable(targets.values())
         total = sum(map(len, targets.values()))
         chunks = reporting(all_predicted(self, run, indices), total, progress)
@@ -368,26 +369,30 @@ class Client(Jobs):
                 f"Run {run} has no gains to correct the data by: give -o IMAGE.fits for its "
                 "image, or --residual for the data minus its model."
             )
+        if product and not solved:
+            raise BadInputError(f"Run {run} has no gains named {product}: leave out --product.")
         table = self.gain_table(solved, product) if solved else None
         flag_outliers = flag_outliers and corrected.outlier_threshold(status) > 0
         model = corrected.model_of(status) if residual or flag_outliers else None
-        names, reports = corrected.observations_of(status), {}
+        api, names = self.pinned(status.observations), [each.name for each in status.observations]
+        reports: dict[Path, CorrectionReport] = {}
         for name in names if residual else ():
-            self.require_stokes_i(name)
+            api.require_stokes_i(name)
         centre = status.provenance.settings["selection"]["centre"]
         with ExitStack() as stack:
 
             @cache
             def prediction(name: str, model: str) -> str:
                 ensure_workers()
-                stack.callback(self._discard, id := self.predict(name, model, centre=centre).id)
+                stack.callback(self._discard, id := api.predict(name, model, centre=centre).id)
+                api.observation(name)  # which fails if the name has passed to other data meanwhile
                 return self.wait(id, watch=lambda _: ensure_workers()).id
 
-            for target in corrected.destinations(self, names, _as_list(paths), column, calibrated):
+            for target in corrected.destinations(api, names, _as_list(paths), column, calibrated):
                 correction, predicted = target.correction, None
                 if solved and table:
                     towards = self.gains_info(solved, product).direction
-                    correction = corrected.with_gains(self, target, table, towards, peel)
+                    correction = corrected.with_gains(api, target, table, towards, peel)
                 elif calibrated:
                     correction = replace(correction, gains=corrected.gains_of_one)
                 if model:
@@ -395,10 +400,11 @@ class Client(Jobs):
                         self, prediction(target.observation, model), target.chunks
                     )
                     if flag_outliers:
-                        chunks = corrected.with_outliers_marked(self, status, target, chunks, table)
+                        chunks = corrected.with_outliers_marked(api, status, target, chunks, table)
                     predicted = ((each.sampling, each.visibilities) for each in chunks)
                 correction = replace(correction, scale_weights=scale_weights, subtract=residual)
-                reports[target.path] = write_corrected_column(target.path, correction, predicted)
+                report = write_corrected_column(target.path, correction, predicted)
+                reports[target.path] = corrected.added(report, reports.get(target.path))
         return reports
 
     def export_gains(self, run: str, path: str | Path, product: str | None = None) -> list[Path]:

@@ -22,7 +22,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import Correction, check_correction, check_model_target
+from skyfacet.formats.ms import Correction, CorrectionReport, check_correction, check_model_target
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
@@ -44,15 +44,26 @@ class Destination:
 def destinations(
     api: Api, names: Sequence[str], paths: Sequence[str | Path], column: str, with_gains: bool
 ) -> list[Destination]:
-    """Match each Measurement Set to one of these observations, and check that it can be written."""
+    """Match each Measurement Set to these observations, and check that it can be written.
+
+    A set has a destination for each of its fields that is among them.
+    """
     found = []
     for path in map(Path, paths):
-        name, chunks = _origin(api, names, path, column)
-        stokes = api.observation(name).pointing.stokes
-        correction = Correction(column, _weighted_chunk(api, name, chunks), stokes)
-        check_correction(path, correction, with_gains)
-        found.append(Destination(path, name, chunks, correction))
+        for name, chunks in _origins(api, names, path, column):
+            stokes = api.observation(name).pointing.stokes
+            correction = Correction(column, _weighted_chunk(api, name, chunks), stokes)
+            check_correction(path, correction, with_gains)
+            found.append(Destination(path, name, chunks, correction))
     return found
+
+
+def added(report: CorrectionReport, earlier: CorrectionReport | None) -> CorrectionReport:
+    """Add the counts of a set's earlier fields, if any, to the report of one more."""
+    if earlier is None:
+        return report
+    usable, flagged = report.usable + earlier.usable, report.flagged + earlier.flagged
+    return replace(report, usable=usable, flagged=flagged)
 
 
 def with_gains(
@@ -120,11 +131,6 @@ def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
     return np.ones(sampling.shape, np.complex64)
 
 
-def observations_of(run: RunStatus) -> list[str]:
-    settings = run.provenance.settings
-    return [settings["observation"], *settings.get("combined", ())]
-
-
 def gains_run_of(run: RunStatus) -> str | None:
     """Return the run whose gains correct this run's data: itself, one that it named, or none."""
     return run.id if run.chief_gains else run.provenance.settings.get("gains")
@@ -138,21 +144,22 @@ def model_of(run: RunStatus) -> str:
     raise BadInputError(f"Run {run.id} has no model to subtract: name one that has cleaned.")
 
 
-def _origin(api: Api, names: Sequence[str], path: Path, column: str) -> tuple[str, range]:
-    """Find which observation a Measurement Set belongs to, and which of its chunks."""
-
-    def chunks_in(name: str) -> range:
-        count = api.observation(name).accepted.chunks
-        [chunks] = chunks_of_files(api, name, [path], count).values()
-        check_model_target(path, [api.chunk(name, chunks.start).sampling], column)
-        return chunks
-
-    for name in names[:-1]:
+def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tuple[str, range]]:
+    """Find the observation of each of a Measurement Set's fields, and which of its chunks."""
+    found, refusals = dict[int, tuple[str, range]](), []
+    for name in names:
         try:
-            return name, chunks_in(name)
-        except BadInputError:
-            continue  # the last one's refusal is the one to report
-    return names[-1], chunks_in(names[-1])
+            count = api.observation(name).accepted.chunks
+            [chunks] = chunks_of_files(api, name, [path], count).values()
+            sampling = api.chunk(name, chunks.start).sampling
+            check_model_target(path, [sampling], column)
+        except BadInputError as error:
+            refusals.append(error)
+        else:  # the Stokes parameters of one field have the same rows, and the first serves
+            found.setdefault(int(sampling.rows[0]), (name, chunks))
+    if not found:
+        raise refusals[-1]
+    return list(found.values())
 
 
 def _weighted_chunk(api: Api, name: str, chunks: range) -> Chunk:

@@ -166,8 +166,7 @@ class Source:
                         for bundle in lot[stokes]
                     ]
 
-        digest = checksum(*(each.fingerprint.encode() for each in recordings))
-        files = NewDelivery(fingerprint=f"files-{digest}", description=whole)
+        files = NewDelivery(fingerprint=fingerprint_of(recordings), description=whole)
         return cls(whole.chunks, ours, batches, files, sender)
 
     @classmethod
@@ -193,6 +192,10 @@ class Source:
     def is_whole(self) -> bool:
         """Whether this source holds the whole observation, so that no other sender is needed."""
         return self.sender.of == 1 and len(self.indices) == self.chunk_count
+
+
+def fingerprint_of(recordings: Sequence[ChunkedFile]) -> str:
+    return f"files-{checksum(*(each.fingerprint.encode() for each in recordings))}"
 
 
 def _generate_chunks(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:

@@ -302,12 +302,18 @@ class Jobs(Api):
         with suppress(NotFoundError):
             first = self.observation(name)
         for other in holders:
-            if (other.owner, other.fingerprint) != (first.owner, first.fingerprint):
+            if other.id != first.id and self._origin(other) != self._origin(first):
                 raise ConflictError(
                     f"{other.name} has another owner or source than {first.name}: "
                     "ingest all the Stokes parameters together under a new name."
                 )
         return holders
+
+    def _origin(self, observation: ObservationInfo) -> tuple[str, ...]:
+        """Return an observation's owner and fingerprint, and those of its senders if several."""
+        senders = self.ingest_progress(observation).deliveries if observation.senders > 1 else []
+        declared = sorted(each.fingerprint for each in senders)
+        return observation.owner, observation.fingerprint, *declared
 
     def _stokes_observation(self, name: str, stokes: Stokes) -> ObservationInfo:
         for candidate in (stokes_name(name, stokes), name):

@@ -1,15 +1,17 @@
 """A cleaned run's image, spectral indices and catalogue, corrected for the primary beam."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from skyfacet.api.schemas import RunObservation
 from skyfacet.client.api import Api
 from skyfacet.client.results import RemoteImage
 from skyfacet.data import quantities
+from skyfacet.data.sky import separation
 from skyfacet.data.spectra import weight_shares
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece
@@ -24,13 +26,17 @@ from skyfacet.science.primary_beam import (
 if TYPE_CHECKING:
     from astropy.table import QTable
 
+_SAME_POINTING = 1e-7  # radians, or 0.02 arcseconds
 
-def beam_named(api: Api, observation: str, text: str) -> tuple[str, PrimaryBeam] | None:
+
+def beam_named(
+    api: Api, observations: Sequence[RunObservation], text: str
+) -> tuple[str, PrimaryBeam] | None:
     """Return the primary beam that a user has asked for, with its full name, or None for none.
 
     Args:
         api: The service.
-        observation: The name of the data.
+        observations: Those that are imaged together. One beam must hold for them all.
         text: `meerkat`, `airy:13.5m`, a FITS cube, or `none`. `airy` alone takes the diameter from
             the data. `auto` is `meerkat` for that telescope, none for stations of dipoles, and
             else `airy` if that is possible.
@@ -38,6 +44,10 @@ def beam_named(api: Api, observation: str, text: str) -> tuple[str, PrimaryBeam]
     kind, _, diameter = text.lower().partition(":")
     if kind == "none":
         return None
+    first, *others = observations
+    for other in others:
+        if separation(first.pointing.direction, other.pointing.direction) > _SAME_POINTING:
+            return _no_common_beam(kind, first, other)
     if kind not in ("auto", "meerkat", "airy"):
         if not Path(text).is_file():
             raise BadInputError(
@@ -46,12 +56,36 @@ def beam_named(api: Api, observation: str, text: str) -> tuple[str, PrimaryBeam]
         from skyfacet.formats.beam_cube import read_beam_cube
 
         return text, read_beam_cube(text)
+    found, *rest = (_beam_of(api, each, kind, diameter) for each in observations)
+    for other, own in zip(others, rest, strict=True):
+        if own != found:
+            return _no_common_beam(kind, first, other)
+    return found
+
+
+def _no_common_beam(kind: str, one: RunObservation, other: RunObservation) -> Any:
+    """Return None if the beam was left to Skyfacet to choose, and otherwise refuse it."""
+    if kind != "auto":
+        raise BadInputError(
+            f"{one.name} and {other.name} have different pointings or dishes, so no one beam "
+            "corrects their image: give --primary-beam none, or image them apart."
+        )
+
+
+def _dish(api: Api, observation: RunObservation) -> float:
+    """Return the dishes' diameter in metres, or 0. Older runs did not note it."""
+    if observation.dish is not None:
+        return observation.dish
     try:
-        pointing, metres = api.observation(observation).pointing, api.contents(observation).dish
+        return api.pinned([observation]).contents(observation.name).dish
     except (NotFoundError, ConflictError):  # deleted, or stored with no description
-        if kind == "auto":
-            return None
-        raise
+        return 0.0
+
+
+def _beam_of(
+    api: Api, observation: RunObservation, kind: str, diameter: str
+) -> tuple[str, PrimaryBeam] | None:
+    pointing, metres = observation.pointing, _dish(api, observation)
     if kind == "meerkat" or (kind == "auto" and MeerkatBeam.suits(pointing)):
         return "meerkat", MeerkatBeam(pointing.frequency)
     if kind == "auto" and has_stations(pointing, metres):
@@ -75,7 +109,7 @@ class BeamCorrected:
             beam,
             info.geometry,
             info.pointing.direction,
-            api.observation(api.status(run).observation).pointing.direction,
+            api.status(run).observations[0].pointing.direction,
             np.array([band.frequency for band in bands] or [reference]),
             weight_shares(bands) if bands else np.ones(1),
             terms.reference if terms else reference,

@@ -187,11 +187,13 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     """Write a run's gains as an H5parm, and their directions as regions. Return the files."""
     from skyfacet.formats.h5parm import write_h5parm, write_regions
 
-    info, settings = api.gains_info(run, product), api.status(run).provenance.settings
+    info, status = api.gains_info(run, product), api.status(run)
+    settings, pinned = status.provenance.settings, api.pinned(status.observations)
     table, channels = fetch_gain_table(api, run, info), list[float]()
-    for name in settings["observation"], *settings.get("combined", ()):
+    for observation in status.observations:
         with suppress(NotFoundError):  # the gains outlive their observation
-            channels += [each for own in api.contents(name).windows for each in own.frequencies]
+            windows = pinned.contents(observation.name).windows
+            channels += [each for own in windows for each in own.frequencies]
     write_h5parm(path, table, info.direction, np.array(channels or table.frequencies))
     if not table.directions:
         return [path]

@@ -3,12 +3,16 @@
 Each is slow to import.
 """
 
+import re
 from contextlib import suppress
 from pathlib import Path
 
 from skyfacet.errors import require_zarr_extra
 from skyfacet.formats.archive import VisibilityReader
 from skyfacet.formats.sorting import ChunkedFile
+
+_FITS_RECORD = 2880  # bytes
+_RANDOM_GROUPS = re.compile(rb"NAXIS1  = +0\b")
 
 
 def open_chunked_file(
@@ -31,8 +35,20 @@ def open_chunked_file(
     return ChunkedFile(reader, stokes)
 
 
+def holds_visibilities(path: Path) -> bool:
+    """Return whether a file or folder looks like a Measurement Set, an MSv4 or UVFITS."""
+    if path.is_file() and _begins_as_fits(path):
+        with path.open("rb") as file:
+            return bool(_RANDOM_GROUPS.search(file.read(_FITS_RECORD)))
+    return (path / "table.dat").exists() or _is_zarr(path)
+
+
+def _is_zarr(path: Path) -> bool:
+    return any((path / name).is_file() for name in ("zarr.json", ".zgroup"))
+
+
 def _reader(path: Path, column: str, field: int | str | None) -> VisibilityReader:
-    if any((path / name).is_file() for name in ("zarr.json", ".zgroup")):
+    if _is_zarr(path):
         require_zarr_extra()
         from skyfacet.formats.msv4 import ProcessingSet
 

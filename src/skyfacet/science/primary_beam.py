@@ -74,7 +74,13 @@ class MeerkatBeam:
                 "MeerKAT's beam is known only for its UHF and L bands: use the beam airy:13.5m, "
                 "or give a FITS cube."
             )
-        self._model = JimBeam(name)
+        self._name, self._model = name, JimBeam(name)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, MeerkatBeam) and self._name == other._name
+
+    def __hash__(self) -> int:
+        return hash(self._name)
 
     @staticmethod
     def suits(pointing: Pointing) -> bool:

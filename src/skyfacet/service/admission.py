@@ -25,7 +25,7 @@ from skyfacet.service.workflows import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes, copy_id
-from skyfacet.state.records import Node, Provenance, Run, encode
+from skyfacet.state.records import Node, Observation, Provenance, Run, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
@@ -89,14 +89,15 @@ def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
         workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
     else:
         workflow, observation = builder.build(new), builder.observation
-    members = observation.members or [observation]
-    inputs = {f"observation {each.name}": each.fingerprint for each in members}
+    members = observation.originals
+    inputs = {f"observation {each.name}": context.observations.origin(each) for each in members}
     return new_submission(
         workflow,
         builder.documents,
         owner=new.owner,
         kind=new.kind,
         observation=observation,
+        dishes={each.id: _dish(context, each) for each in members},
         checkpoint_seconds=new.options.checkpoint_seconds,
         provenance=Provenance(
             __version__, new.model_dump(mode="json"), inputs | builder.fingerprints
@@ -104,6 +105,12 @@ def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
         priority=new.options.priority,
         warnings=tuple(builder.warnings),
     )
+
+
+def _dish(context: Context, observation: Observation) -> float:
+    """Return the diameter of an observation's dishes in metres, or 0 if it is not known."""
+    is_described = observation.contents or observation.streamed
+    return context.source(observation).contents.dish if is_described else 0.0
 
 
 def require_priority_allowed(caller: User, priority: Priority) -> None:

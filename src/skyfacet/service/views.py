@@ -67,6 +67,9 @@ def run_status(
     accepted = run.observation.accepted
     fields = vars(run) | {
         "observation": run.observation.name,
+        "observations": [
+            vars(each) | {"dish": run.dishes.get(each.id)} for each in run.observation.originals
+        ],
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
         "live": live and live.of(run),

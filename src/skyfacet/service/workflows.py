@@ -408,7 +408,7 @@ class WorkflowBuilder:
             )
         before = NewSelfcal.model_validate(parent.provenance.settings)
         ours, theirs = (
-            [member.id for member in each.members or [each]]
+            [member.id for member in each.originals]
             for each in (data.observation, parent.observation)
         )
         if (theirs, before.image, before.selection) != (ours, new.image, new.selection):
@@ -533,8 +533,7 @@ class WorkflowBuilder:
         return Solver(self.documents.add("solve", encode(solving)), size)
 
     def _contents(self) -> list[Contents]:
-        members = self.observation.members or [self.observation]
-        return [self._context.source(each).contents for each in members]
+        return [self._context.source(each).contents for each in self.observation.originals]
 
 
 def _last_gains(run: Run, series: str) -> Step | None:

@@ -104,8 +104,15 @@ class Observations:
         self._senders = Senders(catalog, store, replayer)
         self._tables = lru_cache(4)(partial(ChunkTable, store))
 
-    def get(self, name: str) -> Observation:
-        return self.versioned(name)[0]
+    def get(self, name: str, observation_id: str | None = None) -> Observation:
+        """Return the observation of this name, which must have the id if one is given."""
+        observation = self.versioned(name)[0]
+        if observation_id not in (None, observation.id):
+            raise NotFoundError(
+                f"The observation {name} that is meant has been deleted, and other data now have "
+                "its name: ingest its files again, and repeat the run."
+            )
+        return observation
 
     def all(self) -> list[Observation]:
         entries = self._catalog.scan("observations/")
@@ -160,6 +167,15 @@ class Observations:
     def deliveries(self, observation: Observation) -> DeclaredFiles:
         """Return the files that an observation's senders have declared so far."""
         return self._senders.deliveries(observation)
+
+    def origin(self, observation: Observation) -> str:
+        """Return a fingerprint of all of a sealed observation's source.
+
+        That of the record says nothing if there were several senders, since none knew the rest.
+        """
+        if observation.senders > 1:
+            return f"senders-{self._senders.digest(observation)}"
+        return observation.fingerprint
 
     def require_own_stokes_siblings(self, name: str, owner: str) -> None:
         """Raise if another user owns a different Stokes parameter (NAME.Q, ...) of the same name.

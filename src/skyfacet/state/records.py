@@ -155,6 +155,11 @@ class Observation:
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
 
+    @property
+    def originals(self) -> tuple["Observation", ...]:
+        """The observations that a view selects from, or else this one alone."""
+        return self.members or (self,)
+
 
 @dataclass(frozen=True)
 class StoredPage:
@@ -267,6 +272,7 @@ class Run:
     lost_progress: float = 0.0  # the part of `progress` whose checkpoints the store has damaged
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
+    dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids
 
     @property
     def steps(self) -> tuple[Step, ...]:

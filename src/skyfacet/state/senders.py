@@ -226,6 +226,11 @@ class Senders:
         contents = write(self._store, _contents_key(observation.id), encode(found.whole.contents))
         return replace(observation, pointing=found.whole.pointing, contents=contents)
 
+    def digest(self, observation: Observation) -> str:
+        """Return a digest of the senders' fingerprints, whatever order they were declared in."""
+        each = sorted(found.fingerprint for found in self._declarations(observation).values())
+        return checksum(encode(each))
+
     def stored_bytes(self, observation: Observation) -> int:
         return sum(each.description.size for each in self._declarations(observation).values())
 

@@ -57,8 +57,8 @@ def list_observations(context: Shared) -> list[ObservationInfo]:
 
 
 @router.get("/{name}")
-def get_observation(context: Shared, name: str) -> ObservationInfo:
-    return observation_info(context.observations.get(name))
+def get_observation(context: Shared, name: str, id: ObservationId = None) -> ObservationInfo:
+    return observation_info(context.observations.get(name, id))
 
 
 @router.put("/{name}")
@@ -141,15 +141,15 @@ def _upload_check(context: Context, caller: User, name: str) -> Callable[[int], 
 
 
 @router.get("/{name}/contents")
-async def get_contents(context: Shared, name: str) -> Contents:
+async def get_contents(context: Shared, name: str, id: ObservationId = None) -> Contents:
     """Get the spectral windows, times and antennas of a sealed observation."""
     return await context.planning.run(
-        partial(context.run_in_child_process, partial(_contents, context, name))
+        partial(context.run_in_child_process, partial(_contents, context, name, id))
     )
 
 
-def _contents(context: Context, name: str) -> Contents:
-    return context.source(context.observations.get(name)).contents
+def _contents(context: Context, name: str, id: str | None) -> Contents:
+    return context.source(context.observations.get(name, id)).contents
 
 
 @router.put("/{name}/streamed")
@@ -217,9 +217,9 @@ async def put_chunks(
 
 
 @router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
-async def get_chunk(context: Shared, name: str, index: Index) -> Response:
+async def get_chunk(context: Shared, name: str, index: Index, id: ObservationId = None) -> Response:
     """Download one chunk of a sealed observation, as it was accepted."""
-    observation = await run_in_threadpool(context.observations.get, name)
+    observation = await run_in_threadpool(context.observations.get, name, id)
     if observation.streamed:  # what generating it costs is up to whoever wrote the recipe
         generate = partial(_generated_chunk, context, observation, index)
         body = await context.planning.run(partial(context.run_in_child_process, generate))

@@ -1,0 +1,15 @@
+# Only the first of two fields that were calibrated together was corrected
+
+Scripts: `files/second-field-uncorrected`. State: fixed.
+
+**How it showed.** `--to-ms` copied the second field's raw data into CORRECTED_DATA, and exited 0.
+
+**Cause.** A set was matched to the first observation that came from it.
+
+**Fix.** A set is matched to every observation that came from it. All are checked first, and each field is then written
+in turn.
+
+**Test.** `tests/cli/test_names.py::test_two_fields_of_a_set_are_cleaned_together_and_both_corrected`
+
+**Cost.** The columns are written once for each field. An export that is interrupted between two fields must be
+repeated.

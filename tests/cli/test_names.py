@@ -1,0 +1,155 @@
+"""A name is never trusted in place of a file, or of the observation that a run read."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from skyfacet.cli import files
+from skyfacet.client import Client
+from skyfacet.client.primary_beam import beam_named
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.formats.ms import MeasurementSet, write_simulation
+from skyfacet.service.views import run_status
+from skyfacet.simulate import Simulation
+from skyfacet.state.runs import Runs
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+from tests.support.measurement_sets import Setup, build, edit
+from tests.support.service import TOKEN, running_service
+
+SIZES = {"antennas": 12, "channels": 4, "dumps": 6, "size": 64}
+IMAGE = ImageGeometry(64, 1e-5)
+
+
+@pytest.fixture
+def service(tmp_path, monkeypatch):
+    with running_service(tmp_path) as running:
+        running.add_node()
+        monkeypatch.chdir(tmp_path)
+        monkeypatch.setenv("SKYFACET_URL", running.url)
+        monkeypatch.setenv("SKYFACET_TOKEN", TOKEN)
+        yield running
+
+
+def name_of(argument):
+    [name] = files.observation_names([argument], None, None)
+    return name
+
+
+def other_set(path):
+    return build(path, [Setup(np.linspace(2e9, 2.1e9, 4))])
+
+
+def test_a_file_wins_over_an_observation_of_its_name(service, tmp_path):
+    ann = service.user("ann")
+    ann.ingest(other_set(tmp_path / "hers.ms"), "obs.ms")
+    assert name_of("obs.ms") == "obs.ms"
+    build(tmp_path / "obs.ms")
+    assert service.client.observation(name_of("obs.ms")).owner != "ann"
+    (tmp_path / "plain").mkdir()
+    assert name_of("plain") == "plain"
+
+
+def test_a_made_up_name_that_holds_other_data_is_passed_over(service, tmp_path):
+    build(tmp_path / "obs.ms")
+    first = service.client.observation(name_of("obs.ms"))
+    service.client.delete_observation(first)
+    service.user("ann").ingest(other_set(tmp_path / "hers.ms"), first.name)
+    second = service.client.observation(name_of("obs.ms"))
+    assert (second.owner, second.fingerprint) == (first.owner, first.fingerprint)
+    assert name_of("obs.ms") == second.name
+
+
+def test_a_job_uses_the_ingest_that_another_has_just_sealed(service, tmp_path, monkeypatch):
+    build(tmp_path / "obs.ms")
+    ingest = Client.ingest
+
+    def second(*arguments, **keywords):
+        ingest(*arguments, **keywords)
+        return ingest(*arguments, **keywords)
+
+    monkeypatch.setattr(Client, "ingest", second)
+    assert service.client.observation(name_of("obs.ms")).state == "sealed"
+
+
+def test_stokes_q_of_several_senders_is_not_taken_for_that_of_later_data(service, tmp_path):
+    client = service.client
+
+    def ingest(night, stokes):
+        for sender in range(2):
+            band = Setup(np.linspace(1e9, 1.01e9, 4) + 1e8 * sender)
+            path = build(tmp_path / f"{night}-{sender}.ms", [band], rows=60 + night)
+            client.ingest(MeasurementSet(path, stokes=stokes), "obs", sender=(sender, 2))
+
+    ingest(0, "IQ")
+    assert len(client.find("obs", "IQ")) == 2
+    client.delete_observation(client.observation("obs"))
+    ingest(1, "I")
+    for stokes in ("IQ", "Q"):
+        with pytest.raises(ConflictError, match="another owner or source"):
+            client.find("obs", stokes)
+
+
+@pytest.mark.parametrize("dish_was_noted", [True, False])
+def test_a_run_keeps_its_observation_when_the_name_is_used_again(service, dish_was_noted):
+    client = service.client
+    client.simulate("faint", "obs", options=SIZES | {"dish": 13.5})
+    run = Runs(service.catalog, service.store).get(client.invert("obs", IMAGE).id)
+    read = run_status(run if dish_was_noted else replace(run, dishes={})).observations
+    assert beam_named(client, read, "auto")[0] == "airy:13.5m"
+    client.cancel(run.id)
+    client.delete_observation(client.observation("obs"))
+    client.simulate("faint", "obs", options=SIZES | {"dish": 25})
+    found = beam_named(client, read, "auto")
+    assert (found and found[0]) == ("airy:13.5m" if dish_was_noted else None)
+    pinned = client.pinned(read)
+    for fetch in (pinned.observation, pinned.contents, lambda name: pinned.chunk(name, 0)):
+        with pytest.raises(NotFoundError, match="other data now have its name"):
+            fetch("obs")
+    client.delete_observation(client.observation("obs"))
+    again = client.simulate("faint", "obs", options=SIZES | {"dish": 13.5})
+    assert client.pinned(read).observation("obs") == again
+
+
+def test_observations_with_different_dishes_have_no_one_beam(service):
+    client = service.client
+    for seed, dish in enumerate((13.5, 25)):
+        client.simulate("faint", f"obs{seed}", seed=seed, options=SIZES | {"dish": dish})
+    read = client.invert(["obs0", "obs1"], IMAGE).observations
+    assert beam_named(client, read, "auto") is None
+    assert beam_named(client, read, "airy:18m")[0] == "airy:18m"
+    with pytest.raises(BadInputError, match="different pointings or dishes"):
+        beam_named(client, read, "airy")
+
+
+def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
+    simulation = Simulation("faint", 1, **SIZES)
+    write_simulation(simulation, path := tmp_path / "obs.ms")
+    with edit(path, "FIELD") as fields:
+        fields.copyrows(fields, nrow=1)
+    with edit(path) as main:
+        second = main.getcol("TIME") > np.median(main.getcol("TIME"))
+        main.putcol("FIELD_ID", second.astype(np.int32))
+        data = main.getcol("DATA")
+    shell, image = Shell(tmp_path / "home", tmp_path), simulation.image
+    with (
+        local_cluster(tmp_path / "home", nodes=1, cores_per_node=1),
+        Client(home=tmp_path / "home") as client,
+    ):
+        for field in range(2):
+            client.ingest(MeasurementSet(path, field=field), f"part{field}")
+        pixels = f"--size {image.size} --scale {image.pixel!r}rad"
+        shell.run(f"invert part0 part1 {pixels} --niter 20 --nmiter 1 -o sky.fits")
+        assert fits.getdata(tmp_path / "sky-pb.fits").any()
+        [run] = client.runs()
+        assert "leave out --product" in shell.refusal(
+            f"export {run.id} --to-ms obs.ms --residual --product gains-7"
+        )
+        client.export_corrected(run.id, path, "RESIDUAL_DATA", residual=True)
+    with edit(path) as main:
+        changed = (main.getcol("RESIDUAL_DATA") != data).any(axis=(1, 2))
+    assert changed[second].all()
+    assert changed[~second].all()
