@@ -13,15 +13,19 @@ cut, and checks all their coordinates before the table is touched. It exported 6
 written from a simulation that was ingested directly. Comparing each chunk's rows, uvw and
 frequencies refuses exactly the sets for which the prediction is wrong.
 
-**Commit.** The column is filled under a temporary name. Both renames, old out and new in, reach the
-disk in one flush, and casacore replaces `table.dat` by a new file rather than rewriting it. Tests
-send SIGKILL at eight points and then export again.
+**Commit.** At first the column was filled in the set itself, under a temporary name, and renamed in
+one flush. That had three weak steps: casacore deletes a column's files before it stops naming them,
+rewrites a shared manager's file in place, and renames `table.dat` into place unsynced.
 
-**Deleting the old column** is the weak step: casacore unlinks its files first and rewrites
-`table.dat` at the next flush. With the files held elsewhere, so that unlinking is quick, the gap was
-4.5 ms for a 2 GB column. That is short, but the set may be someone's only copy. So the files are
-hard-linked into `skyfacet.undo` beforehand, and the next export puts them back if `table.dat` has
-not moved on.
+So casacore now opens the set only for reading. It writes to a draft in `skyfacet.partial`, which has a
+copy of `table.dat` and symbolic links to the files of the existing columns. Hard links would change
+those files' ctimes. The links of a column that is to go are replaced by empty files before casacore
+removes it. The draft is synced, and opened once more as a test. Its new files are moved into the set,
+where nothing names them yet, and one rename of `table.dat` commits. The old files are deleted last.
+
+`table.lock` caches the numbers of rows and columns, and casacore rejects a table that disagrees with
+it. The cache is emptied just before the commit. Since an old `table.dat` may have a stale number of
+rows, it is first replaced by an equal one that has the true number.
 
 **Locks.** I first took a user lock with a few attempts. The first export then failed for want of
 a lock: `selectrows` had silently released it. A permanent lock survives, and is refused at once

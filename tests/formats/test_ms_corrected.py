@@ -2,6 +2,7 @@
 
 import multiprocessing
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -142,7 +143,8 @@ def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
 
 def export_and_die(path, owner, method, calls):
     """Export with the gains of level 3, and be killed just after so many calls of a method."""
-    owner, wanted = {"writer": module._Writer, "table": table}[owner], correction(path, 3)
+    owner = {"writer": module._Writer, "table": table, "path": Path}[owner]
+    wanted = correction(path, 3)
     model.SLAB_SAMPLES = 1000
     die_after(owner, method, calls)
     write_corrected_column(path, wanted)
@@ -156,7 +158,8 @@ def export_and_die(path, owner, method, calls):
         (("table", "flush", 1), False),
         (("table", "renamecol", 2), False),
         (("table", "renamecol", 5), False),
-        (("table", "flush", 2), True),
+        (("path", "replace", 13), False),  # three files for each column, and table.dat as it was
+        (("path", "replace", 14), True),
     ],
 )
 def test_a_killed_export_changes_data_weights_and_flags_together_or_not_at_all(

@@ -1,6 +1,7 @@
 import dataclasses
 import multiprocessing
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -104,7 +105,8 @@ def test_a_missing_chunk_leaves_the_earlier_model(tmp_path):
 
 def export_and_die(path, owner, method, calls):
     """Export with gain 2, and be killed just after so many calls of a method."""
-    owner = {"slabs": model.RowSorter, "target": model.TargetMeasurementSet, "table": table}[owner]
+    owners = {"slabs": model.RowSorter, "target": model.TargetMeasurementSet}
+    owner = (owners | {"table": table, "path": Path})[owner]
     model.SLAB_SAMPLES = 1000
     predicted = predictions(path, gain=2)
     die_after(owner, method, calls)
@@ -127,7 +129,8 @@ def kill_an_export(*arguments):
         (("target", "fill", 3), False),
         (("table", "flush", 1), False),
         (("table", "renamecol", 1), False),
-        (("table", "flush", 2), True),
+        (("path", "replace", 4), False),  # the column's three files, and table.dat as it was
+        (("path", "replace", 5), True),
     ],
 )
 def test_a_killed_export_is_all_or_nothing(tmp_path, earlier, moment, finished):
@@ -149,15 +152,16 @@ def test_a_killed_export_is_all_or_nothing(tmp_path, earlier, moment, finished):
     assert contents(path) == (columns | {"MODEL_DATA"}, folders)
 
 
-@pytest.mark.parametrize("moment", [("table", "removecols", 1), ("table", "flush", 4)])
-def test_a_kill_while_the_old_column_is_removed_is_mended_by_the_next_export(tmp_path, moment):
+@pytest.mark.parametrize(
+    ("moment", "gain"), [(("table", "removecols", 1), 1), (("path", "replace", 5), 2)]
+)
+def test_a_kill_while_the_old_column_is_removed_leaves_a_set_that_opens(tmp_path, moment, gain):
     path = build(tmp_path / "a.ms", MIXED)
     predicted = predictions(path)
     write_model_column(path, predicted)
     before = contents(path), len(list(path.iterdir()))
     kill_an_export(path, *moment)
-    check_model_target(path)
-    assert_model(path, MIXED, [2])
+    assert_model(path, MIXED, [gain])
     write_model_column(path, predicted)
     assert_model(path, MIXED, [1])
     assert (contents(path), len(list(path.iterdir()))) == before

@@ -33,7 +33,13 @@ from skyfacet.formats.ms.originals import (
     weight_columns,
 )
 from skyfacet.formats.ms.stokes import CellReader, read_labels
-from skyfacet.formats.ms.swap import is_temporary, open_for_swap, replacing_columns
+from skyfacet.formats.ms.swap import (
+    Draft,
+    check_swap,
+    is_temporary,
+    open_for_swap,
+    replacing_columns,
+)
 from skyfacet.formats.ms.tables import Table, data_columns, filled, select
 
 _WEIGHTS = "WEIGHT_SPECTRUM"
@@ -79,7 +85,9 @@ class CorrectionReport:
 def check_correction(path: str | Path, correction: Correction, with_gains: bool) -> None:
     """Raise, before any work is done, if this cannot be written to the Measurement Set."""
     with open_for_swap(Path(path)) as main:
-        _source_column(main, TargetMeasurementSet(main, correction.column), correction, with_gains)
+        target = TargetMeasurementSet(main, correction.column)
+        _source_column(main, target, correction, with_gains)
+        check_swap(main, *_swap(main, target, correction.column, with_gains))
 
 
 def write_corrected_column(
@@ -95,20 +103,29 @@ def write_corrected_column(
     with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, correction.column)
         source = _source_column(main, target, correction, bool(correction.gains))
-        columns: dict[str, str | None] = {correction.column: None}
-        if correction.gains:
-            first = GAIN_FLAG not in main.colnames()
-            originals = {_WEIGHTS: ORIGINAL_WEIGHTS, "FLAG": ORIGINAL_FLAG, GAIN_FLAG: None}
-            columns |= {name: kept if first else None for name, kept in originals.items()}
-        with replacing_columns(main, columns) as (drafts, scratch):
-            slabs = RowSorter(main, scratch, target.most_channels)
+        swap = _swap(main, target, correction.column, bool(correction.gains))
+        with replacing_columns(main, *swap) as draft:
+            slabs = RowSorter(main, draft.scratch, target.most_channels)
             for sampling, visibilities in predicted or ():
                 target.check_numbers(sampling.rows)
                 slabs.add(sampling, visibilities)
-            writer = _Writer(main, target, correction, source, drafts)
+            writer = _Writer(main, target, correction, source, draft)
             for span in slabs.spans:
                 writer.fill(span, None if predicted is None else slabs.take(span))
         return writer.report
+
+
+def _swap(
+    main: Table, target: TargetMeasurementSet, column: str, with_gains: bool
+) -> tuple[dict[str, str | None], int]:
+    """Return the columns that are replaced, with their kept names, and the room that it takes."""
+    columns: dict[str, str | None] = {column: None}
+    if not with_gains:
+        return columns, target.room()
+    first = GAIN_FLAG not in main.colnames()
+    originals = {_WEIGHTS: ORIGINAL_WEIGHTS, "FLAG": ORIGINAL_FLAG, GAIN_FLAG: None}
+    columns |= {name: kept if first else None for name, kept in originals.items()}
+    return columns, target.room(8 + 4 + 2 / 8)
 
 
 def _source_column(
@@ -170,18 +187,18 @@ class _Writer:
         target: TargetMeasurementSet,
         correction: Correction,
         source: str,
-        drafts: dict[str, str],
+        draft: Draft,
     ) -> None:
         self.report = CorrectionReport(source)
-        self._main, self._target, self._correction, self._drafts = main, target, correction, drafts
+        self._main, self._target, self._correction, self._draft = main, target, correction, draft
         self._originals = weight_columns(main, source)
         kinds = {_WEIGHTS: "float", "FLAG": "boolean", GAIN_FLAG: "boolean"}
-        for name, draft in drafts.items():
-            target.add_column(draft, kinds.get(name, "complex"))
+        for name in draft.names:
+            target.add_column(draft, name, kinds.get(name, "complex"))
         keywords = main.getcolkeywords(source)
         if correction.gains:
             keywords[CORRECTED_FROM] = source
-        main.putcolkeywords(drafts[correction.column], keywords)
+        draft.table.putcolkeywords(draft.names[correction.column], keywords)
 
     def fill(self, span: range, predicted: Iterable[Predicted] | None) -> None:
         for batch in self._target.batches(span, predicted):
@@ -199,7 +216,7 @@ class _Writer:
                     cells[name][batch.ours] = own[name]
                 cells = cells or own
             for name, values in cells.items():
-                view.putcol(self._drafts[name], values)
+                self._draft.put(name, batch.rows, values)
 
     def _present_cells(self, view: Table, setup: SpectralSetup) -> dict[str, NDArray]:
         """Read what the columns hold now, which rows of other fields keep."""

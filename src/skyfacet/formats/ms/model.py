@@ -7,13 +7,12 @@ and fills its part of a draft column, which becomes MODEL_DATA only when it is w
 import math
 import pickle
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from casacore.tables import makearrcoldesc, maketabdesc
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
@@ -21,7 +20,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup, uvw_frame
-from skyfacet.formats.ms.swap import open_for_swap, replacing_columns
+from skyfacet.formats.ms.swap import Draft, check_swap, open_for_swap, replacing_columns
 from skyfacet.formats.ms.tables import (
     Table,
     data_columns,
@@ -29,7 +28,6 @@ from skyfacet.formats.ms.tables import (
     read_column,
     segments,
     select,
-    tiled_manager,
 )
 
 SLAB_SAMPLES = 2**24
@@ -80,6 +78,7 @@ def check_model_target(
         target = TargetMeasurementSet(main, column)
         for sampling in samplings:
             target.check(sampling)
+        check_swap(main, {column: None}, target.room())
 
 
 def write_model_column(
@@ -90,20 +89,18 @@ def write_model_column(
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
     """
-    with (
-        open_for_swap(Path(path)) as main,
-        replacing_columns(main, {column: None}) as (drafts, scratch),
-    ):
+    with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, column)
-        slabs = RowSorter(main, scratch, target.most_channels)
-        for sampling, visibilities in predicted:
-            if target.field is None:
-                target.check(sampling)  # the others are checked in row order, which is far quicker
-            target.check_numbers(sampling.rows)
-            slabs.add(sampling, visibilities)
-        target.add_column(drafts[column])
-        for span in slabs.spans:
-            target.fill(drafts[column], span, slabs.take(span))
+        with replacing_columns(main, {column: None}, target.room()) as draft:
+            slabs = RowSorter(main, draft.scratch, target.most_channels)
+            for sampling, visibilities in predicted:
+                if target.field is None:
+                    target.check(sampling)  # the others are checked in row order, which is quicker
+                target.check_numbers(sampling.rows)
+                slabs.add(sampling, visibilities)
+            target.add_column(draft, column)
+            for span in slabs.spans:
+                target.fill(draft, span, slabs.take(span))
 
 
 class RowSorter:
@@ -154,10 +151,6 @@ class TargetMeasurementSet:
     """
 
     def __init__(self, main: Table, column: str) -> None:
-        if main.partnames() != [main.name()]:
-            raise BadInputError(
-                f"{main.name()} only refers to other Measurement Sets: write to a deep copy of it."
-            )
         other_kinds = set(main.colnames()) - set(data_columns(main))
         if column in {"DATA", "WEIGHT_SPECTRUM", *other_kinds} or not _COLUMN_NAME.fullmatch(
             column
@@ -167,8 +160,11 @@ class TargetMeasurementSet:
                 "name a column such as CORRECTED_DATA or RESIDUAL_DATA."
             )
         self._main, self._rows, self._column = main, main.nrows(), column
-        used = (np.unique(read_column(main, "DATA_DESC_ID", span)) for span in segments(main))
-        self._setups = {key: read_setup(main, key) for key in set(np.hstack([*used]).tolist())}
+        self._counts = Counter[int]()
+        for span in segments(main):
+            keys, rows = np.unique(read_column(main, "DATA_DESC_ID", span), return_counts=True)
+            self._counts.update(dict(zip(keys.tolist(), rows.tolist(), strict=True)))
+        self._setups = {key: read_setup(main, key) for key in self._counts}
         self._frequencies = {key: np.array(s.window.frequencies) for key, s in self._setups.items()}
         self.field: int | None = None
         self.most_channels = max(setup.cell_shape[0] for setup in self._setups.values())
@@ -196,16 +192,22 @@ class TargetMeasurementSet:
     def setup_of(self, row: int) -> SpectralSetup:
         return self._setups[self._main.getcell("DATA_DESC_ID", row)]
 
-    def add_column(self, name: str, kind: str = "complex") -> None:
+    def room(self, value_bytes: float = 8) -> int:
+        """Return the bytes of disk that sorting takes, with so many for each correlation."""
+        sizes = [(rows, *self._setups[key].cell_shape) for key, rows in self._counts.items()]
+        values = sum(map(math.prod, sizes))
+        sorted_samples = sum(rows * (channels + _ROW_SAMPLES) for rows, channels, _ in sizes)
+        return math.ceil(value_bytes * values) + 8 * sorted_samples * (
+            sorted_samples > SLAB_SAMPLES
+        )
+
+    def add_column(self, draft: Draft, name: str, kind: str = "complex") -> None:
         """Add an empty column, with a value of casacore's type `kind` for each correlation."""
         if self.field is None:
             raise self._mismatch_error("has more samples than were predicted for")
-        shapes = {setup.cell_shape for setup in self._setups.values()}
-        fixed = list(max(shapes)) if len(shapes) == 1 else []
-        column = makearrcoldesc(name, 0, ndim=2, shape=fixed, valuetype=kind)
-        self._main.addcols(maketabdesc(column), tiled_manager(name, max(shapes)))
+        draft.add(name, kind, {setup.cell_shape for setup in self._setups.values()})
 
-    def fill(self, draft: str, span: range, parts: Iterable[Predicted]) -> None:
+    def fill(self, draft: Draft, span: range, parts: Iterable[Predicted]) -> None:
         for rows, setup, ours, model in self.batches(span, parts):
             cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
             if ours.any():
@@ -215,7 +217,7 @@ class TargetMeasurementSet:
             kept = np.flatnonzero(~ours)
             if len(kept) and len(kept := kept[filled(view, self._column)[kept]]):
                 cells[kept] = select(view, kept).getcol(self._column)
-            view.putcol(draft, cells)
+            draft.put(self._column, rows, cells)
 
     def batches(self, span: range, parts: Iterable[Predicted] | None) -> Iterator[RowBatch]:
         """Yield a range of rows in batches, with the predictions for them if `parts` are given.

@@ -1,113 +1,335 @@
-"""Replacing columns so that a reader finds the old ones or the new ones, never a mixture."""
+"""Replacing columns so that a reader finds the old ones or the new ones, never a mixture.
 
+Casacore has no transactions. It deletes a column's files before it stops naming them, and does not
+sync `table.dat`. So it is never given the user's table to change. It changes a draft, in a folder
+inside the set, which has a copy of `table.dat` and symbolic links to the columns' files. The new
+files are then moved into the set, one rename of `table.dat` commits, and the old files are deleted.
+"""
+
+import fcntl
 import filecmp
+import gc
+import os
+import re
 import secrets
 import shutil
-from collections.abc import Iterator, Mapping
-from contextlib import AbstractContextManager, contextmanager, suppress
+import traceback
+from collections.abc import Collection, Iterator, Mapping
+from contextlib import closing, contextmanager, suppress
+from itertools import count
 from pathlib import Path
 
-from skyfacet.formats.ms.tables import Table, open_main
+import numpy as np
+from casacore.tables import makearrcoldesc, maketabdesc
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms.tables import Table, open_main, segments, select, tiled_manager
 from skyfacet.formats.output import make_durable, reporting_write_errors
+
+Columns = Mapping[str, str | None]
+"""For each column that is replaced, the name under which the old one is kept, or None."""
 
 _TEMPORARY = "SKYFACET_TEMPORARY_"
 _SCRATCH = "skyfacet.partial"
-_UNDO = "skyfacet.undo"
+_MOVING = "moving"  # a list of the files that a commit adds or deletes
+_LOCK = "table.lock"  # use casacore's descriptor of it: closing another would release the lock
+_LOCK_HEADER_BYTES = 260
+_RESERVE = "reserve"
+_RESERVE_BYTES = 2**20
+_COPIED_SAMPLES = 2**22
+_MANAGER_FILE = re.compile(r"table\.f(\d+)")
+
+_RENAMING_MANAGERS = {
+    *("StandardStMan", "IncrementalStMan", "StManAipsIO"),
+    *("TiledShapeStMan", "TiledColumnStMan", "TiledCellStMan", "TiledDataStMan"),
+}
+_COMPRESSING_MANAGERS = {"DyscoStMan", "StokesIStMan"}
+"""Their columns are copied and not renamed, since Dysco, for one, knows its weights by name."""
 
 
-def open_for_swap(path: Path) -> AbstractContextManager[Table]:
-    """Open a Measurement Set for writing, first undoing any interrupted removal of a column."""
-    undo = path / _UNDO
-    with suppress(OSError):
-        if filecmp.cmp(undo / "table.dat", path / "table.dat", shallow=False):
-            for saved in undo.glob("table.f*"):
-                if not (path / saved.name).exists():
-                    (path / saved.name).hardlink_to(saved)
-    return open_main(path, write=True)
+class Draft:
+    """The table as it will be, whose new columns are filled under temporary names."""
+
+    def __init__(self, table: Table, columns: Collection[str], scratch: Path) -> None:
+        self.table, self.scratch = table, scratch
+        self.names = {name: _temporary_name() for name in columns}
+
+    def add(self, name: str, kind: str, shapes: Collection[tuple[int, int]]) -> None:
+        """Add an empty column of casacore's type `kind`, whose cells will have these shapes."""
+        temporary = self.names.setdefault(name, _temporary_name())
+        fixed = list(max(shapes)) if len(shapes) == 1 else []
+        column = makearrcoldesc(temporary, 0, ndim=2, shape=fixed, valuetype=kind)
+        self.table.addcols(maketabdesc(column), tiled_manager(temporary, max(shapes)))
+
+    def put(self, name: str, rows: Rows, values: NDArray) -> None:
+        select(self.table, rows).putcol(self.names[name], values)
+
+    def sync(self) -> None:
+        self.table.flush(recursive=False)
+        files = Path(self.table.name()).glob("table.f*")
+        make_durable(file for file in files if not file.is_symlink())
 
 
 @contextmanager
-def replacing_columns(
-    main: Table, columns: Mapping[str, str | None]
-) -> Iterator[tuple[dict[str, str], Path]]:
+def open_for_swap(path: Path) -> Iterator[Table]:
+    """Open a Measurement Set whose columns are to be replaced, unless something else has it open.
+
+    A program that has it open would go on using the old files, and write the old `table.dat` back.
+    """
+    _undo_interrupted_removal(path)
+    if _is_open_here(path):
+        gc.collect()
+        if _is_open_here(path):
+            raise BadInputError(f"{path} is open in this program: close its table and try again.")
+    with open_main(path) as main:
+        forwarded = any(each["TYPE"].startswith("Forward") for each in main.getdminfo().values())
+        if forwarded or main.partnames() != [main.name()]:
+            raise BadInputError(
+                f"{path} only refers to other Measurement Sets: write to a deep copy of it."
+            )
+        writable = all(os.access(path / name, os.W_OK) for name in ("", "table.dat", _LOCK))
+        if not (writable and _LOCK in _descriptors_in(path)):
+            raise BadInputError(f"{path} is read-only: make it writable, or use a copy.")
+        if main.ismultiused():
+            raise _in_use_error(path)
+        try:
+            yield main
+        except BaseException as error:
+            _drop_views(error)
+            raise
+
+
+def check_swap(main: Table, columns: Columns, room: int) -> None:
+    """Raise unless these columns can safely be replaced, by new ones that take `room` bytes."""
+    folder, managers = Path(main.name()), main.getdminfo().values()
+    if any(folder.glob("table.mf*")):
+        raise BadInputError(
+            f"{folder} keeps all its columns in one file, which cannot be changed safely: "
+            "write to a copy that has casacore's usual storage."
+        )
+    for manager in managers:
+        kind, own = manager["TYPE"], set(manager["COLUMNS"])
+        if kind in _RENAMING_MANAGERS or not (replaced := sorted(own & set(columns))):
+            continue
+        if kind not in _COMPRESSING_MANAGERS or not own.issubset(columns):
+            raise BadInputError(
+                f"{replaced[0]} of {folder} is stored by {kind} in a way that cannot be replaced "
+                "safely: write to a copy that has casacore's usual storage."
+            )
+        room += sum(main.nrows() * main.getcell(name, 0).nbytes for name in own if columns[name])
+    with reporting_write_errors(folder):
+        _tidy(folder, _manager_numbers(main))  # after a killed export; none is running
+        if (free := shutil.disk_usage(folder).free) < (room := room + 2 * _RESERVE_BYTES):
+            raise BadInputError(
+                f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
+                f"{free / 1e6:,.0f} MB free: make room and try again."
+            )
+        with _scratch_folder(main) as scratch:
+            _link_draft(main, scratch)  # which some file systems cannot do
+
+
+@contextmanager
+def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draft]:
     """Replace some columns, all at once or not at all.
 
     Args:
-        main: A table that was opened with `open_for_swap`.
-        columns: For each column, the name under which the old one is kept, or None to delete it.
-
-    Yields:
-        For each column, a temporary name to fill it under; and a scratch folder.
+        main: A table that was opened with `open_for_swap`. It goes on showing the old columns.
+        columns: Those to replace. A column that already has a kept one's name gets a number.
+        room: How many bytes the new columns and the scratch files will take.
     """
-    scratch, drafts = Path(main.name(), _SCRATCH), {name: _temporary_name() for name in columns}
-    with reporting_write_errors(main.name()):
-        _tidy(main)  # after a killed export; we hold the lock, so none is running
-        scratch.mkdir()
-        try:
-            yield drafts, scratch
-            _commit(main)
-            old = [(name, kept or _temporary_name()) for name, kept in columns.items()]
-            renames = [pair for pair in old if pair[0] in main.colnames()]
-            _rename_all(main, [*renames, *((draft, name) for name, draft in drafts.items())])
-            _commit(main)  # all the new names reach the disk in one file
-        finally:
-            _tidy(main)
+    check_swap(main, columns, room)
+    with reporting_write_errors(main.name()), _scratch_folder(main) as scratch:
+        (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
+        folder = _link_draft(main, scratch)
+        _open_draft(folder).close()  # which puts the number of rows in table.dat: see `_commit`
+        shutil.copyfile(folder / "table.dat", scratch / "table.dat")
+        with closing(_open_draft(folder)) as table:
+            draft = Draft(table, columns, scratch)
+            try:
+                yield draft
+                _rearrange(main, draft, columns)
+                draft.sync()
+            except BaseException as error:
+                _drop_views(error)
+                _discard(draft, _manager_numbers(main))
+                raise
+            finally:
+                (scratch / _RESERVE).unlink(missing_ok=True)
+        with closing(Table(str(folder), ack=False)) as table:  # proof that it can be opened
+            numbers = _manager_numbers(table)
+        _commit(main, folder, numbers)
 
 
 def is_temporary(column: str) -> bool:
     return column.startswith(_TEMPORARY)
 
 
-def _rename_all(main: Table, renames: list[tuple[str, str]]) -> None:
-    """Rename columns in turn. If that is interrupted, as by Ctrl-C, give back their old names."""
-    begun = []
+def manager_files(table: Table, column: str) -> list[Path]:
+    """List the files of the storage manager that holds a column."""
+    return _files_of(Path(table.name()), {table.getdminfo(column)["SEQNR"]})
+
+
+def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
+    """Give the new columns their names, and keep or remove the old ones."""
+    table, unwanted = draft.table, set(filter(is_temporary, main.colnames()))
+    for name, kept in columns.items():
+        if kept in table.colnames():
+            numbered = (f"{kept}_{number}" for number in count(1))
+            table.renamecol(kept, next(each for each in numbered if each not in table.colnames()))
+        if name not in main.colnames():
+            continue
+        if main.getdminfo(name)["TYPE"] not in _RENAMING_MANAGERS:
+            unwanted.add(name)
+            if kept:
+                _copy_column(main, name, draft, kept)
+        elif kept:
+            table.renamecol(name, kept)
+        else:
+            table.renamecol(name, superseded := _temporary_name())
+            unwanted.add(superseded)
+    for manager in table.getdminfo().values():
+        # A column that shares its manager has to stay, or that one's files would be rewritten.
+        if unwanted.issuperset(manager["COLUMNS"]):
+            for link in _files_of(Path(table.name()), {manager["SEQNR"]}):
+                link.unlink()  # casacore would follow it, and delete the set's own file
+                link.touch()
+            table.removecols(manager["COLUMNS"])
+    for name, temporary in draft.names.items():
+        table.renamecol(temporary, name)
+
+
+def _copy_column(main: Table, name: str, draft: Draft, copy: str) -> None:
+    """Copy the values of a compressed column, whose cells all have one shape."""
+    cell = main.getcell(name, 0)
+    draft.add(copy, main.coldatatype(name), [cell.shape])
+    draft.table.putcolkeywords(draft.names[copy], main.getcolkeywords(name))
+    for span in segments(main, max(1, _COPIED_SAMPLES // cell.size)):
+        draft.put(copy, np.arange(span.start, span.stop), main.getcol(name, span.start, len(span)))
+
+
+def _discard(draft: Draft, old: set[int]) -> None:
+    """Remove the new columns unwritten. Casacore aborts if the disk is too full to close them."""
+    (draft.scratch / _RESERVE).unlink()
+    for manager in draft.table.getdminfo().values():
+        if manager["SEQNR"] not in old:
+            with suppress(RuntimeError):
+                draft.table.removecols(manager["COLUMNS"])
+
+
+def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
+    """Make a finished draft the set's table. `numbers` are those of the draft's managers.
+
+    The lock file caches the numbers of rows and columns, and casacore rejects a table that
+    disagrees with it. So the cache is emptied first, once `table.dat` has the true number of rows.
+    """
+    folder, scratch, old = Path(main.name()), draft.parent, _manager_numbers(main)
+    added, removed = _files_of(draft, numbers - old), _files_of(folder, old - numbers)
+    (scratch / _MOVING).write_text("\n".join(file.name for file in [*added, *removed]))
+    tables = [scratch / "table.dat", draft / "table.dat"]
+    make_durable([*added, *tables, scratch / _MOVING, scratch, folder])
+    lock = _descriptors_in(folder)[_LOCK]
+    try:  # the first byte is casacore's lock, and whoever has the table open locks the second
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 2)
+    except (BlockingIOError, PermissionError):
+        raise _in_use_error(folder) from None
     try:
-        for old, new in renames:
-            begun.append((old, new))
-            main.renamecol(old, new)
-    except BaseException:
-        for old, new in reversed(begun):
-            if old not in main.colnames():
-                main.renamecol(new, old)
-        raise
+        for file in added:
+            file.replace(folder / file.name)
+        tables[0].replace(folder / "table.dat")
+        make_durable([folder])
+        os.ftruncate(lock, _LOCK_HEADER_BYTES)
+        os.fsync(lock)
+        tables[1].replace(folder / "table.dat")
+    finally:
+        make_durable([folder])
+        _tidy(folder, old if tables[1].exists() else numbers)
+
+
+@contextmanager
+def _scratch_folder(main: Table) -> Iterator[Path]:
+    (scratch := Path(main.name(), _SCRATCH)).mkdir()
+    try:
+        yield scratch
+    finally:
+        shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _link_draft(main: Table, scratch: Path) -> Path:
+    """Make a table that shares the set's columns, and return its folder."""
+    folder = Path(main.name())
+    (draft := scratch / secrets.token_hex(4)).mkdir()
+    for name in ("table.dat", "table.info"):
+        if (folder / name).exists():
+            shutil.copyfile(folder / name, draft / name)
+    for file in _files_of(folder, _manager_numbers(main)):
+        (draft / file.name).symlink_to(file)
+    lock = _descriptors_in(folder)[_LOCK]
+    (draft / _LOCK).write_bytes(os.pread(lock, os.fstat(lock).st_size, 0))
+    return draft
+
+
+def _open_draft(folder: Path) -> Table:
+    return Table(str(folder), readonly=False, lockoptions="permanent", ack=False)
+
+
+def _tidy(folder: Path, numbers: set[int]) -> None:
+    """Remove the scratch folder, and what a commit left that belongs to none of these managers."""
+    with suppress(FileNotFoundError):
+        in_use = _files_of(folder, numbers)
+        moving = (folder / _SCRATCH / _MOVING).read_text().split()
+        for file in folder.glob("table.f*"):
+            if file.name in moving and file not in in_use:
+                file.unlink()
+    for name in (_SCRATCH, "skyfacet.undo"):
+        shutil.rmtree(folder / name, ignore_errors=True)
+
+
+def _undo_interrupted_removal(path: Path) -> None:
+    """Put back the files that an earlier version of Skyfacet was deleting when it was killed."""
+    undo = path / "skyfacet.undo"
+    with suppress(OSError):
+        if filecmp.cmp(undo / "table.dat", path / "table.dat", shallow=False):
+            for saved in undo.glob("table.f*"):
+                if not (path / saved.name).exists():
+                    (path / saved.name).hardlink_to(saved)
+
+
+def _manager_numbers(table: Table) -> set[int]:
+    return {manager["SEQNR"] for manager in table.getdminfo().values()}
+
+
+def _files_of(folder: Path, numbers: set[int]) -> list[Path]:
+    named = ((_MANAGER_FILE.match(file.name), file) for file in sorted(folder.iterdir()))
+    return [file for match, file in named if match and int(match[1]) in numbers]
+
+
+def _drop_views(error: BaseException | None) -> None:
+    """Clear a traceback's variables, since any view among them would keep its table open."""
+    while error:
+        traceback.clear_frames(error.__traceback__)
+        error = error.__context__
+
+
+def _is_open_here(path: Path) -> bool:
+    """Return whether this process has the table open, which casacore's locks do not show."""
+    return any(name.startswith("table.") for name in _descriptors_in(path))
+
+
+def _descriptors_in(folder: Path) -> dict[str, int]:
+    """Find the files of a folder that this process has open, by name."""
+    found, folder = {}, folder.resolve()
+    for link in Path("/proc/self/fd").iterdir():
+        with suppress(OSError):
+            if (file := link.readlink()).parent == folder:
+                found[file.name] = int(link.name)
+    return found
+
+
+def _in_use_error(path: Path) -> BadInputError:
+    return BadInputError(f"{path} is open in another process: close that program and try again.")
 
 
 def _temporary_name() -> str:
     return _TEMPORARY + secrets.token_hex(4).upper()
-
-
-def _commit(main: Table) -> None:
-    folder = Path(main.name())
-    main.flush(recursive=False)
-    # Not table.lock: closing any descriptor of it would release this process's lock.
-    make_durable([*folder.glob("table.f*"), folder / "table.dat", folder])
-
-
-def _tidy(main: Table) -> None:
-    """Remove scratch files, and columns that are unfinished or superseded."""
-    for name in (_SCRATCH, _UNDO):
-        shutil.rmtree(Path(main.name(), name), ignore_errors=True)
-    for name in main.colnames():
-        if is_temporary(name):
-            _remove_column(main, name)
-
-
-def _remove_column(main: Table, column: str) -> None:
-    """Remove a column from a table, in a way that can be undone after a crash.
-
-    Casacore deletes a column's files before it stops naming them, and in between the table cannot
-    be opened. Spare links to the files make that moment short, and possible to undo.
-    """
-    folder = Path(main.name())
-    undo = folder / _UNDO
-    _commit(main)
-    undo.mkdir()
-    with suppress(OSError):  # some file systems have no hard links
-        for file in folder.glob("table.f*"):
-            (undo / file.name).hardlink_to(file)
-    shutil.copyfile(folder / "table.dat", undo / "table.dat")
-    make_durable([undo / "table.dat", undo, folder])
-    with suppress(RuntimeError):  # a column that shares its tiles with another has to stay
-        main.removecols(column)
-    _commit(main)
-    shutil.rmtree(undo)

@@ -1,7 +1,6 @@
 """Opening casacore tables without waiting on a lock, and with errors that a user can act on."""
 
 import math
-import os
 from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -19,8 +18,8 @@ _SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
 
 
 @contextmanager
-def open_main(path: Path, write: bool = False) -> Iterator[Table]:
-    """Open a Measurement Set's main table, locked against other writers.
+def open_main(path: Path) -> Iterator[Table]:
+    """Open a Measurement Set's main table for reading, locked against writers.
 
     Casacore's errors within the `with` block are raised as Skyfacet's.
     """
@@ -29,10 +28,8 @@ def open_main(path: Path, write: bool = False) -> Iterator[Table]:
     not_one = BadInputError(f"{path} is not a Measurement Set: give the folder that ends in .ms.")
     if not (path / "table.dat").is_file():
         raise not_one
-    if write and not (os.access(path, os.W_OK) and os.access(path / "table.dat", os.W_OK)):
-        raise BadInputError(f"{path} is read-only: make it writable, or use a copy.")
     try:
-        with closing(_open_locked(path, write)) as table:
+        with closing(_open_locked(path)) as table:
             if not _SUBTABLES.issubset(table.keywordnames()):
                 raise not_one
             if table.nrows() == 0:
@@ -48,13 +45,13 @@ def open_main(path: Path, write: bool = False) -> Iterator[Table]:
         ) from error
 
 
-def _open_locked(path: Path, write: bool) -> Table:
+def _open_locked(path: Path) -> Table:
     """Open a table with a permanent lock, or raise at once if another process holds it.
 
     Only a permanent lock is refused rather than waited for, and survives selecting rows.
     """
     try:
-        return Table(str(path), readonly=not write, lockoptions="permanent", ack=False)
+        return Table(str(path), lockoptions="permanent", ack=False)
     except RuntimeError as error:
         if "Permanent lock" not in str(error):
             raise

@@ -1,0 +1,213 @@
+"""No export leaves a set that will not open, whatever its storage and its other users."""
+
+import multiprocessing
+import os
+import resource
+import shutil
+import signal
+import subprocess
+import sys
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+from casacore.tables import makearrcoldesc, maketabdesc, msconcat, table, taql
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import (
+    check_correction,
+    check_model_target,
+    swap,
+    write_corrected_column,
+    write_model_column,
+    write_simulation,
+)
+from skyfacet.simulate import Simulation
+from tests.formats.test_ms_corrected import correction
+from tests.formats.test_ms_model import assert_model, predictions
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
+from tests.support.wsclean import column, dp3
+
+HOLDER = """
+import sys
+from casacore.tables import table
+main = table(sys.argv[1], readonly=False, lockoptions="autonoread", ack=False)
+main.unlock()
+print(flush=True)
+input()
+main.putkeyword("NOTE", "flagged by hand")
+main.close()
+"""
+
+
+def files(path):
+    """The contents of the main table's files, but for its lock."""
+    found = {each.name: each.is_dir() or each.read_bytes() for each in path.iterdir()}
+    return found | {"table.lock": None}
+
+
+@contextmanager
+def held_open(path):
+    """Have another process keep the set open, with no lock, and save a keyword at the end."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", HOLDER, path], **pipes) as other:
+        other.stdout.readline()
+        try:
+            yield
+        finally:
+            other.communicate(b"\n")
+
+
+@pytest.mark.parametrize("storage", ["storagemanager=dysco", "scalarflags=true"])
+def test_a_compressed_set_is_corrected_and_keeps_its_originals(tmp_path, storage):
+    write_simulation(Simulation("demo", 1, antennas=8, dumps=3, channels=4), tmp_path / "raw.ms")
+    dp3(tmp_path, "msin=raw.ms", "msout=a.ms", "steps=[]", f"msout.{storage}")
+    path = tmp_path / "a.ms"
+    data, weights, flags = (column(path, name) for name in ("DATA", "WEIGHT_SPECTRUM", "FLAG"))
+    for level in (2, 3):
+        write_corrected_column(path, correction(path, level))
+        np.testing.assert_array_equal(column(path, "DATA"), data)
+        np.testing.assert_array_equal(column(path, "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"), weights)
+        np.testing.assert_array_equal(column(path, "SKYFACET_ORIGINAL_FLAG"), flags)
+    dp3(tmp_path, "msin=a.ms", "msin.datacolumn=CORRECTED_DATA", "msout=b.ms", "steps=[]")
+    np.testing.assert_array_equal(column(tmp_path / "b.ms", "DATA"), column(path, "CORRECTED_DATA"))
+
+
+def joined(path):
+    bands = [Setup(PLAIN.frequencies + n * 1e9) for n in (0, 1)]
+    msconcat([str(build(path.with_name(f"{n}.ms"), [bands[n]])) for n in (0, 1)], str(path))
+
+
+def with_virtual_flags(path):
+    with edit(build(path)) as main:
+        main.removecols("FLAG")
+        engine = {"TYPE": "VirtualTaQLColumn", "NAME": "v", "SPEC": {"TAQLCALCEXPR": "isnan(DATA)"}}
+        main.addcols(maketabdesc(makearrcoldesc("FLAG", False, ndim=2)), engine)
+
+
+def in_one_file(path):
+    plain = build(path.with_name("plain.ms"))
+    taql(
+        f"select * from '{plain}' where T giving '{path}' as [plain=T, storage='multifile']"
+    ).close()
+
+
+@pytest.mark.parametrize(
+    ("make", "reason"),
+    [(joined, "only refers"), (with_virtual_flags, "stored by Virtual"), (in_one_file, "one file")],
+)
+def test_storage_that_is_not_known_to_be_safe_is_refused_before_the_run(tmp_path, make, reason):
+    make(path := tmp_path / "a.ms")
+    wanted, before = correction(path, 2), files(path)
+    with pytest.raises(BadInputError, match=reason):
+        check_correction(path, wanted, with_gains=True)
+    with pytest.raises(BadInputError, match=reason):
+        write_corrected_column(path, wanted)
+    assert files(path) == before
+
+
+def test_a_set_that_another_process_has_open_is_refused(tmp_path):
+    path = build(tmp_path / "a.ms")
+    predicted = predictions(path)
+    with held_open(path), pytest.raises(BadInputError, match="open in another process"):
+        check_model_target(path)
+    with held_open(path), pytest.raises(BadInputError, match="open in another process"):
+        write_model_column(path, predicted)
+
+
+def test_a_set_that_another_process_opens_during_the_export_is_left_as_it_was(tmp_path):
+    path = build(tmp_path / "a.ms")
+    write_model_column(path, predictions(path))
+    holder, predicted = held_open(path), predictions(path, gain=2)
+
+    def slowly():
+        holder.__enter__()
+        yield from predicted
+
+    with pytest.raises(BadInputError, match="open in another process"):
+        write_model_column(path, slowly())
+    holder.__exit__(None, None, None)
+    assert_model(path, [PLAIN], [1])
+
+
+def test_a_set_that_this_process_has_open_is_refused(tmp_path):
+    path = build(tmp_path / "a.ms")
+    predicted = predictions(path)
+    with table(str(path), ack=False) as main:
+        with pytest.raises(BadInputError, match="open in this program"):
+            write_model_column(path, predicted)
+        assert "MODEL_DATA" not in main.colnames()
+    write_model_column(path, predicted)
+
+
+def test_the_files_of_the_columns_that_stay_are_never_written(tmp_path):
+    path = build(tmp_path / "a.ms")
+    with edit(path) as main:  # as WSClean does, which puts it beside TIME
+        main.addcols(maketabdesc(makearrcoldesc("MODEL_DATA", 0j, ndim=2, valuetype="complex")))
+        main.putcol("MODEL_DATA", main.getcol("DATA"))
+    before = {name: data for name, data in files(path).items() if name.startswith("table.f")}
+    for gain in (1, 2):
+        write_model_column(path, predictions(path, gain))
+    assert_model(path, [PLAIN], [2])
+    assert before.items() <= files(path).items()
+
+
+def test_a_disk_without_room_is_refused_before_the_run(tmp_path, monkeypatch):
+    path, usage = build(tmp_path / "a.ms"), shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=10**6))
+    with pytest.raises(BadInputError, match="make room"):
+        check_model_target(path)
+
+
+def export_with_little_room(path):
+    predicted = predictions(path)
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2**21, 2**21))
+    with pytest.raises(BadInputError, match="disk"):
+        write_model_column(path, predicted)
+
+
+def test_a_disk_that_fills_during_the_export_gets_its_room_back(tmp_path):
+    path = build(tmp_path / "a.ms", [Setup(np.linspace(1e9, 2e9, 1024))], blemished=False)
+    before = files(path)
+    child = multiprocessing.get_context("spawn").Process(
+        target=export_with_little_room, args=(path,)
+    )
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert files(path) == before
+
+
+def test_every_new_file_is_durable_before_the_set_names_it(tmp_path, monkeypatch):
+    path, synced, moved = build(tmp_path / "a.ms"), set(), []
+    predicted, sync, replace = predictions(path), os.fsync, Path.replace
+
+    def syncing(descriptor):
+        synced.add((os.fstat(descriptor).st_ino, os.fstat(descriptor).st_mtime_ns))
+        sync(descriptor)
+
+    def replacing(file, place):
+        assert (file.stat().st_ino, file.stat().st_mtime_ns) in synced
+        moved.append(place.name)
+        return replace(file, place)
+
+    monkeypatch.setattr(os, "fsync", syncing)
+    monkeypatch.setattr(Path, "replace", replacing)
+    write_model_column(path, predicted)
+    assert moved[-1] == "table.dat"
+
+
+def test_a_removal_that_an_earlier_version_left_unfinished_is_undone(tmp_path):
+    path = build(tmp_path / "a.ms")
+    write_model_column(path, predicted := predictions(path))
+    with table(str(path), ack=False) as main:
+        own = swap.manager_files(main, "MODEL_DATA")
+    (undo := path / "skyfacet.undo").mkdir()
+    shutil.copy(path / "table.dat", undo)
+    for file in own:
+        file.rename(undo / file.name)
+    write_model_column(path, predicted)
+    assert_model(path, [PLAIN], [1])
+    assert not undo.exists()
