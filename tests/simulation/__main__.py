@@ -30,13 +30,16 @@ def main() -> int:
     parser.add_argument(
         "--by-kind", choices=BY_KIND, default="requests", help="what else goes wrong, by its kind"
     )
+    parser.add_argument(
+        "--unconfirmed", metavar="KIND", help="plant a bug: do not read such objects back"
+    )
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
     flags = parser.parse_args()
     starts = range(0, flags.faults, FAULTS_PER_EPISODE)
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
-    settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind
+    settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind, flags.unconfirmed
     episodes = [
         Episode(flags.seed, number, size, *settings)
         for number, size in enumerate(sizes)

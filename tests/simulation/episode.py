@@ -16,9 +16,9 @@ from unittest.mock import patch
 from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
-from tests.faults.inside.bugs import BUGS
+from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
-from tests.simulation.faults import Faults
+from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
 from tests.simulation.users import User
 
@@ -40,6 +40,7 @@ class Episode:
     bug: str | None = None  # one of `BUGS`, to show that the simulation catches it
     trace: bool = False
     by_kind: str = "requests"  # one of `BY_KIND`
+    unconfirmed: str | None = None  # a kind of object that is not read back, as a planted bug
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,8 @@ def play(episode: Episode) -> Outcome:
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # radler prints from native code
     if episode.bug:
         BUGS[episode.bug](SimulatedStore)
+    if episode.unconfirmed:
+        skip_reading_back(lambda key: kind_of_object(key) == episode.unconfirmed)
     random, counts, failure = world.random, Counter[str](), None
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)

@@ -7,6 +7,7 @@ faults leave the cluster alone for long enough.
 import re
 from collections import Counter
 from collections.abc import Callable, Collection
+from functools import partial
 
 from skyfacet.runtime.simulated.actors import Loss
 from skyfacet.runtime.simulated.backends import Fate, Write
@@ -19,7 +20,7 @@ from tests.simulation.judge import Judge
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
 
-BY_KIND = "requests", "replies", "nothing"
+BY_KIND = "requests", "replies", "writes", "nothing"
 """What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
@@ -37,7 +38,8 @@ class Faults:
     times as a common one. These failures are counted apart, because no run need be going.
 
     They also slow the runs, so that few reach their later steps. `by_kind` therefore chooses
-    whether these requests fail, or workers' replies are late while nodes are drained, or neither.
+    whether these requests fail, or workers' replies are late while nodes are drained, or the store
+    spoils objects as they are written, or none of these.
     """
 
     def __init__(
@@ -219,7 +221,22 @@ class Faults:
                 self._stall(write.sender)
             else:
                 write.fate = self._any_fate(write)
+        if self._by_kind == "writes" and write.verb == "put":
+            write.spoil = partial(self._spoil_by_kind, write.key)
         self._spring("before", write)
+
+    def _spoil_by_kind(self, key: str, data: bytes) -> bytes | None:
+        """Change, cut or drop the first object of each kind, and some later ones, in silence."""
+        kind = kind_of_object(key)
+        self._requests[kind,] += 1
+        count = self._requests[kind,]
+        if not data or (count > 1 and self._random.random() >= RARE_REQUEST_ODDS / (count + 8)):
+            return data
+        self._counts[f"further writes spoilt: {kind}"] += 1
+        self._world.record(f"FAULT in a write: {key} is spoilt")
+        changed, place = bytearray(data), self._random.randrange(len(data))
+        changed[place] ^= 0x40
+        return self._random.choice([bytes(changed), bytes(changed), data[:place], None])
 
     def _stall(self, sender: Process) -> None:
         """Let a rival commit first. A coordinator's node may stall for long enough to depose it."""
@@ -314,6 +331,13 @@ class Faults:
     def _any_process(self) -> Process | None:
         processes = self._cluster.processes()
         return self._random.choice(processes) if processes else None
+
+
+def kind_of_object(key: str) -> str:
+    """Return a key without its ids and numbers: `runs/ID/plan-3fa0` gives `runs/plan`."""
+    folder, _, *rest = key.split("/")
+    words = (re.match(r"[a-z]+(?=-|$)", part) for part in rest)
+    return "/".join([folder, *(word[0] for word in words if word)])
 
 
 def _length(seconds: float) -> str:

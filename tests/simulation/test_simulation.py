@@ -1,6 +1,7 @@
 """The simulation finds no violation, replays exactly, and catches bugs that are planted."""
 
 import json
+import re
 import subprocess
 import sys
 from itertools import product
@@ -31,7 +32,7 @@ def simulate(*options: object) -> subprocess.CompletedProcess[str]:
 
 @pytest.mark.parametrize(
     ("by_kind", "seed"),
-    [*product(["requests"], range(10)), *product(["nothing", "replies"], range(4))],
+    [*product(["requests"], range(10)), *product(["nothing", "replies"], range(4)), ("writes", 0)],
 )
 def test_a_thousand_faults_break_no_promise(by_kind: str, seed: int) -> None:
     outcome = simulate("--seed", seed, "--faults", 1000, "--by-kind", by_kind)
@@ -74,4 +75,13 @@ def test_a_seed_replays_exactly_on_any_number_of_cores() -> None:
 def test_a_planted_bug_is_caught(bug: str) -> None:
     outcome = simulate("--faults", 1000, "--bug", bug, "--keep-going")
     assert f"Promise {PROMISE_BROKEN_BY[bug]} is broken" in outcome.stdout
+    assert outcome.returncode == 1
+
+
+@pytest.mark.parametrize(
+    "kind", ["observations/chunks", "models", "runs/plan", "runs/predicted", "runs/checkpoints"]
+)
+def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) -> None:
+    outcome = simulate("--faults", 250, "--by-kind", "writes", "--unconfirmed", kind)
+    assert re.search(r"Promise \d is broken|The store has (lost|damaged)", outcome.stdout)
     assert outcome.returncode == 1

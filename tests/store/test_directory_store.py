@@ -112,3 +112,15 @@ def test_only_bytes_in_the_page_cache_are_said_to_be_in_memory(tmp_path, monkeyp
     monkeypatch.setattr(os, "preadv", without_waiting)
     assert not store.is_in_memory("absent", 0)
     assert [store.is_in_memory("key", 2) for _ in range(4)] == [False, True, False, False]
+
+
+def test_a_repeated_put_leaves_a_sound_object_alone_and_replaces_a_damaged_one(tmp_path):
+    store, path = DirectoryStore(tmp_path), tmp_path / "a/b"
+    store.put("a/b", b"da", b"ta")
+    os.link(path, tmp_path / "first")
+    store.put("a/b", b"data")
+    assert path.samefile(tmp_path / "first")
+    for damaged in (b"dada", b"dat", b"datas"):
+        path.write_bytes(damaged)
+        store.put("a/b", b"data")
+        assert store.get("a/b") == b"data"

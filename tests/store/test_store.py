@@ -6,10 +6,21 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
-from skyfacet.errors import BadInputError, DamagedError, NotFoundError
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Store, checksum, delete_many, find_damage, read, write
+from skyfacet.store import (
+    WRITE_ATTEMPTS,
+    Store,
+    checksum,
+    delete_many,
+    exists,
+    find_damage,
+    read,
+    write,
+    write_new,
+)
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
+from tests.support.stores import SpoilingStore
 
 
 @pytest.fixture
@@ -112,3 +123,14 @@ def test_among_many_objects_just_the_damaged_are_found(store):
     assert found == [
         f"The store has {each}" for each in ("damaged many/1", "damaged many/2", "lost many/69")
     ]
+
+
+@pytest.mark.parametrize("size", [1, 3 * 2**20 + 5])
+def test_a_write_returns_only_once_the_store_holds_its_bytes(store: Store, size: int) -> None:
+    data = bytes(size)
+    assert read(store, write(SpoilingStore(store, WRITE_ATTEMPTS - 1), "a/mended", data)) == data
+    with pytest.raises(UnavailableError, match="a/shared"):
+        write(SpoilingStore(store, WRITE_ATTEMPTS), "a/shared", data)
+    with pytest.raises(UnavailableError, match="a/new"):
+        write_new(SpoilingStore(store, WRITE_ATTEMPTS), ["a/new"], data)
+    assert exists(store, "a/shared") and not exists(store, "a/new")

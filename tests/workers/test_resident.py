@@ -7,10 +7,11 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
-from skyfacet.errors import BadInputError, DamagedError, UnavailableError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.store import WRITE_ATTEMPTS, find_damage
 from skyfacet.transform import cut_contributions
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet
@@ -66,18 +67,38 @@ def test_a_tile_that_does_not_read_back_is_not_reported(facet, store, monkeypatc
     facet.apply(0, *unit())
     put = store.put
     monkeypatch.setattr(store, "put", lambda key, data: put(key, bytes(len(data))))
-    with pytest.raises(DamagedError):
+    with pytest.raises(UnavailableError, match="damages"):
         facet.finish()
+    assert not list(store.keys("runs/"))
 
 
-def test_a_checkpoint_with_no_sound_copy_is_not_reported(facet, store, monkeypatch) -> None:
+@pytest.mark.parametrize("sound_copies", [0, 1])
+def test_a_checkpoint_is_reported_only_with_every_copy_sound(
+    facet, store, monkeypatch, sound_copies
+) -> None:
     facet.apply(0, *unit())
-    put, spoilt = store.put, iter([True, True, True, False])
+    failing = [False] * sound_copies + [True] * WRITE_ATTEMPTS
+    put, spoilt = store.put, iter([*failing, False, True, False])
     monkeypatch.setattr(store, "put", lambda key, *parts: put(key, *parts[next(spoilt) :]))
     with pytest.raises(UnavailableError):
         facet.snapshot().save()
     assert not list(store.keys("runs/"))
-    assert facet.snapshot().save()[1].sum() == 1
+    copies, units = facet.snapshot().save()
+    assert units.sum() == 1 and len(copies) == 2 and not list(find_damage(store, copies))
+
+
+def test_a_checkpoint_whose_second_copy_finds_no_room_leaves_nothing(facet, store, monkeypatch):
+    put = store.put
+
+    def put_if_empty(key, *parts) -> None:
+        if list(store.keys("runs/")):
+            raise UnavailableError("The store is full.")
+        put(key, *parts)
+
+    monkeypatch.setattr(store, "put", put_if_empty)
+    with pytest.raises(UnavailableError):
+        facet.snapshot().save()
+    assert not list(store.keys("runs/"))
 
 
 def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet) -> None:

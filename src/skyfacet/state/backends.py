@@ -23,7 +23,7 @@ def open_store(
         ceph://monitor:port[,more]/pool[/prefix]?keyring=FILE[&user=NAME]
         s3://bucket[/prefix][?endpoint=https://host:port[,more][&ca=PEM]]
 
-    Without `cache_puts` it is opened for a gridder, which writes much and reads none of it back. A
+    Without `cache_puts` it is opened for a gridder, which writes much and has no use for it. A
     folder then writes past the page cache, and a remote store does not send a large put twice.
     With `local_writes`, Ceph keeps the first copy of what is put on this machine, if it can.
     A cluster's processes use `identity.open_cluster_store`, which checks that it is the right one.

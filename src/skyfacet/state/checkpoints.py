@@ -2,8 +2,6 @@
 
 import secrets
 import struct
-from collections import deque
-from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Self
 
@@ -11,14 +9,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
-from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder
-from skyfacet.store import Ref, Store, read, read_in_parts, write
+from skyfacet.store import Ref, Store, read, write_new
 
 _LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 64
-_PART = 16 * 2**20  # read back at a time
 
 COPIES = 2
 """The copies of each checkpoint. Reported progress must survive one damaged object."""
@@ -57,7 +53,7 @@ class _Header:
 def write_checkpoint(
     store: Store, run_id: str, facet: int, ledger: Ledger, pixels: NDArray[np.float64]
 ) -> tuple[Ref, ...]:
-    """Store copies of a facet's checkpoint, and return their references.
+    """Store every copy of a facet's checkpoint or none, and return their references.
 
     The pixels and the ledger share one object, so that no crash can separate them.
 
@@ -69,22 +65,7 @@ def write_checkpoint(
     header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
     keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
     body = np.ascontiguousarray(pixels, "<f8").ravel().data.cast("B")  # there may be none
-    return tuple(write(store, key, _LENGTH.pack(len(header)), header, body) for key in keys)
-
-
-def require_a_sound_copy(store: Store, copies: tuple[Ref, ...]) -> None:
-    """Read a new checkpoint back, and raise if every copy is damaged.
-
-    A spell of bad writes spoils all copies, and committing them would replace the last good one.
-    """
-    for copy in copies:
-        with suppress(DamagedError):
-            parts = (min(_PART, copy.size - start) for start in range(0, copy.size, _PART))
-            deque(read_in_parts(store, copy, parts), maxlen=0)
-            return
-    for copy in copies:
-        store.delete(copy.key)
-    raise UnavailableError("The store damages checkpoints as they are written: repair it.")
+    return write_new(store, keys, _LENGTH.pack(len(header)), header, body)
 
 
 def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:

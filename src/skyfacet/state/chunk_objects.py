@@ -17,7 +17,17 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import DamagedError
 from skyfacet.state.chunk_format import split_sections
-from skyfacet.store import Bytes, RangeReader, Ref, Store, checksum, is_in_memory, read, read_ranges
+from skyfacet.store import (
+    Bytes,
+    RangeReader,
+    Ref,
+    Store,
+    checksum,
+    is_in_memory,
+    read,
+    read_ranges,
+    write,
+)
 
 LOCATION = np.dtype(
     [
@@ -106,7 +116,7 @@ class StoredChunk:
         try:
             read(store, Ref(self.key, len(data), self.checksum), self.offset)
         except DamagedError:
-            store.put(self._replacement_key, data)
+            write(store, self._replacement_key, data)
 
     @property
     def _replacement_key(self) -> str:

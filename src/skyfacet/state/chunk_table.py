@@ -86,7 +86,7 @@ def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.
     checked["checksum"] = [_location_checksum(index, location) for index, location in located]
     parts = summaries, checked.tobytes()
     key = f"{folder(observation_id)}table/{number}-{checksum(*parts)}"
-    store.put(key, *parts)
+    write(store, key, *parts)
     return Ref(key, len(summaries), checksum(summaries))
 
 

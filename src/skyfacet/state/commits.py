@@ -1,6 +1,6 @@
 """The commit protocol: every change that a coordinator makes to a run.
 
-1. A worker writes an object under a key that no one else uses. It counts for nothing yet.
+1. A worker writes an object, and reads it back. It counts for nothing yet.
 2. The coordinator names it in the catalog, in one compare-and-swap that expects both the
    version of `leader` that it was started with and the version of the run that it just read.
    So a deposed coordinator commits nothing, and nothing follows a cancellation.
@@ -160,12 +160,10 @@ class FencedRun:
         self._commit(lambda run: _with_progress(run, run.overall_progress(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
-        """Check that a step's manifest counts every chunk once, then store it and read it back."""
+        """Check that a step's manifest counts every chunk once, and store it."""
         if problems := count_mismatches(self.run.step, manifest):
             raise ConflictError(problems[0])
-        ref = write_document(self.store, self.run.id, "manifest", encode(manifest))
-        read(self._runs.store, ref)
-        return ref
+        return write_document(self.store, self.run.id, "manifest", encode(manifest))
 
     def finished_step(self, manifest: Ref, statistics: dict[str, float]) -> Step:
         """Return the record of the current step, with its manifest and statistics filled in.

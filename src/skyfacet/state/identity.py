@@ -13,7 +13,7 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Bytes, Health, Store, exists, is_in_memory
+from skyfacet.store import Bytes, Health, Store, exists, is_in_memory, write
 
 RECHECK_SECONDS = 30.0
 """How long a check of the store's identity is trusted. A missing object always causes a new
@@ -36,7 +36,7 @@ def establish_store(url: str, catalog: Catalog) -> str:
     """
     while (entry := catalog.get("store")) is None or not entry.value:
         identity = uuid.uuid4().hex
-        open_store(url, create=entry is None).put(identity_key(identity), identity.encode())
+        write(open_store(url, create=entry is None), identity_key(identity), identity.encode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
     return entry.value.decode()
 

@@ -10,14 +10,14 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.store import Ref, Store, read, write
+from skyfacet.store import Ref, Store, read, write_new
 
 Overlap = tuple[int, slice, slice]
 Region = tuple[slice, slice]
 
 
 class Tile(NamedTuple):
-    """A tile of an image that has been read from the store and has passed its checksum."""
+    """A tile of an image with the very pixels that the store holds."""
 
     ref: Ref
     pixels: NDArray[np.floating[Any]]  # [y, x], with the padding
@@ -34,9 +34,16 @@ def write_tile(
     if pixels.ndim != 2 or max(pixels.shape) > tile:
         raise BadInputError(f"Give a tile as [y, x], of at most {tile} pixels a side.")
     if pixels.shape != (tile, tile):
-        pixels = np.pad(pixels, [(0, tile - side) for side in pixels.shape])
+        pixels = padded(pixels, tile, dtype)
     data = np.ascontiguousarray(pixels, _little_endian(dtype)).data.cast("B")
-    return write(store, f"{prefix.rstrip('/')}/{uuid.uuid4().hex}", data)
+    return write_new(store, [f"{prefix.rstrip('/')}/{uuid.uuid4().hex}"], data)[0]
+
+
+def padded(pixels: NDArray[np.floating[Any]], tile: int, dtype: str) -> NDArray[np.floating[Any]]:
+    """Return a copy of [y, x] pixels as a tile holds them."""
+    out = np.zeros((tile, tile), _little_endian(dtype))
+    out[: pixels.shape[0], : pixels.shape[1]] = pixels
+    return out
 
 
 def read_tile(store: Store, ref: Ref, tile: int, dtype: str) -> Tile:

@@ -21,7 +21,7 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError, Unreada
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing
+from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing, write
 
 log = logging.getLogger(__name__)
 
@@ -52,7 +52,7 @@ class Models:
             raise BadInputError("The model has pixels that are not finite: set them to 0.")
         self._claim(model, by)
         self._catalog.commit({}, {f"uploads/{model}": b""})
-        self._store.put(ref.key, data)
+        write(self._store, ref.key, data)
 
     def commit(
         self,

@@ -1,6 +1,6 @@
 """Observations: accepted chunk by chunk while open, then sealed and never changed.
 
-A chunk is accepted by a durable put and then a commit, which expects the observation to be
+A chunk is accepted by a confirmed write and then a commit, which expects the observation to be
 unchanged and rewrites `chunks/ID/latest`. The commit that seals expects `latest` to be unchanged.
 So a chunk that races with sealing is either in the table or was never acknowledged.
 
@@ -267,7 +267,8 @@ class Observations:
         rows["summary"] = [summaries[index] for index in new]
         rows["location"] = locate({index: chunks[index] for index in new})
         key = StoredChunk.at(observation.id, rows["location"][0]).key
-        self._store.put(key, *([data] if len(new) == len(chunks) else map(chunks.__getitem__, new)))
+        parts = [data] if len(new) == len(chunks) else [chunks[index] for index in new]
+        write(self._store, key, *parts)
         named = self._commit_chunk_rows(observation, version, dict(zip(new, rows, strict=True)))
         if not named:
             self._delete_unless_named(observation, key, new)

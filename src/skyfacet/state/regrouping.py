@@ -203,7 +203,7 @@ class Regrouper:
                 rows, chunks = np.empty(len(together), ROW), list(map(decode_chunk, together))
                 rows["location"] = locate(dict(enumerate(together, unit)))
                 rows["summary"] = [chunk_table.summarise(chunk) for chunk in chunks]
-                digest += sum(map(sample_digest, chunks))  # of the very bytes that are stored
+                digest += sum(map(sample_digest, chunks))  # of the very bytes that are read back
                 writes.put(StoredChunk.at(self.result_id, rows["location"][0]).key, together)
                 tables.append(rows)
         table = np.concatenate(tables)
@@ -246,17 +246,17 @@ def table_pages(store: Store, indices: Iterable[Ref]) -> Iterator[NDArray[np.voi
 class _BackgroundWrites:
     """A context that writes objects in the background.
 
-    On leaving, all are durable, or it raises.
+    On leaving, all are durable and have been read back, or it raises.
     """
 
     def __init__(self, store: Store, threads: Executor) -> None:
         self._store, self._threads = store, threads
-        self._begun: deque[Future[None]] = deque()
+        self._begun: deque[Future[Ref]] = deque()
 
     def put(self, key: str, parts: Sequence[Bytes]) -> None:
         if len(self._begun) >= _WRITES_IN_FLIGHT:
             self._begun.popleft().result()
-        self._begun.append(self._threads.submit(self._store.put, key, *parts))
+        self._begun.append(self._threads.submit(write, self._store, key, *parts))
 
     def __enter__(self) -> "_BackgroundWrites":
         return self

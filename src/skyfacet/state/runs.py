@@ -245,7 +245,7 @@ class Runs:
             expect = self._submission_preconditions(id, needs)
             submission.require_room_to_grow()
             for ref, document in submission.documents.items():  # a refusal leaves none of them
-                self.store.put(ref.key, document)
+                write(self.store, ref.key, document)
             put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
             while self.catalog.commit(expect, put) is None:

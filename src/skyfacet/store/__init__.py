@@ -1,26 +1,37 @@
 """The store's contract: durable, immutable objects.
 
 No two writers ever put different bytes under one key, so a backend needs no conditional write.
-An object counts for nothing until the catalog names it.
+An object counts for nothing until the catalog names it, and whatever is to be named is stored by
+`write`, which reads it back.
 """
 
 import re
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
 from typing import Protocol
 
 import xxhash
 
-from skyfacet.errors import BadInputError, DamagedError, MissingObjectError, NotFoundError
+from skyfacet.errors import (
+    BadInputError,
+    DamagedError,
+    MissingObjectError,
+    NotFoundError,
+    UnavailableError,
+)
 
 Bytes = bytes | bytearray | memoryview
 
+WRITE_ATTEMPTS = 3
+"""How often an object is put, if it comes back wrong, before the store counts as unavailable."""
+
 _CHECKERS = 8
 _DELETERS = 32
-_PART = 8 * 2**20
+_MIN_PART, _MAX_PART = 2**20, 16 * 2**20
 _KEY_PART = re.compile(r"[\w-][\w.=-]{0,199}", re.ASCII)
 
 
@@ -103,8 +114,37 @@ def checksum(*parts: Bytes) -> str:
 
 
 def write(store: Store, key: str, *parts: Bytes) -> Ref:
-    store.put(key, *parts)
-    return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+    """Store the parts as one object, and return once it has been read back intact.
+
+    An object that comes back wrong is put again. After a failure the key may hold anything, and is
+    left alone, because another writer of the same bytes may have named it.
+
+    Raises:
+        UnavailableError: if the store fails, or spoils every attempt.
+    """
+    ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+    for _ in range(WRITE_ATTEMPTS):
+        store.put(key, *parts)
+        if not damage_to(store, ref):
+            return ref
+    raise UnavailableError(
+        f"The store damages {key} each time that it is written: check its disks and the network.",
+        5.0,
+    )
+
+
+def write_new(store: Store, keys: Sequence[str], *parts: Bytes) -> tuple[Ref, ...]:
+    """Write a copy of an object under each of these keys, or else delete them all and raise.
+
+    The keys must be drawn at random for this call, so that nothing can have named them. What a
+    failure left behind would hold the very room that the next attempt needs.
+    """
+    try:
+        return tuple(write(store, key, *parts) for key in keys)
+    except UnavailableError:
+        with suppress(UnavailableError):  # a sweep will find them
+            delete_many(store, keys)
+        raise
 
 
 def exists(store: Store, key: str) -> bool:
@@ -192,25 +232,29 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
     _require(digest.hexdigest(), ref)
 
 
-def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
-    """Yield a sentence for each of these objects that is lost or damaged.
+def damage_to(store: Store, ref: Ref) -> str:
+    """Read a whole object, and return a sentence if it is lost or damaged, or else "".
 
-    Several are read at once, in parts.
+    It is read in parts, so that a writer needs only an eighth more memory than the object takes.
     """
+    digest, step = xxhash.xxh3_128(), min(max(-(-ref.size // 8), _MIN_PART), _MAX_PART)
+    try:
+        for start in range(0, ref.size or 1, step):  # an empty object can be lost too
+            digest.update(_get(store, ref.key, min(step, ref.size - start), start))
+        _require(digest.hexdigest(), ref)
+    except DamagedError as error:
+        return str(error)
+    return ""
 
-    def check(ref: Ref) -> str:
-        starts = range(0, ref.size or 1, _PART)  # an empty object can be lost too
-        sizes = (min(_PART, ref.size - start) for start in starts)
-        try:
-            deque(read_in_parts(store, ref, sizes), maxlen=0)
-        except DamagedError as error:
-            return str(error)
-        return ""
 
+def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
+    """Yield a sentence for each of these objects that is lost or damaged, reading several at
+    once.
+    """
     unread = iter(refs)
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
         while batch := list(islice(unread, 8 * _CHECKERS)):
-            yield from filter(None, threads.map(check, batch))
+            yield from filter(None, threads.map(lambda ref: damage_to(store, ref), batch))
 
 
 def _get(store: Store, key: str, length: int, start: int) -> memoryview:

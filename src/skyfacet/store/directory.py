@@ -13,9 +13,10 @@ from io import FileIO
 from pathlib import Path
 
 import numpy as np
+import xxhash
 
 from skyfacet.errors import NotFoundError, UnavailableError
-from skyfacet.store import Bytes, Health, check_key
+from skyfacet.store import Bytes, Health, check_key, checksum
 
 SLACK_BYTES = 2 * 2**30
 """The bytes left free on the disk, or a tenth of a smaller one, for a catalog and logs beside
@@ -41,8 +42,8 @@ class DirectoryStore:
 
         Without `create`, it is unavailable for as long as the folder holds no store.
 
-        Without `cache_puts`, what is put goes past the page cache if it starts on a page. If not,
-        it leaves the cache once it is durable, so that the next put needs no fresh pages.
+        What is put leaves the page cache once it is durable, so that reading it back asks the disk
+        or the file server. Without `cache_puts` it never enters the cache, if it starts on a page.
         """
         self._cache_puts = cache_puts
         self._root = root.absolute()
@@ -59,6 +60,10 @@ class DirectoryStore:
         with self._unavailable_on_failure():
             self._require_mounted()
             self._sweep()
+            if _holds(path, parts):  # a repeat that went wrong would replace a sound object
+                self._make_folder(path.parent)
+                _sync_folder(path.parent)
+                return
             self._require_room(sum(memoryview(part).nbytes for part in parts))
             try:
                 with temporary.open("xb") as file:
@@ -69,8 +74,7 @@ class DirectoryStore:
                     file.writelines(parts)
                     file.flush()
                     os.fsync(file.fileno())
-                    if not self._cache_puts:
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
                 self._make_folder(path.parent)
                 temporary.replace(path)
             except BaseException:
@@ -184,6 +188,19 @@ class DirectoryStore:
             raise UnavailableError(
                 f"The store at {self._root} failed ({error.strerror}): check its disk.", 5.0
             ) from error
+
+
+def _holds(path: Path, parts: tuple[Bytes, ...]) -> bool:
+    """Tell whether a file can be read from the disk, and holds exactly these bytes durably."""
+    with suppress(OSError), FileIO(path) as file:
+        os.fsync(file.fileno())  # it may have been restored by hand
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        digest, buffer, done = xxhash.xxh3_128(), memoryview(bytearray(2**20)), 0
+        while more := os.preadv(file.fileno(), [buffer], done):
+            digest.update(buffer[:more])
+            done += more
+        return digest.hexdigest() == checksum(*parts)
+    return False
 
 
 def _write_with_direct_io(descriptor: int, data: memoryview) -> memoryview:

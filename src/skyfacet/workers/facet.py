@@ -11,9 +11,9 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
-from skyfacet.state.images import Region, assemble, read_tile, write_tile
+from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
 from skyfacet.state.runs import folder
-from skyfacet.store import Bytes, Ref, Store, read, write
+from skyfacet.store import Bytes, Ref, Store, write_new
 from skyfacet.transform.facets import Spread
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 from skyfacet.workers.tile_cache import TileCache
@@ -55,15 +55,14 @@ class WorkerFacet:
         if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):  # NaN fails too
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
         ref = write_tile(self.store, f"{folder(job.run)}tiles", pixels, side, "float32")
-        del pixels  # reading the tile back needs its memory
-        tile = read_tile(self.store, ref, side, "float32")
-        self.cache.keep(job, self.index, job.operation.CACHED_AS, tile, plane)
+        if job.caches_tiles and (cached_as := job.operation.CACHED_AS):
+            tile = Tile(ref, padded(pixels, side, "float32"))
+            self.cache.keep(job, self.index, cached_as, tile, plane)
         return ref
 
     def write(self, name: str, *parts: Bytes) -> Ref:
-        ref = write(self.store, f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}", *parts)
-        read(self.store, ref)
-        return ref
+        key = f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}"
+        return write_new(self.store, [key], *parts)[0]
 
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
         def if_wanted(item: T) -> U:

@@ -12,12 +12,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations.base import Facet, Reduce
-from skyfacet.state.checkpoints import (
-    Ledger,
-    read_checkpoint,
-    require_a_sound_copy,
-    write_checkpoint,
-)
+from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store
 from skyfacet.transform import Subgrid
 
@@ -35,7 +30,6 @@ class FacetSnapshot:
     def save(self) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         """Write the copy as a checkpoint. Return the copies, and the units that are in them."""
         copies = write_checkpoint(self.store, self.run, self.facet, self.ledger, self.sums)
-        require_a_sound_copy(self.store, copies)
         return copies, self.ledger.units
 
 

@@ -18,7 +18,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import UnavailableError
 from skyfacet.state.artifacts import ChunkRange
-from skyfacet.store import Ref, Store, checksum, delete_many, write
+from skyfacet.store import Ref, Store, checksum, delete_many, write_new
 
 OBJECT_BYTES = 16 * 2**20
 """The most bytes in one object, unless it is a single chunk. A put costs as much as copying a few
@@ -153,7 +153,7 @@ def _put(
         ChunkRange(number, start, stop - start, checksum(data[start:stop]), packed)
         for start, stop, packed in spans
     ]
-    return WrittenChunksObject(write(store, key, data), ranges)
+    return WrittenChunksObject(write_new(store, [key], data)[0], ranges)
 
 
 def _whole_pages(size: int) -> int:

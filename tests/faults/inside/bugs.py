@@ -1,12 +1,14 @@
 """Bugs against each promise, to show that the checks can fail. Each is given the store's class."""
 
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
+from skyfacet import store as store_contract
 from skyfacet.coordinator import loop
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime import FencedWorker
@@ -47,7 +49,7 @@ def acknowledge_before_durable(store: Any) -> None:
 
 
 def non_atomic_chunk(store: Any) -> None:
-    """A predicted chunk is filled in place, and readers check no checksum."""
+    """A predicted chunk is filled in place, and neither its writer nor readers check it."""
     put = store.put
 
     def in_halves(self: Any, key: str, *parts: Bytes) -> None:
@@ -59,6 +61,7 @@ def non_atomic_chunk(store: Any) -> None:
         put(self, key, data)
 
     store.put = in_halves
+    skip_reading_back(lambda key: "/predicted/" in key)
     predictions.read = lambda source, ref, start=0: source.get(ref.key, ref.size, start)
 
 
@@ -121,6 +124,14 @@ def sweep_without_manifest(_: Any) -> None:
 def share_ledger(_: Any) -> None:
     """A snapshot shares its facet's ledger, which gains units while the checkpoint is written."""
     Ledger.copy = lambda self: self
+
+
+def skip_reading_back(is_chosen: Callable[[str], bool]) -> None:
+    """Let `write` believe the store about the objects whose keys are chosen."""
+    damage_to = store_contract.damage_to
+    store_contract.damage_to = lambda source, ref: (
+        "" if is_chosen(ref.key) else damage_to(source, ref)
+    )
 
 
 def _put_late(put: Any, store: Any, key: str, data: Bytes) -> None:

@@ -38,6 +38,8 @@ class Write:
     put: Mapping[str, bytes] = field(default_factory=dict)  # by the commit
     delete: Collection[str] = ()
     fate: Fate = "answered"
+    spoil: Callable[[bytes], bytes | None] | None = None
+    """Gives what the store keeps of a put that makes a new object. None stands for nothing."""
 
     @property
     def keys(self) -> list[str]:
@@ -175,7 +177,9 @@ class SimulatedStore(_Server):
         write = Write(this_thread().process, "put", check_key(key))
 
         def apply() -> int:
-            self.contents.put(key, data)
+            is_new = key not in self.contents.objects
+            if (kept := write.spoil(data) if write.spoil and is_new else data) is not None:
+                self.contents.put(key, kept)
             self._world.after(
                 LATEST_ARRIVAL if write.fate == "unsynced" else seconds, self._sync, key
             )
