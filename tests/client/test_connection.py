@@ -9,7 +9,7 @@ import pytest
 from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, new_id
 from skyfacet.client.client import RunEndedError
-from skyfacet.errors import UnauthorisedError, UnavailableError
+from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
 from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
 
 
@@ -165,3 +165,21 @@ def test_ids_sort_by_time(monkeypatch):
         ids.append(new_id())
     assert ids == sorted(set(ids))
     assert new_id() != new_id()
+
+
+@pytest.mark.parametrize("url", ["https://a:1,b:1", "b:1,https://a:1", "HTTPS://a:1"])
+def test_a_client_that_is_given_https_speaks_nothing_else(url):
+    schemes = set()
+
+    def refuse(request):
+        schemes.add(request.url.scheme)
+        raise httpx.ConnectError("refused")
+
+    with Client(url, TOKEN, patience=0, transport=httpx.MockTransport(refuse)) as client:
+        client.connection.learn(["http://c:1"])
+        for _ in range(3):
+            with pytest.raises(UnavailableError):
+                client.runs()
+    assert schemes == {"https"}
+    with pytest.raises(BadInputError, match="every node or for none"):
+        Client(f"{url},http://c:1", TOKEN)

@@ -26,6 +26,7 @@ def test_only_acknowledged_bytes_count_and_strangers_make_no_new_series(service)
     assert found["ingest_bytes_total", chunks] == len(b"".join(encode_chunk(SIMULATION.chunk(0))))
     assert found["api_request_seconds_count", chunks] == 2
     assert {key[1:]: value for key, value in found.items() if key[0] == "api_requests_total"} == {
+        ("POST /fences", "200"): 1,
         ("PUT /observations/{name}", "200"): 1,
         **{(chunks, status): 1 for status in ("204", "400")},
         **{("other", status): 1 for status in ("401", "404", "405")},

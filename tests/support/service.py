@@ -73,9 +73,11 @@ class Service:
         return peer
 
     def contents(self):
-        """All that is stored."""
+        """All that is stored, but for the empty keys that fence commands, even refused ones."""
         folders = ("observations/", "chunks/", "models/", "runs/")
-        return self.catalog.scan(""), [sorted(self.store.keys(folder)) for folder in folders]
+        entries = self.catalog.scan("").items()
+        records = {k: entry for k, entry in entries if entry.value or not k.startswith("fences/")}
+        return records, [sorted(self.store.keys(folder)) for folder in folders]
 
 
 @contextmanager

@@ -67,6 +67,14 @@ class GarbledError(errors.UnavailableError):
     """The body of a request or response was cut short or corrupted in transit."""
 
 
+class FencedError(errors.UnavailableError):
+    """Another command of the same user has overtaken this one, which may be sent with `fence`."""
+
+    def __init__(self, message: str, retry_after: float = 0.0, fence: int | None = None) -> None:
+        super().__init__(message, retry_after)
+        self.fence = fence
+
+
 class AbsentError(errors.NotFoundError):
     """The predicted chunk that was asked for has not been written yet, though its run exists."""
 
@@ -79,6 +87,7 @@ ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
     "not_found": (errors.NotFoundError, 404),
     "absent": (AbsentError, 404),
     "conflict": (errors.ConflictError, 409),
+    "fenced": (FencedError, 412),
     "busy": (BusyError, 429),
     "damaged": (errors.DamagedError, 500),
     "unavailable": (errors.UnavailableError, 503),

@@ -27,10 +27,18 @@ failure."""
 
 
 def parse_urls(text: str) -> tuple[str, ...]:
+    """Split a list of URLs. One without a scheme is `https` if any other is, and else `http`."""
     urls = [url.strip().rstrip("/") for url in text.split(",") if url.strip()]
     if not urls:
         raise BadInputError("Give the service's URL as http://HOST:PORT.")
-    return tuple(url if "://" in url else f"http://{url}" for url in urls)
+    split = [url.partition("://")[::2] if "://" in url else ("", url) for url in urls]
+    schemes = {scheme.lower() for scheme, _ in split if scheme}
+    if "https" in schemes and len(schemes) > 1:
+        raise BadInputError(
+            "Give https:// for every node or for none, or the token may be sent in the clear."
+        )
+    usual = "https" if "https" in schemes else "http"
+    return tuple(f"{scheme.lower() or usual}://{rest}" for scheme, rest in split)
 
 
 def default_home() -> Path:

@@ -1,5 +1,8 @@
 """Sending HTTP requests through faults: any node can answer, and every request is safe
 to repeat.
+
+Each try of a command carries a fence, which any later try or command about the same thing makes
+void. So a try that got no answer cannot take effect afterwards.
 """
 
 import itertools
@@ -15,13 +18,21 @@ from contextlib import suppress
 from dataclasses import dataclass
 from statistics import median
 from typing import Any, NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import httpx
 import tenacity
 from pydantic import ValidationError
 
-from skyfacet.api.schemas import CHECKSUM_HEADER, ERRORS, GarbledError, Problem
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command
+from skyfacet.api.schemas import (
+    CHECKSUM_HEADER,
+    ERRORS,
+    BusyError,
+    FencedError,
+    GarbledError,
+    Problem,
+)
 from skyfacet.client.address import Address, Locator
 from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
 from skyfacet.hedging import HedgedRequest
@@ -90,6 +101,8 @@ class Connection:
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
+        self._unanswered: set[tuple[str, object]] = set()
+        """The path and identity of each command that was given up. The next request fences it."""
         self._recent = {method: deque([0.5], maxlen=8) for method in ("GET", "PUT")}  # seconds
         self._turns = itertools.count(random.randrange(2**16))
 
@@ -124,9 +137,13 @@ class Connection:
         if parts:
             size = sum(len(part) for part in parts)
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
-        timeout = manner.timeout
+        timeout, fence, in_doubt = manner.timeout, None, False
+        bare_path = unquote(path.partition("?")[0])
+        fenced = not manner.spread and is_command(method, bare_path)
 
-        def send(route: _Route) -> httpx.Response:
+        def exchange(
+            route: _Route, method: str, path: str, headers: dict[str, str], **content: Any
+        ) -> httpx.Response:
             nonlocal timeout
             address, url = route
             try:
@@ -134,9 +151,8 @@ class Connection:
                     method,
                     url + path,
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
-                    json=json,
-                    content=_body_pieces(parts) if parts else None,  # type: ignore[arg-type]
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
+                    **content,
                 )
                 return _checked_response(
                     _without_control_characters(response), trusted=url in address.urls
@@ -155,21 +171,58 @@ class Connection:
                 raise NoAnswerError(
                     f"The service at {url} does not answer: check that it is running."
                 ) from error
-            except UnavailableError:
-                self._note_failure(url)
+            except UnavailableError as error:
+                if not isinstance(error, FencedError):
+                    self._note_failure(url)
                 raise
 
+        def send(route: _Route) -> httpx.Response:
+            content = _body_pieces(parts) if parts else None
+            return exchange(route, method, path, headers, json=json, content=content)
+
+        def take_fence(route: _Route, of: str) -> int:
+            return exchange(route, "POST", FENCES_PATH, {}, params={"path": of}).json()
+
+        def send_command(route: _Route) -> httpx.Response:
+            """Send a command with a new fence, unless the last try is known to have ended.
+
+            A new fence makes the user's concurrent commands about the same thing start again.
+            """
+            nonlocal fence, in_doubt
+            carried = take_fence(route, bare_path) if fence is None else fence
+            fence, in_doubt = None, True
+            try:
+                response = exchange(route, method, path, {FENCE_HEADER: str(carried)}, json=json)
+            except (FencedError, BusyError) as error:
+                fence = error.fence if isinstance(error, FencedError) else carried
+                in_doubt = False
+                raise
+            except SkyfacetError as error:
+                in_doubt = isinstance(error, UnavailableError)
+                raise
+            in_doubt = False
+            return response
+
         def attempt() -> httpx.Response:
+            for given_up in list(self._unanswered):
+                take_fence(self._choose(spread=False), given_up[0])
+                self._unanswered.discard(given_up)
+            if fenced:
+                return send_command(self._choose(spread=False))
             if manner.spread and method in self._recent:
                 return self._hedged(send, self._recent[method])
             return send(self._choose(manner.spread))
 
-        return tenacity.Retrying(
-            retry=_worth_retrying,
-            wait=self._retry_delay,
-            stop=tenacity.stop_after_delay(self.patience * manner.patience),
-            reraise=True,
-        )(attempt)
+        try:
+            return tenacity.Retrying(
+                retry=_worth_retrying,
+                wait=self._retry_delay,
+                stop=tenacity.stop_after_delay(self.patience * manner.patience),
+                reraise=True,
+            )(attempt)
+        finally:
+            if in_doubt:
+                self._unanswered.add((bare_path, object()))
 
     def _hedged(
         self, send: Callable[[_Route], httpx.Response], recent: deque[float]
@@ -306,6 +359,8 @@ def _checked_response(response: httpx.Response, trusted: bool) -> httpx.Response
     kind = ERRORS[problem.error][0] if problem.error in ERRORS else SkyfacetError
     if kind is UnauthorisedError and not trusted:
         raise NoAnswerError(f"{url} belongs to another cluster: check the nodes' addresses.")
+    if kind is FencedError and (fence := response.headers.get(FENCE_HEADER)):
+        raise FencedError(problem.message, fence=int(fence))
     if issubclass(kind, UnavailableError):
         raise kind(problem.message, float(response.headers.get("Retry-After", 1)))
     raise kind(problem.message)

@@ -1,6 +1,6 @@
 """Building the FastAPI application from its routes and middleware."""
 
-from fastapi import APIRouter, FastAPI
+from fastapi import APIRouter, Depends, FastAPI
 
 from skyfacet import __version__
 from skyfacet.api.schemas import NodeInfo, Problem
@@ -15,6 +15,7 @@ from skyfacet.service.routes import (
     deletion,
     drains,
     extents,
+    fences,
     gains,
     maps,
     metrics,
@@ -77,6 +78,7 @@ def create_app(
         docs_url=None,  # both pages load scripts from outside
         redoc_url=None,
         redirect_slashes=False,
+        dependencies=[Depends(fences.begin_command)],
         responses={"4XX": _PROBLEM, "5XX": _PROBLEM},
         generate_unique_id_function=lambda route: route.name,
     )
@@ -85,7 +87,7 @@ def create_app(
         app.include_router(router)
     for router in (users.router, deletion.router, drains.router, metrics.router, gains.router):
         app.include_router(router)
-    for router in (page.router, maps.router, viewer.router, extents.router):
+    for router in (page.router, maps.router, viewer.router, extents.router, fences.router):
         app.include_router(router)
     answer_errors_with_problems(app)
     app.add_middleware(Gatekeeper, callers=Authenticator(Users(catalog), token), limits=limits)

@@ -5,6 +5,7 @@ Refusing new connections would let anyone shut the API by opening idle ones, wit
 
 import asyncio
 import resource
+import select
 import socket
 import sys
 import threading
@@ -33,15 +34,27 @@ _MAX_ACCEPTED_AT_ONCE = 64
 class _Connection(HttpToolsProtocol):
     """One HTTP connection, which tells its requests when the client has disconnected.
 
-    Each request finds `state["disconnected"]`, a `threading.Event`.
+    Each request finds `state["disconnected"]`, a `threading.Event`, and `state["has_left"]`.
     """
 
-    def __init__(self, server: uvicorn.Server) -> None:
-        self._disconnected = threading.Event()
-        super().__init__(server.config, server.server_state, {"disconnected": self._disconnected})
+    def __init__(self, server: uvicorn.Server, peer: socket.socket) -> None:
+        self.disconnected = threading.Event()
+        self._descriptor = peer.fileno()
+        state = {"disconnected": self.disconnected, "has_left": self.has_left}
+        super().__init__(server.config, server.server_state, state)
         self.closed = asyncio.Event()
         self._user: str | None = None
         self._head_bytes: int | None = 0  # None while a body arrives
+
+    def has_left(self) -> bool:
+        """Return whether the client has closed the connection. Any thread may ask.
+
+        It asks the kernel, since the event loop of a process that has just woken may not know yet.
+        """
+        poll = select.poll()
+        poll.register(self._descriptor, select.POLLRDHUP)
+        # The event is set before the descriptor is closed, and so before it can be another's.
+        return bool(poll.poll(0)) or self.disconnected.is_set()
 
     def user(self) -> str | None:
         """Return the last user who authenticated on this connection, or None if nobody has."""
@@ -72,7 +85,7 @@ class _Connection(HttpToolsProtocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
-        self._disconnected.set()
+        self.disconnected.set()
         self.closed.set()
 
 
@@ -107,10 +120,10 @@ class Server(uvicorn.Server):
                 return
             if len(self._open) >= self._limit:
                 self._close_excess_connections()
-            connection = _Connection(self)
+            connection = _Connection(self, peer)
             task = asyncio.create_task(self._serve_connection(peer, connection))
             self._open[task] = connection
-            task.add_done_callback(partial(self._forget, peer))
+            task.add_done_callback(partial(self._forget, peer, connection))
         self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._has_backlog() else 1
 
     def _has_backlog(self) -> bool:
@@ -132,8 +145,11 @@ class Server(uvicorn.Server):
             finally:
                 transport.abort()
 
-    def _forget(self, peer: socket.socket, task: asyncio.Task[Any]) -> None:
+    def _forget(
+        self, peer: socket.socket, connection: _Connection, task: asyncio.Task[Any]
+    ) -> None:
         self._open.pop(task, None)
+        connection.disconnected.set()
         peer.close()
 
     def _close_excess_connections(self) -> None:

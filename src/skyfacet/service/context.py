@@ -8,6 +8,7 @@ from fastapi import Depends, Request
 
 from skyfacet.catalog import Catalog
 from skyfacet.service.children import ChildProcessPool
+from skyfacet.service.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
 from skyfacet.service.listing import RunListCache
 from skyfacet.service.quotas import StorageUsage
@@ -49,7 +50,7 @@ class Context:
         """
         self._urls = urls
         self._children = ChildProcessPool(limits) if urls else None
-        self.catalog = catalog
+        self.catalog = catalog = FencedCatalog(catalog)
         self.store = store
         self.limits = limits
         self.observations = Observations(catalog, store, self._replay)
@@ -76,7 +77,7 @@ class Context:
 
         Call it from a budget's thread. The child is killed when the client disconnects, and at
         the `deadline`, so it must be safe to stop anywhere. `work` is pickled, and may refer to
-        this context.
+        this context. It must not commit, because the child knows nothing of the request's fences.
         """
         return self._children.call(work, deadline) if self._children else work()
 

@@ -11,9 +11,11 @@ from starlette.exceptions import HTTPException
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from skyfacet.api.commands import is_upload
 from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.service.callers import Authenticator
+from skyfacet.service.fencing import SENDER, Sender
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.problems import problem
 from skyfacet.service.viewer.page import is_public
@@ -27,7 +29,6 @@ REQUEST_SHARES = 8
 """All users together may have this many times one user's requests under way."""
 
 _SPARE_THREADS = 40  # for the cluster's own token, which takes no share
-_UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
 _OPENING_PATH = re.compile(r"/observations/[^/]+(/senders/[^/]+)?")
 
 
@@ -58,7 +59,10 @@ class Gatekeeper:
         if not is_public(scope) and (refusal := await self._refusal(scope)):
             return await refusal(scope, receive, send)
         user = scope.get("user")
-        disconnected = scope.get("state", {}).get("disconnected") or threading.Event()
+        state = scope.get("state", {})
+        disconnected = state.get("disconnected") or threading.Event()
+        has_left = state.get("has_left", disconnected.is_set)
+        SENDER.set(Sender(scope["credential"], has_left) if user else None)
         REQUESTER.set(Requester(user.name if user else "", disconnected))
         if user is CLUSTER or _is_upload(scope):  # uploads have a budget of their own
             return await self._app(scope, receive, send)
@@ -76,9 +80,10 @@ class Gatekeeper:
         headers = Headers(scope=scope)
         afresh = scope["method"] != "GET" and not _is_upload(scope)
         try:
-            scope["user"] = await self._callers.identify(headers.get("authorization", ""), afresh)
+            credential = await self._callers.identify(headers.get("authorization", ""), afresh)
         except SkyfacetError as error:
             return problem(error)
+        scope["credential"], scope["user"] = credential, credential.user
         if "transfer-encoding" in headers:
             return problem(BadInputError("Give the body's size in Content-Length."), 411)
         most = _largest_body(scope)
@@ -139,7 +144,7 @@ class Gatekeeper:
 
 
 def _is_upload(scope: Scope) -> bool:
-    return scope["method"] in ("PUT", "POST") and bool(_UPLOAD_PATH.fullmatch(scope["path"]))
+    return is_upload(scope["method"], scope["path"])
 
 
 def _largest_body(scope: Scope) -> int:

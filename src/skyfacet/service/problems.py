@@ -7,7 +7,8 @@ from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
 from starlette.exceptions import HTTPException
 
-from skyfacet.api.schemas import ERRORS, Problem, explain
+from skyfacet.api.commands import FENCE_HEADER
+from skyfacet.api.schemas import ERRORS, FencedError, Problem, explain
 from skyfacet.errors import (
     BadInputError,
     NotFoundError,
@@ -25,6 +26,8 @@ def problem(error: SkyfacetError, status: int | None = None) -> JSONResponse:
     headers = {}
     if isinstance(error, UnavailableError):
         headers["Retry-After"] = str(math.ceil(error.retry_after))
+    if isinstance(error, FencedError):
+        headers[FENCE_HEADER] = str(error.fence)
     if isinstance(error, UnauthorisedError):
         headers["WWW-Authenticate"] = "Bearer"
     body = Problem(error=name, message=str(error)).model_dump()

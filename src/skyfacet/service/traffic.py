@@ -17,6 +17,8 @@ from prometheus_client.registry import Collector
 from starlette.routing import Route
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from skyfacet.api.commands import FENCES_PATH
+
 log = logging.getLogger(__name__)
 
 _MIN_FREE_BYTES = 2**20
@@ -82,7 +84,8 @@ class RequestCounters:
             self._seconds.labels(route).observe(seconds)
             if ingested:
                 self._ingested.labels(route).inc(received)
-        if status >= 500 or (path and method != "GET" and status != _BUSY and not ingested):
+        routine = method == "GET" or status == _BUSY or ingested or path == FENCES_PATH
+        if status >= 500 or (path and not routine):
             about = {"route": route, "status": status, "seconds": round(seconds, 3)}
             if user := scope.get("user"):
                 about["user"] = user.name

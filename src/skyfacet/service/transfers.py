@@ -11,6 +11,7 @@ from starlette.types import Receive, Scope, Send
 
 from skyfacet.api.schemas import CHECKSUM_HEADER, Checksum, GarbledError
 from skyfacet.data.chunks import LARGEST_CHUNK
+from skyfacet.service.fencing import current_sender
 from skyfacet.service.limits import Budget
 from skyfacet.store import Bytes, checksum
 
@@ -53,6 +54,7 @@ async def upload(
         def check_and_keep() -> None:
             if filled != size or checksum(body) != expected:
                 raise GarbledError(f"The body does not match {CHECKSUM_HEADER}: send it again.")
+            current_sender().require_waiting()
             keep(body)
 
         await budget.in_thread(check_and_keep)

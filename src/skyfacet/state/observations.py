@@ -74,6 +74,23 @@ def copy_id(run: str, name: str, source: Observation) -> str:
     return checksum(encode([run, name, source.id]))
 
 
+def streamed_observation(name: str, owner: str, recipe: SimulationSpec) -> Observation:
+    """Describe a sealed, simulated observation whose chunks are generated on demand."""
+    recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
+    simulation = simulation_of(recipe)
+    return Observation(
+        name,
+        uuid.uuid4().hex,
+        owner,
+        simulation.pointing,
+        fingerprint=f"streamed-{checksum(encode(recipe))}",
+        state="sealed",
+        accepted=simulation.tally(),
+        recipe=recipe,
+        streamed=True,
+    )
+
+
 class _NoLongerOpenError(Exception):
     """The observation was sealed or abandoned while its rows were being read."""
 
@@ -209,21 +226,11 @@ class Observations:
 
     def add_streamed(self, name: str, owner: str, recipe: SimulationSpec) -> Observation:
         """Create a sealed, simulated observation whose chunks are generated on demand."""
-        recipe = replace(recipe, options={k: float(v) for k, v in sorted(recipe.options.items())})
-        simulation = simulation_of(recipe)
-        return self._create(
-            Observation(
-                name,
-                uuid.uuid4().hex,
-                owner,
-                simulation.pointing,
-                fingerprint=f"streamed-{checksum(encode(recipe))}",
-                state="sealed",
-                accepted=simulation.tally(),
-                recipe=recipe,
-                streamed=True,
-            )
-        )
+        return self._create(streamed_observation(name, owner, recipe))
+
+    def create(self, streamed: Observation) -> Observation:
+        """Commit what `streamed_observation` has described, which may have taken long."""
+        return self._create(streamed)
 
     def accept(
         self,

@@ -21,6 +21,7 @@ sweep/ID                (empty)      the run has ended, and its orphans are yet 
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
+fences/NAME[/SUBJECT]   (empty)      their versions fence a user's commands: see `service.fencing`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
 trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone
 """

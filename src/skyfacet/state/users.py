@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import NamedTuple
 
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import (
@@ -69,6 +70,14 @@ CLUSTER = User("cluster", admin=True, max_runs=None)
 """The built-in admin: whoever holds the token that the nodes were started with."""
 
 
+class Credential(NamedTuple):
+    """A token, and the version of its user's record that was found to hold it."""
+
+    user: User
+    token: str
+    version: int
+
+
 def name_in(token: str) -> str | None:
     """Return the name of the user that a token claims to belong to, without verifying it."""
     name = token.rpartition("~")[0]
@@ -82,8 +91,11 @@ class Users:
         self._catalog = catalog
 
     def find(self, name: str) -> User | None:
-        entry = self._catalog.get(_key(name))
-        return decode(User, entry.value) if entry else None
+        return self.find_versioned(name)[0]
+
+    def find_versioned(self, name: str) -> tuple[User | None, int]:
+        entry = self._catalog.get(user_key(name))
+        return (decode(User, entry.value), entry.version) if entry else (None, ABSENT)
 
     def get(self, name: str) -> User:
         return self._versioned(name)[0]
@@ -95,7 +107,7 @@ class Users:
 
     def add(self, user: User) -> User:
         """Create a user. Adding the same user again is harmless until they have a token."""
-        key = _key(user.name)
+        key = user_key(user.name)
         if user.name != CLUSTER.name:
             self._catalog.commit({key: ABSENT}, {key: encode(user)})
         if self.find(user.name) != user:
@@ -106,12 +118,15 @@ class Users:
         while True:
             user, version = self._versioned(name)
             user = change(user)
-            if self._catalog.commit({_key(name): version}, {_key(name): encode(user)}) is not None:
+            if (
+                self._catalog.commit({user_key(name): version}, {user_key(name): encode(user)})
+                is not None
+            ):
                 return user
 
     def remove(self, name: str) -> None:
         """Remove a user and their tokens. What they own stays, for an admin to keep or delete."""
-        self._catalog.commit({}, {}, [_key(name)])
+        self._catalog.commit({}, {}, [user_key(name)])
 
     def issue(self, name: str, label: str) -> tuple[Token, str]:
         """Create a token for a user, and return its record and its secret text.
@@ -136,13 +151,14 @@ class Users:
         self.change(name, without_token)
 
     def _versioned(self, name: str) -> tuple[User, int]:
-        entry = self._catalog.get(_key(name))
-        if entry is None:
+        user, version = self.find_versioned(name)
+        if user is None:
             raise NotFoundError(f"There is no user {name}: `skyfacet users add` makes one.")
-        return decode(User, entry.value), entry.version
+        return user, version
 
 
-def _key(name: str) -> str:
+def user_key(name: str) -> str:
+    """Return the catalog key of a user's record."""
     if not _NAME.fullmatch(name):
         raise BadInputError(f"{name[:80]!r} cannot name a user: use up to 64 of a-z, 0-9 and _.@-")
     return f"users/{name}"

@@ -25,6 +25,7 @@ from skyfacet.data.contents import Contents
 from skyfacet.errors import NotFoundError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.fencing import current_sender
 from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
@@ -35,6 +36,7 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
+from skyfacet.state.observations import streamed_observation
 from skyfacet.state.records import Observation, SimulationSpec, encode
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.sources import require_affordable_tally
@@ -165,13 +167,19 @@ async def add_streamed_observation(
         context.observations.require_own_stokes_siblings(name, owner)
         record = record_bytes([name, recipe]) + _OBSERVATION_BYTES
         _require_room_if_new(context, caller, name, Usage(catalog=record))
-        return context.run_in_child_process(partial(_add_streamed, context, name, owner, recipe))
+        wanted = context.run_in_child_process(partial(streamed_observation, name, owner, recipe))
+        return context.observations.create(wanted)
 
     return observation_info(await context.planning.run(add))
 
 
-def _add_streamed(context: Context, name: str, owner: str, recipe: SimulationSpec) -> Observation:
-    return context.observations.add_streamed(name, owner, recipe)
+def _accept(
+    context: Context, caller: User, name: str, id: str | None, indices: list[int], body: memoryview
+) -> None:
+    if id is None:  # If the sender still waits after this read, it meant no later use of the name.
+        id = context.observations.versioned(name, by=caller)[0].id
+        current_sender().require_waiting()
+    context.observations.accept_several(name, indices, body, id, caller)
 
 
 @router.put("/{name}/chunks/{index}", status_code=204, openapi_extra=BINARY_REQUEST)
@@ -188,10 +196,7 @@ async def put_chunk(
 
     Sending the same chunk again is harmless.
     """
-
-    def keep(body: memoryview) -> None:
-        context.observations.accept(name, index, body, id, caller)
-
+    keep = partial(_accept, context, caller, name, id, [index])
     await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
 
 
@@ -209,10 +214,7 @@ async def put_chunks(
 
     They share one object and commit.
     """
-
-    def keep(body: memoryview) -> None:
-        context.observations.accept_several(name, index, body, id, caller)
-
+    keep = partial(_accept, context, caller, name, id, index)
     await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
 
 

@@ -16,8 +16,8 @@ export class Refusal extends Error {
 
 const sleep = (seconds) => new Promise((resolve) => setTimeout(resolve, 1000 * seconds));
 
-async function request(path, options) {
-  const headers = { Authorization: `Bearer ${token()}` };
+async function request(path, options, moreHeaders = {}) {
+  const headers = { Authorization: `Bearer ${token()}`, ...moreHeaders };
   // With its cache in use, a browser makes like requests wait for one another.
   const answer = await fetch(path, { headers, cache: "no-store", ...options }).catch((error) => {
     throw error instanceof TypeError ? new Refusal("This node does not answer.", 503) : error;
@@ -28,7 +28,12 @@ async function request(path, options) {
 }
 
 export const get = async (path, signal) => (await request(path, { signal })).json();
-export const post = (path) => request(path, { method: "POST" });
+
+/** Sends a command with a fence, so that it cannot take effect after a later one. */
+export async function post(path) {
+  const fence = await request(`fences?path=${encodeURIComponent(`/${path}`)}`, { method: "POST" });
+  return request(path, { method: "POST" }, { "Skyfacet-Fence": await fence.text() });
+}
 
 /** A tile's bytes. Waits while the service makes it, or is busy or away. */
 export async function getBytes(path, signal, onShare = () => {}) {

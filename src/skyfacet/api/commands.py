@@ -1,0 +1,24 @@
+"""Which requests are commands, and how a sender fences them. `service.fencing` has the protocol."""
+
+import re
+
+FENCE_HEADER = "Skyfacet-Fence"
+"""The HTTP header in which a command carries its fence, and a refusal gives the current one."""
+
+FENCES_PATH = "/fences"
+
+_UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
+_QUESTION_PATH = re.compile(rf"/plans(/selfcal)?|/runs/[^/]+/verify|{FENCES_PATH}")
+
+
+def is_upload(method: str, path: str) -> bool:
+    """Return whether a request uploads chunks or a tile of a model."""
+    return method in ("PUT", "POST") and bool(_UPLOAD_PATH.fullmatch(path))
+
+
+def is_command(method: str, path: str) -> bool:
+    """Return whether a request may change something, other than by an upload.
+
+    A new route that is no GET is a command until it is listed here, so it cannot lack a fence.
+    """
+    return method != "GET" and not is_upload(method, path) and not _QUESTION_PATH.fullmatch(path)

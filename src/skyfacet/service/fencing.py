@@ -1,0 +1,179 @@
+"""Fencing requests, so that none takes effect after its sender has gone on, or lost the right.
+
+A node may stop for any time between any two instructions, and a request may arrive at any time. So
+no check is enough by itself. Instead, every commit that a request makes expects the versions of
+these keys, and each is read before the check that it stands for:
+
+key                     rewritten by                      what is checked after it is read
+users/NAME              any change to the user            the token and the rights still hold
+fences/NAME             each of the user's commands,      the sender's connection is still open
+                        before it reads anything
+fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
+                        a command about that subject
+
+A command's subject is the run, observation, model, user or node that it concerns.
+
+If one of the first two has changed, the check is made again and the commit is repeated, so a user's
+concurrent commands all succeed. If the sender had gone on, the connection is closed by then.
+
+The news of that may be lost, though. Hence the third, which the sender takes before it sends. Once
+it has changed, only the sender can say that the command is still wanted, by sending it again with
+the fence that the refusal gives. That changes no fence, so concurrent commands cannot keep on
+refusing each other.
+
+An upload expects only the first. It can add nothing but its own bytes to the ingest or model that
+it was sent to, and those are the same whenever they arrive.
+"""
+
+import hashlib
+from collections.abc import Callable, Collection, Iterable, Mapping
+from contextvars import ContextVar
+from dataclasses import dataclass, field
+
+from skyfacet.api.schemas import FencedError
+from skyfacet.catalog import ABSENT, Catalog, Entry
+from skyfacet.errors import UnauthorisedError, UnavailableError
+from skyfacet.state.records import decode
+from skyfacet.state.users import CLUSTER, Credential, User, user_key
+
+_SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
+
+
+class SenderLeftError(UnavailableError):
+    """The request's connection is closed, so nobody will read this refusal."""
+
+
+@dataclass
+class Sender:
+    """The sender of one request, and what the request's commits expect about them."""
+
+    credential: Credential
+    has_left: Callable[[], bool]
+    user_fence: int | None = None  # None unless the request is a command that has begun
+    subject_fence: dict[str, int] = field(default_factory=dict)  # if the command carries one
+
+    def require_waiting(self) -> None:
+        if self.has_left():
+            raise SenderLeftError("The connection was closed: send the request again.")
+
+    @property
+    def expected(self) -> dict[str, int]:
+        """The versions that a commit must expect."""
+        user, expected = self.credential.user, dict(self.subject_fence)
+        if user is not CLUSTER:
+            expected[user_key(user.name)] = self.credential.version
+        if self.user_fence is not None:
+            expected[_user_fence_key(user)] = self.user_fence
+        return expected
+
+    def refresh(self, catalog: Catalog) -> bool:
+        """Read the expected keys again, and return whether any has changed.
+
+        Raises if one shows that the request must not go on.
+        """
+        before, user = self.expected, self.credential.user
+        entries = catalog.get_many(before) if before else {}
+        now = {key: entries[key].version if key in entries else ABSENT for key in before}
+        if user is not CLUSTER:
+            self._refresh_credential(entries.get(user_key(user.name)))
+        for key, fence in self.subject_fence.items():
+            if now[key] != fence:
+                raise FencedError(
+                    "Another of your commands has come between: send this one again.",
+                    fence=now[key],
+                )
+        self.user_fence = now.get(_user_fence_key(user))
+        return now != before
+
+    def _refresh_credential(self, entry: Entry | None) -> None:
+        user, token, _ = self.credential
+        if entry is None or not (current := decode(User, entry.value)).holds(token):
+            raise UnauthorisedError("The token has been revoked: set SKYFACET_TOKEN to another.")
+        if user.admin and not current.admin:  # the route has judged the request as an admin's
+            raise UnavailableError("Your rights have just changed: send the request again.")
+        self.credential = Credential(user, token, entry.version)
+
+
+SENDER = ContextVar[Sender | None]("sender", default=None)
+"""The sender of the current request, which the middleware sets so that no route can forget to."""
+
+
+class FencedCatalog:
+    """The catalog as routes see it, in which every commit is fenced against the current sender."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+
+    def get(self, key: str) -> Entry | None:
+        return self._catalog.get(key)
+
+    def get_many(self, keys: Collection[str]) -> dict[str, Entry]:
+        return self._catalog.get_many(keys)
+
+    def scan(self, prefix: str) -> dict[str, Entry]:
+        return self._catalog.scan(prefix)
+
+    def versions(self, prefix: str) -> dict[str, int]:
+        return self._catalog.versions(prefix)
+
+    def commit(
+        self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Iterable[str] = ()
+    ) -> int | None:
+        if (sender := SENDER.get()) is None:
+            return self._catalog.commit(expect, put, delete)
+        if not sender.expected.keys().isdisjoint(expect):  # the user changes their own record
+            sender.refresh(self._catalog)
+        delete = list(delete)
+        while True:
+            if sender.user_fence is not None:
+                sender.require_waiting()
+            if any(expect.get(key, version) != version for key, version in sender.expected.items()):
+                return None
+            version = self._catalog.commit({**expect, **sender.expected}, put, delete)
+            if version is not None or not sender.refresh(self._catalog):
+                return version
+
+    def take_fence(self, path: str) -> int:
+        """Fence off the sender's earlier commands, and return the fence for one to this path."""
+        sender = current_sender()
+        sender.require_waiting()
+        user = sender.credential.user
+        keys = _user_fence_key(user), _subject_fence_key(user, path)
+        version = self.commit({}, dict.fromkeys(keys, b""))
+        assert version is not None
+        return version
+
+    def begin_command(self, path: str, fence: int | None) -> None:
+        """Fence off the sender's earlier commands, and fence this one against later ones.
+
+        Call it before the command reads anything, or its answer could be out of date.
+        """
+        sender = current_sender()
+        if fence is None:
+            sender.user_fence = self.take_fence(path)
+        else:
+            user = sender.credential.user
+            sender.subject_fence = {_subject_fence_key(user, path): fence}
+            sender.user_fence = self.commit({}, {_user_fence_key(user): b""})
+
+    def require_current(self) -> None:
+        """Raise now if a commit would, so that nothing is stored for one that cannot follow."""
+        if sender := SENDER.get():
+            sender.refresh(self._catalog)
+            sender.require_waiting()
+
+
+def current_sender() -> Sender:
+    sender = SENDER.get()
+    assert sender is not None
+    return sender
+
+
+def _user_fence_key(user: User) -> str:
+    return f"fences/{user.name}"
+
+
+def _subject_fence_key(user: User, path: str) -> str:
+    subject = "/".join(path.split("/")[:3])  # such as /runs/ID
+    digest = hashlib.sha256(subject.encode(errors="replace")).hexdigest()
+    return f"{_user_fence_key(user)}/{digest[:_SUBJECT_DIGITS]}"

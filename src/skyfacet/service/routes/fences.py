@@ -1,0 +1,36 @@
+"""Fences, which keep a command from taking effect after its sender has gone on."""
+
+from typing import Annotated
+
+from fastapi import APIRouter, Query, Request
+from fastapi.concurrency import run_in_threadpool
+
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command
+from skyfacet.errors import BadInputError
+from skyfacet.service.context import Shared
+
+_MAX_DIGITS = 18  # a version is a 64-bit integer
+
+router = APIRouter(tags=["cluster"])
+
+
+@router.post(FENCES_PATH)
+def take_fence(
+    context: Shared,
+    path: Annotated[str, Query(description="Of the command, such as /runs/ID/pause.")],
+) -> int:
+    """Get the number to send in a command's `Skyfacet-Fence` header.
+
+    No command that you sent earlier about the same thing can take effect after this.
+    """
+    return context.catalog.take_fence(path)
+
+
+async def begin_command(context: Shared, request: Request) -> None:
+    """Fence the request if it is a command. Every route depends on this."""
+    if not is_command(request.method, path := request.scope["path"]):
+        return
+    text = request.headers.get(FENCE_HEADER)
+    if text is not None and not (text.isdecimal() and len(text) <= _MAX_DIGITS):
+        raise BadInputError(f"Put the number from POST {FENCES_PATH} in {FENCE_HEADER}.")
+    await run_in_threadpool(context.catalog.begin_command, path, int(text) if text else None)

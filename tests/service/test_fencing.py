@@ -1,0 +1,231 @@
+"""No request takes effect after its sender has gone on, or has lost the right to make it."""
+
+import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import replace
+
+import httpx
+import pytest
+
+from skyfacet.api.schemas import CHECKSUM_HEADER
+from skyfacet.api.user_schemas import UserSettings
+from skyfacet.client import Client
+from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
+from skyfacet.service.app import create_app
+from skyfacet.service.server import serving
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.store import checksum
+from tests.support.service import NEW, SIMULATION, SMALL, TOKEN
+
+SECONDS = 60
+
+
+class FreezingCatalog:
+    """A catalog that stops once, just before it commits or reads a key with this prefix."""
+
+    def __init__(self, catalog, prefix, reading):
+        self._catalog, self._prefix, self._reading = catalog, prefix, reading
+        self.frozen, self.woken = threading.Event(), threading.Event()
+
+    def __getattr__(self, name):
+        return getattr(self._catalog, name)
+
+    def get(self, key):
+        self._freeze([key] if self._reading else [])
+        return self._catalog.get(key)
+
+    def commit(self, expect, put, delete=()):
+        self._freeze([*put, *delete])
+        return self._catalog.commit(expect, put, delete)
+
+    def _freeze(self, keys):
+        if any(key.startswith(self._prefix) for key in keys) and not self.frozen.is_set():
+            self.frozen.set()
+            assert self.woken.wait(SECONDS)
+
+
+@contextmanager
+def freezing_node(service, prefix, reading=False):
+    """Yield a second node and its `frozen` event. On leaving, it wakes and ends that request."""
+    catalog, ended = FreezingCatalog(service.catalog, prefix, reading), threading.Event()
+    app = create_app(catalog, service.store, TOKEN)
+
+    async def watched(scope, receive, send):
+        await app(scope, receive, send)
+        if catalog.woken.is_set():
+            ended.set()
+
+    with serving(watched) as url:
+        try:
+            yield replace(service, url=url), catalog.frozen
+        finally:
+            catalog.woken.set()
+        assert ended.wait(SECONDS)
+
+
+class LosingWire(httpx.HTTPTransport):
+    """A network that holds back the first request to a path, and never tells of its close."""
+
+    def __init__(self, ending):
+        super().__init__()
+        self._ending, self._held = ending, None
+
+    def handle_request(self, request):
+        if self._held is None and request.method != "GET" and self._ending in request.url.path:
+            self._held = request
+            raise httpx.ReadTimeout("held back")
+        return super().handle_request(request)
+
+    def deliver(self):
+        with httpx.HTTPTransport() as transport:
+            return transport.handle_request(self._held).status_code
+
+
+def send(node, line, body=b"", *headers):
+    headers = f"Content-Length: {len(body)}", "Content-Type: application/json", *headers
+    peer = node.begin_request(line, *headers)
+    peer.sendall(body)
+    return peer
+
+
+@pytest.fixture
+def run(service):
+    service.add_node()
+    service.simulate()
+    return service.client.invert("obs", SIMULATION.image).id
+
+
+STREAMED = json.dumps(
+    {"owner": "a", "recipe": {"preset": "standin", "seed": 1, "options": SMALL}}
+).encode()
+
+
+@pytest.mark.parametrize(
+    ("line", "body", "prefix"),
+    [
+        ("POST /runs/{run}/pause", b"", "runs/"),
+        ("POST /runs/{run}/cancel", b"", "runs/"),
+        ("PUT /users/bob", b"{}", "users/"),
+        ("PATCH /users/ann", b'{"admin": true}', "users/"),
+        ("DELETE /users/ann", b"", "users/"),
+        ("PUT /nodes/node0/drain?force=true", b"", "drains/"),
+        ("PUT /observations/new", NEW.model_dump_json().encode(), "observations/"),
+        ("PUT /observations/new/streamed", STREAMED, "observations/"),
+        ("DELETE /observations/open", b"", "observations/"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_node_that_froze_just_before_its_commit_does_nothing(service, run, line, body, prefix):
+    """The sender speaks plain HTTP, and its later command is refused and about another thing."""
+    service.user("ann"), service.client.open("open", NEW)
+    before = service.contents()
+    with freezing_node(service, prefix) as (node, frozen):
+        with send(node, line.format(run=run), body):
+            assert frozen.wait(SECONDS)
+        assert service.http.delete("/runs/unknown").status_code == 404
+    assert service.contents() == before
+
+
+def test_a_command_is_dropped_if_its_sender_left_before_it_began(service, run):
+    ann = service.user("ann", admin=True).connection.locate().token
+    with (
+        freezing_node(service, "users/", reading=True) as (node, frozen),
+        node.begin_request(f"POST /runs/{run}/pause", token=ann),
+    ):
+        assert frozen.wait(SECONDS)
+    assert not service.client.status(run).paused
+
+
+def test_a_refused_deletion_that_arrives_late_on_an_open_connection_does_nothing(service, run):
+    wire = LosingWire(f"/runs/{run}")
+    with Client(service.url, TOKEN, transport=wire) as client, pytest.raises(ConflictError):
+        client.delete_run(run)
+    service.catalog.commit({}, {}, [f"queue/{run}"])  # it ends, but not by the user's command
+    record = json.loads(service.catalog.get(f"runs/{run}").value) | {"state": "failed"}
+    service.catalog.commit({}, {f"runs/{run}": json.dumps(record).encode()})
+    assert wire.deliver() == 412
+    assert service.client.status(run).state == "failed"
+
+
+@pytest.mark.parametrize("later", ["a command of another process", "a read of the same client"])
+def test_a_command_that_was_given_up_cannot_follow(service, run, later):
+    wire = LosingWire("/pause")
+    with Client(service.url, TOKEN, patience=0, transport=wire) as client:
+        with pytest.raises(UnavailableError):
+            client.pause(run)
+        assert not (client.status if "read" in later else service.client.resume)(run).paused
+    assert wire.deliver() == 412
+    assert not service.client.status(run).paused
+
+
+def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):
+    service.client.open("obs", NEW)
+    body = b"".join(encode_chunk(SIMULATION.chunk(0)))
+    with freezing_node(service, "observations/", reading=True) as (node, frozen):
+        header = f"{CHECKSUM_HEADER}: {checksum(body)}"
+        with send(node, "PUT /observations/obs/chunks/0", body, header):
+            assert frozen.wait(SECONDS)
+        service.client.abandon("obs")
+        service.client.open("obs", NEW)
+    assert service.client.received("obs") == []
+
+
+@pytest.mark.parametrize("fenced", [True, False])
+def test_a_command_whose_sender_still_waits_survives_the_users_other_commands(service, run, fenced):
+    with ThreadPoolExecutor(1) as threads, freezing_node(service, "runs/") as (node, frozen):
+        if fenced:
+            answer = threads.submit(Client(f"{node.url},{service.url}", TOKEN).pause, run)
+        else:
+            answer = threads.submit(service.http.post, f"{node.url}/runs/{run}/pause")
+        assert frozen.wait(SECONDS)
+        service.client.prioritise(run, "low")
+    answer.result()
+    status = service.client.status(run)
+    assert (status.paused, status.priority) == (True, "low")
+
+
+def test_many_concurrent_commands_about_one_thing_all_succeed(service):
+    def issue(number):
+        if number % 2:
+            return service.client.users.issue("ann").id
+        return service.http.post("/users/ann/tokens", json={}).raise_for_status().json()["id"]
+
+    service.client.users.add("ann")
+    with ThreadPoolExecutor(20) as threads:
+        issued = set(threads.map(issue, range(40)))
+    assert len(issued) == 40
+    assert issued <= {token.id for token in service.client.users.tokens("ann")}
+
+
+def test_an_upload_takes_no_fence_and_is_held_up_by_none(service):
+    ann = service.user("ann")
+    ingest = ann.open("obs", NEW)
+    before = service.catalog.versions("fences/")
+    ann.put_chunk(ingest, 0, SIMULATION.chunk(0))
+    assert service.catalog.versions("fences/") == before
+
+
+@pytest.mark.parametrize("loss", ["revoked", "removed", "demoted"])
+@pytest.mark.parametrize("act", ["issue", "upload"])
+def test_a_request_under_way_commits_nothing_once_its_right_has_gone(service, loss, act):
+    users, ingest = service.client.users, service.user("ann").open("obs", NEW)
+    token = service.user("eve", admin=True).connection.locate().token
+    prefix = "users/" if act == "issue" else "chunks/"
+    with ThreadPoolExecutor(1) as threads, freezing_node(service, prefix) as (node, frozen):
+        eve = Client(node.url, token, patience=0)
+        if act == "issue":
+            answer = threads.submit(eve.users.issue, "ann")
+        else:
+            answer = threads.submit(eve.put_chunk, ingest, 0, SIMULATION.chunk(0))
+        assert frozen.wait(SECONDS)
+        if loss == "revoked":
+            users.revoke("eve", users.tokens("eve")[0].id)
+        elif loss == "removed":
+            users.remove("eve")
+        else:
+            users.change("eve", UserSettings(admin=False))
+    assert isinstance(answer.exception(), UnauthorisedError | ForbiddenError | UnavailableError)
+    assert len(users.tokens("ann")) == 1
+    assert service.client.received("obs") == []
