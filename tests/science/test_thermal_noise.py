@@ -6,15 +6,17 @@ import numpy as np
 import pytest
 from scipy import ndimage
 
-from skyfacet.science.thermal_noise import NoiseSums, noise_sums
+from skyfacet.data.noise import NoiseSums
+from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.simulate import Simulation
 
 SIGMA = 0.3  # Jy, in the real part of a sample whose weight is 1
 
 
-def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False):
+def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False, bursts=0.0, out=0.25):
     """The stored weights are uneven and 40 times too large, and the imaging weights differ from
-    them. `sky` is the flux in Jy of a source that the model lacks, a quarter of the field out.
+    them. `sky` is the flux in Jy of a source that the model lacks, `out` fields from the centre.
+    `bursts` is the size in Jy of interference in one dump of twenty.
     `slope` is the change in Jy across the band of a source at the centre."""
     simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=dumps, size=128)
     random, image = np.random.default_rng(3), simulation.image
@@ -28,14 +30,16 @@ def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False):
         if smoothed:
             noise = ndimage.convolve1d(noise, [0.25, 0.5, 0.25], axis=1)
         u = np.outer(sampling.uvw[:, 0], sampling.frequencies) / 299792458
-        data = noise + sky * np.exp(2j * np.pi * u * image.pixel * image.size / 4)
+        data = noise + sky * np.exp(2j * np.pi * u * image.pixel * image.size * out)
+        hit = np.isin(sampling.times, simulation.contents.dumps[3::20])[:, None]
+        data += bursts * hit * np.exp(2j * np.pi * np.random.default_rng(4).random(u.shape))
         data += slope * sampling.frequencies / np.ptp(simulation.frequencies) if slope else 0
         data = np.where(flagged, np.nan, data).astype(np.complex64)
         chunk = replace(chunk, visibilities=data, weights=imaging)
         parts.append(noise_sums(chunk, 40 * weights, image))
         variance += SIGMA**2 * (imaging**2 / weights).sum()
         weight_sum += float(imaging.sum())
-    found = NoiseSums.total(parts).image_noise(weight_sum)
+    found = image_noise(sum(parts, NoiseSums()), weight_sum)
     return found and found / (np.sqrt(variance) / weight_sum)
 
 
@@ -51,6 +55,16 @@ def test_sky_that_the_model_lacks_is_not_taken_for_noise(channels, dumps):
 
 def test_a_spectrum_that_the_model_lacks_is_not_taken_for_noise():
     assert estimate_over_truth(32, 8, slope=30 * SIGMA) == pytest.approx(1, rel=0.1)
+
+
+@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (8, 20), (64, 20)])
+@pytest.mark.parametrize("bursts", [30, 1e4])
+def test_interference_is_not_taken_for_noise(channels, dumps, bursts):
+    assert estimate_over_truth(channels, dumps, bursts=bursts * SIGMA) == pytest.approx(1, rel=0.1)
+
+
+def test_a_source_far_outside_the_image_is_not_taken_for_noise():
+    assert estimate_over_truth(128, 20, sky=10 * SIGMA, out=4) < 1.4
 
 
 def test_hanning_smoothing_does_not_hide_the_noise():

@@ -113,7 +113,7 @@ class InlineCluster:
         return PassResults(job, self.store, parts, list(reports), materials=materials)
 
     def _reduce(self, job: Job, restarts: bool) -> PassResults:
-        facets, models, reports, cache = self._facets(job), [], [], {}
+        facets, models, cache = self._facets(job), [], {}
         if job.operation.model:
             image, layout = job.operation.model.image(self.store), job.layout
             for plane in image.term_planes:
@@ -129,7 +129,6 @@ class InlineCluster:
             gridding = job.operation.grid(
                 _Unit(job, iter(chunks), samplings, hosts, *means, models=models)
             )
-            reports.append(gridding.report)
             for facet, own in enumerate(resident):
                 pieces = [gridding.cut([facet], 0)]
                 while not pieces[-1].last:
@@ -140,4 +139,4 @@ class InlineCluster:
                 if restarts:
                     resident[facet] = ResidentFacet(facets[facet], own.snapshot().save()[0][0])
         parts, tallies = zip(*(each.finish() for each in resident), strict=True)
-        return PassResults(job, self.store, list(parts), reports, tallies)
+        return PassResults(job, self.store, list(parts), [], tallies)

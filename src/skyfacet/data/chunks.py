@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
+from skyfacet.data.noise import NoiseSums
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 
@@ -160,7 +161,8 @@ class Chunk:
 class Tally:
     """An exact count of chunks, visibilities and weights.
 
-    Weights are exact, so the order of adding cannot change them.
+    Weights are exact, so the order of adding cannot change them. Every statistic that a pass
+    gathers over its samples belongs here, since ledgers and checkpoints count each unit once.
     """
 
     chunks: int = 0
@@ -170,9 +172,11 @@ class Tally:
     gridded_weight: Fraction = Fraction(0)  # of on-grid samples: what an image is divided by
     band_sums: tuple[float, ...] = ()
     """If sub-bands are imaged: for each in turn, the sums over its on-grid samples of
-    W (f / middle - 1)^k, for k below `spectra.MOMENTS`. These alone are not exact."""
+    W (f / middle - 1)^k, for k below `spectra.MOMENTS`. Like `noise`, they are not exact."""
+    noise: NoiseSums | None = None  # if the pass measures it
 
     def __add__(self, other: Self) -> "Tally":
+        noise = self.noise + other.noise if self.noise and other.noise else None
         return Tally(
             self.chunks + other.chunks,
             self.visibilities + other.visibilities,
@@ -180,6 +184,7 @@ class Tally:
             self.off_grid + other.off_grid,
             self.gridded_weight + other.gridded_weight,
             tuple(a + b for a, b in zip_longest(self.band_sums, other.band_sums, fillvalue=0.0)),
+            noise or self.noise or other.noise,
         )
 
 

@@ -93,13 +93,13 @@ class PassResults:
     job: Job
     store: Store
     parts: list[Any]  # what each facet's `finish` returned
-    reports: list[Any]  # each unit's `Gridding.report`, or each facet's from `survey`
+    reports: list[Any]  # each facet's, from `survey`
     counted: tuple[Tally, ...] = ()  # by each facet of a reduction, or in all by a map
     materials: Any = None  # what `PerFacet.prepare` returned
 
     def manifest(self, **artifacts: Any) -> Manifest:
         """Return a manifest of these artifacts, with the counts of this pass."""
-        counted = tuple(replace(each, band_sums=()) for each in self.counted)  # the image has those
+        counted = tuple(replace(each, band_sums=(), noise=None) for each in self.counted)
         return Manifest(self.job.observation.accepted, counted, **artifacts)
 
     def manifest_like(self, source: Input, **artifacts: Any) -> Manifest:
@@ -244,7 +244,6 @@ class Gridding:
     size: int  # bytes that it holds
     facet_bytes: int  # the most that one facet pulls
     subgrids: int = 0
-    report: Any = None  # a small value that `Operation.result` gets, unless a fault loses it
     images: SubgridImages | None = None  # if all of it is cut from these, which can then be logged
 
     def with_terms(self, terms: Callable[[int], Any], size: int, facet_bytes: int) -> "Gridding":

@@ -7,7 +7,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Dataset, Gridding, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
 from skyfacet.science.calibration.subtraction import Residuals
-from skyfacet.science.thermal_noise import NoiseSums, noise_sums
+from skyfacet.science.thermal_noise import image_noise, noise_sums
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,17 +24,18 @@ class Residual(Invert):
         self, unit: Unit, subtract: Callable[[Chunk, Visibilities], Residuals]
     ) -> Gridding:
         """Grid what `subtract` makes of each stored chunk and its model visibilities."""
-        weigh, noises = unit.cached(self.chunk_weigher), []
+        weigh = unit.cached(self.chunk_weigher)
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in unit.with_model():
                 found = subtract(stored, model)
                 chunk = weigh(found.chunk)
                 sums = noise_sums(chunk, stored.weights, unit.job.layout.image)
-                noises.append(sums._replace(samples=model.size, outliers=found.rejected))
-                yield chunk
+                size = chunk.tally.visibilities
+                sums = replace(sums, samples=model.size, outliers=found.rejected, visibilities=size)
+                yield replace(chunk, whole=replace(chunk.tally, noise=sums))
 
-        return replace(unit.invert(residuals()), report=NoiseSums.total(noises))
+        return unit.invert(residuals())
 
     def result(self, gathered: PassResults) -> Result:
         return Result(super().result(gathered).manifest, thermal_noise_of(gathered))
@@ -42,7 +43,10 @@ class Residual(Invert):
 
 def thermal_noise_of(gathered: PassResults) -> dict[str, float]:
     """Return the image's thermal noise and its share of outliers, as far as they are known."""
-    weight_sum, sums = float(gathered.counted[0].gridded_weight), NoiseSums.total(gathered.reports)
-    thermal = sums.image_noise(weight_sum) if weight_sum else None
+    tally = gathered.counted[0]
+    weight_sum, sums = float(tally.gridded_weight), tally.noise
+    if not sums or sums.visibilities != tally.visibilities:
+        return {}  # the pass went on from a checkpoint of an older version, which lacks the sums
+    thermal = image_noise(sums, weight_sum) if weight_sum else None
     rejected = {"rejected_fraction": sums.outliers / sums.samples} if sums.outliers else {}
     return rejected | ({"thermal_noise": thermal} if thermal else {})

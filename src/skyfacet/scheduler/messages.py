@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 from skyfacet.errors import SkyfacetError
 
@@ -60,7 +60,6 @@ class UnitGriddedReport:
     subgrids: int
     visibilities: int
     spent: UnitCoreTime
-    report: Any = None  # for the operation: see `Gridding.report`
     logged: bool = False  # they will probably be in the gridder's log, after their release too
     read: Mapping[str, int] = field(default_factory=dict)  # bytes of chunks, by statistic
 

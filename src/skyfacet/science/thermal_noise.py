@@ -7,17 +7,18 @@ the real part of a sample. With imaging weights W,
 
     noise^2 = s sum(W^2 / w) / (sum W)^2
 
-The differences are taken after the model has been subtracted. See docs/selfcal.md.
+The differences are taken after the model has been subtracted. Those that are far above the rest are
+interference, and are left out. A source far outside the image shows in all but the differences
+between the closest samples, so those give s if they give clearly less. See docs/selfcal.md.
 """
 
 import math
-from collections.abc import Iterable
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.noise import NoiseSums, Scatter
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
 SAMPLES_PER_CHUNK = 2**13
@@ -27,43 +28,29 @@ MIN_DIFFERENCES = 30
 """With fewer effective differences, the estimate is uncertain by over 10% and is not given."""
 
 _CLOSE = 0.25  # uv cells: samples that lie further apart see different skies, and count for less
+_CLOSEST = _CLOSE / 32  # the same, for a sky that is so many times as wide as the image
+_TOO_LARGE = 10  # times s, and up to twice that: noise passes it in one difference of 22,000
+_MARGIN = 6  # standard errors by which the closest samples must give less, were they independent
 _MAX_AVERAGED = 4  # channels: neighbours share noise after Hanning smoothing, but blocks hardly do
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
 Floats = NDArray[np.float64]
 
 
-class NoiseSums(NamedTuple):
-    """Sums over chunks from which the thermal noise of an image is estimated.
+def image_noise(sums: NoiseSums, weight_sum: float) -> float | None:
+    """Return the thermal noise in Jy/beam, or None if the data cannot give it.
 
-    Only their ratios are used, so it does no harm if a fault makes a pass leave some chunks out of
-    them, or count some twice.
+    Args:
+        sums: Those of all the chunks in the image.
+        weight_sum: The sum of the imaging weights of all its samples.
     """
-
-    scales: float = 0.0  # each difference's estimate of s, times its importance
-    importance: float = 0.0
-    importance_squares: float = 0.0
-    variances: float = 0.0  # sum W^2 / w
-    weights: float = 0.0  # sum W
-    samples: float = 0.0
-    outliers: float = 0.0  # of those
-
-    @classmethod
-    def total(cls, parts: Iterable["NoiseSums"]) -> "NoiseSums":
-        """Add up several chunks' sums for the estimate of thermal noise."""
-        return cls._make(map(sum, zip(cls(), *parts, strict=True)))
-
-    def image_noise(self, weight_sum: float) -> float | None:
-        """Return the thermal noise in Jy/beam, or None if the data cannot give it.
-
-        Args:
-            weight_sum: The sum of the imaging weights of all the samples in the image.
-        """
-        needed = MIN_DIFFERENCES * self.importance_squares
-        if not (self.importance * self.importance > needed > 0):
-            return None
-        variance = self.scales / self.importance * self.variances / self.weights / weight_sum
-        return math.sqrt(variance) if 0 < variance < math.inf else None
+    if _effective_count(sums.everywhere) < MIN_DIFFERENCES:
+        return None
+    scale = _clipped_mean(sums.everywhere)
+    if (count := _effective_count(sums.closest)) >= MIN_DIFFERENCES:
+        scale = min(scale, _clipped_mean(sums.closest) * (1 + _MARGIN / math.sqrt(count)))
+    variance = scale * sums.variances / sums.weights / weight_sum
+    return math.sqrt(variance) if 0 < variance < math.inf else None
 
 
 def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry) -> NoiseSums:
@@ -102,21 +89,49 @@ def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeom
     differences = np.abs(means[a] - 2 * means[b] + means[c])
     scales = _safe_divide(differences**2 / 2, inverses[a] + 4 * inverses[b] + inverses[c])
     steps = np.maximum(np.abs(cells[a] - cells[b]), np.abs(cells[b] - cells[c]))
-    close = _CLOSE / math.sqrt(width)  # an average has less noise to outweigh the sky's change
-    importance = np.minimum(np.minimum(shares[a], shares[b]), shares[c]) / (
-        1 + (steps / close) ** 4
-    )
+    steps *= math.sqrt(width)  # an average has less noise to outweigh the sky's change
+    factor = row_count / len(rows)
+    importance = factor * np.minimum(np.minimum(shares[a], shares[b]), shares[c])
     if channels < 3:
         importance *= (baselines[:-2] == baselines[2:])[:, None]
-    factor = row_count / len(rows)
-    importance *= factor
+    usable = (importance > 0) & (scales > 0) & np.isfinite(scales)  # rejected rows are all 0
+    scales, importance, steps = scales[usable], importance[usable], steps[usable]
     return NoiseSums(
-        float((importance * scales).sum()),
-        float(importance.sum()),
-        float((importance**2).sum()),
+        _histogram(scales, importance / (1 + (steps / _CLOSE) ** 4)),
+        _histogram(scales, importance / (1 + (steps / _CLOSEST) ** 4)),
         float(variances.sum()) * factor,
         float(imaging.sum()) * factor,
     )
+
+
+def _histogram(scales: Floats, importance: Floats) -> Scatter:
+    octaves = np.frexp(scales)[1]
+    lowest = int(octaves.min(initial=0))
+    counts, totals = (
+        np.bincount(octaves - lowest, each).tolist() for each in (importance, importance * scales)
+    )
+    filled = {lowest + k: (count, totals[k]) for k, count in enumerate(counts) if count}
+    return Scatter(filled, float(importance @ importance))
+
+
+def _effective_count(scatter: Scatter) -> float:
+    """Return how many differences of equal importance would tell as much as these."""
+    total = sum(importance for importance, _ in scatter.octaves.values())
+    return total * total / scatter.importance_squares if scatter.importance_squares else 0.0
+
+
+def _clipped_mean(scatter: Scatter) -> float:
+    """Return the mean of the estimates, without those that are too large to be noise.
+
+    It starts from those up to the median, and takes in each further octave that is near their mean.
+    """
+    half = sum(importance for importance, _ in scatter.octaves.values()) / 2
+    importance = total = 0.0
+    for octave, (more, added) in sorted(scatter.octaves.items()):
+        if importance > half and math.ldexp(0.5, octave) > _TOO_LARGE * total / importance:
+            break
+        importance, total = importance + more, total + added
+    return total / importance
 
 
 def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:

@@ -209,9 +209,7 @@ class Gridder(WorkerActor[_State]):
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
             logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)
             sizes_made = made.size, made.facet_bytes, made.subgrids, count
-            result = UnitGriddedReport(
-                *sizes_made, spent, made.report, logged, state.reader.take_counts()
-            )
+            result = UnitGriddedReport(*sizes_made, spent, logged, state.reader.take_counts())
             if logged:
                 state.logged[attempt] = number, result
             return state.keep_result(attempt, result)

@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
-from typing import Any
 
 from skyfacet.coordinator.fleet import WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
@@ -59,7 +58,6 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, context.clock.now())
         super().__init__(context, fenced, job, schedule)
         self._model = model
-        self._reports: dict[int, Any] = {}  # by unit
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
         self._holders: ChunkHolders | None = None
@@ -74,7 +72,6 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         super().adopt(job)
         for gridder in sorted(job.holdings.keys() & self._fleet.gridders):
             for id, (unit, result) in job.holdings[gridder].logged.items():
-                self._reports[unit] = result.report
                 self.schedule.adopt_logged_unit(id, unit, gridder, result)
 
     def tick(self) -> None:
@@ -105,7 +102,6 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             self._gridders_idle.clear()
             hosts = self.schedule.facets.by_host() if self._model else {}
             result = await self._call_gridder(attempt, Gridder.grid, hosts, attempt.unit)
-        self._reports[attempt.unit] = result.report
         self.schedule.counts.update(result.read)
         read = Counter(result.read)
         # A node whose cache is full must not displace one that does hold these chunks.
@@ -208,5 +204,4 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
     def _gather_results(self) -> PassResults:
         facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
         parts, tallies = zip(*facets, strict=True)
-        reports = [self._reports[unit] for unit in sorted(self._reports)]
-        return PassResults(self.job, self._store, list(parts), reports, tallies)
+        return PassResults(self.job, self._store, list(parts), [], tallies)

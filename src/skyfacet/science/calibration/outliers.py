@@ -17,6 +17,8 @@ _CHANNELS_FOR_MEDIAN = 128
 
 _NEAREST = 7  # rows in the uv plane, which a ridge of real sky would raise too
 
+_SAME_BASELINE = 1.0  # metres, which is less than any antenna's width
+
 _TOO_LARGE_FOR_GAINS = 2.5
 """A wrong gain can leave a row's residual at twice the model. Gains must be solved from such a row,
 although an image is better without it."""
@@ -35,6 +37,7 @@ def find_outliers(
     model: NDArray[np.complex64] | None,
     uvw: NDArray[np.float64],
     threshold: float,
+    times: NDArray[np.float64] | None = None,
 ) -> Outliers:
     """Find samples that stand out from their row, and rows that stand out from their neighbours.
 
@@ -44,30 +47,55 @@ def find_outliers(
         model: [row, channel], Jy. Without one, whole rows are not judged.
         uvw: [row, 3], metres.
         threshold: In medians of |residual| sqrt(weight).
+        times: [row], by which the redundant baselines of one dump are recognised.
     """
     sizes = np.abs(residuals) * np.sqrt(weights)
     stride = -(-sizes.shape[1] // _CHANNELS_FOR_MEDIAN)
     medians = _row_medians(sizes[:, ::stride], weights[:, ::stride] > 0)
     typical, high = np.full((2, len(sizes)), np.inf, np.float32)
-    order = np.flatnonzero(medians > 0)
-    if len(order):
-        order = order[np.argsort(np.hypot(*uvw[order, :2].T), kind="stable")]
+    weighted = np.flatnonzero(medians > 0)
+    places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
+    if len(weighted):
+        dumps = None if times is None else times[weighted]
+        groups, middles = _redundant_groups(places[weighted], dumps, medians[weighted])
+        voters = weighted[middles]
+        order = np.lexsort((voters, np.hypot(*places[voters].T)))
+        voters, ranks = voters[order], np.argsort(order)[groups]
         for levels, percentile in ((typical, 50), (high, 75)):
-            levels[order] = scipy.ndimage.percentile_filter(medians[order], percentile, _NEIGHBOURS)
+            near = scipy.ndimage.percentile_filter(medians[voters], percentile, _NEIGHBOURS)
+            levels[weighted] = near[ranks]
     samples = sizes > threshold * np.maximum(medians, typical)[:, None]
     rows = (medians > threshold * high) & (model is not None)
     if model is not None and len(suspects := np.flatnonzero(rows)):
-        places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
-        count = min(_NEAREST, len(order))
-        _, nearest = scipy.spatial.KDTree(places[order]).query(
+        count = min(_NEAREST, len(voters))
+        _, nearest = scipy.spatial.KDTree(places[voters]).query(
             places[suspects], range(1, count + 1)
         )
-        rows[suspects] = medians[suspects] > threshold * np.median(medians[order][nearest], axis=1)
+        rows[suspects] = medians[suspects] > threshold * np.median(medians[voters][nearest], axis=1)
         used = weights[suspects] > 0
         powers = (np.abs(model[suspects]) ** 2 * weights[suspects]).sum(axis=1) / used.sum(axis=1)
         too_large = rows[suspects] & (medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
         samples[suspects] |= used & too_large[:, None]
     return Outliers(samples, rows)
+
+
+def _redundant_groups(
+    places: NDArray[np.float64], times: NDArray[np.float64] | None, medians: NDArray[np.float32]
+) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    """Return the number of each row's group, and the row that has each group's middle median.
+
+    The redundant baselines of one dump make a group, which counts as one neighbour, or else they
+    would all vouch for a burst that they share. That takes enough other dumps to compare them with.
+    """
+    if times is None or len(np.unique(times)) < _NEAREST:
+        return np.arange(len(places)), np.arange(len(places))
+    u, v = np.round(places / _SAME_BASELINE).T
+    keys = np.array([np.where(v == 0, np.abs(u), u), v, times])
+    order = np.lexsort((medians, *keys))
+    begins = np.r_[True, np.diff(keys[:, order]).any(axis=0)]
+    groups, starts = np.empty_like(order), np.flatnonzero(begins)
+    groups[order] = np.cumsum(begins) - 1
+    return groups, order[starts + np.diff(starts, append=len(order)) // 2]
 
 
 def _row_medians(values: NDArray[np.float32], used: NDArray[np.bool_]) -> NDArray[np.float32]:

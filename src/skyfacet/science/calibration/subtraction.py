@@ -83,7 +83,8 @@ class Subtraction:
                 residuals[weights == 0] = 0
             found = None
             if outliers is not None:
-                found = find_outliers(residuals, weights, sky, block.sampling.uvw, self.outliers)
+                uvw, times = block.sampling.uvw, block.sampling.times
+                found = find_outliers(residuals, weights, sky, uvw, self.outliers, times)
                 outliers[rows], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))

@@ -1,0 +1,48 @@
+"""The sums from which a pass estimates its noise. `science.thermal_noise` makes and reads them."""
+
+from dataclasses import dataclass, field
+from typing import Self
+
+
+@dataclass(frozen=True)
+class Scatter:
+    """A histogram of estimates of one variance, each of which has an importance."""
+
+    octaves: dict[int, tuple[float, float]] = field(default_factory=dict)
+    """For the estimates from 2^(key - 1) up to 2^key: the sum of their importances, and the sum of
+    each times its importance."""
+    importance_squares: float = 0.0
+
+    def __add__(self, other: Self) -> "Scatter":
+        octaves = dict(self.octaves)
+        for octave, (importance, total) in other.octaves.items():
+            before = octaves.get(octave, (0.0, 0.0))
+            octaves[octave] = before[0] + importance, before[1] + total
+        return Scatter(octaves, self.importance_squares + other.importance_squares)
+
+
+@dataclass(frozen=True)
+class NoiseSums:
+    """Sums over chunks of residuals, with data weights w and imaging weights W.
+
+    They differ greatly across the uv plane, so every chunk must be counted exactly once.
+    """
+
+    everywhere: Scatter = field(default_factory=Scatter)
+    closest: Scatter = field(default_factory=Scatter)  # of samples that all but coincide in uv
+    variances: float = 0.0  # sum W^2 / w
+    weights: float = 0.0  # sum W
+    samples: int = 0
+    outliers: int = 0  # of those
+    visibilities: int = 0  # that the chunks count for in a tally
+
+    def __add__(self, other: Self) -> "NoiseSums":
+        return NoiseSums(
+            self.everywhere + other.everywhere,
+            self.closest + other.closest,
+            self.variances + other.variances,
+            self.weights + other.weights,
+            self.samples + other.samples,
+            self.outliers + other.outliers,
+            self.visibilities + other.visibilities,
+        )
