@@ -4,8 +4,12 @@ import ipaddress
 import math
 import os
 import socket
+import stat
+import sys
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 import psutil
@@ -16,6 +20,7 @@ LOOPBACK = "127.0.0.1"
 UNIT_LOG = "SKYFACET_UNIT_LOG"
 """The variable that names the folder for gridders' logs, or is `off`."""
 
+_LOOPBACK_AS_LISTED = f"{int.from_bytes(socket.inet_aton(LOOPBACK), sys.byteorder):08X}"
 _MIB = 2**20
 _CGROUPS = Path("/sys/fs/cgroup")
 _USABLE_SHARE = 0.8  # the rest is slack, for the system and its page cache
@@ -111,3 +116,42 @@ def _cgroup_limits(name: str, controller: str = "") -> Iterator[list[int]]:
                 yield [int(word) for word in words]
             except (OSError, ValueError):  # no such level here, or "max"
                 continue
+
+
+def require_own_folder(folder: Path) -> None:
+    """Refuse a folder that belongs to another user, or in which another user has put something."""
+    found = folder.stat()
+    if found.st_uid != os.geteuid() or found.st_mode & stat.S_ISVTX:
+        raise BadInputError(f"{folder} is not yours alone: use a new folder of your own.")
+    for entry in folder.iterdir():
+        with suppress(FileNotFoundError):
+            if entry.lstat().st_uid not in (os.geteuid(), 0):
+                raise BadInputError(f"{entry} is another user's: use a new folder of your own.")
+
+
+def make_private_folder(folder: Path) -> None:
+    """Create a folder, or take one of this user's own, and close it to all others."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    require_own_folder(folder)
+    if (mode := stat.S_IMODE(folder.stat().st_mode)) & 0o077:
+        folder.chmod(mode & ~0o077)
+        require_own_folder(folder)  # it was open until now
+
+
+class LocalSocket(NamedTuple):
+    """A TCP socket of this machine that some process holds."""
+
+    port: int
+    peer_port: int  # 0 if it listens
+    owner: int  # a user's id
+
+
+def loopback_sockets() -> Iterator[LocalSocket]:
+    """List the TCP sockets that are, or may be, one end of a connection on loopback."""
+    for table in ("tcp", "tcp6"):
+        with suppress(FileNotFoundError):
+            for line in Path("/proc/net", table).read_text().splitlines()[1:]:
+                _, near, far, _, _, _, _, owner, _, inode, *_ = line.split()
+                address, port = near.split(":")
+                if inode != "0" and address[-8:] in (_LOOPBACK_AS_LISTED, "00000000"):
+                    yield LocalSocket(int(port, 16), int(far.split(":")[1], 16), int(owner))

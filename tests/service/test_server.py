@@ -10,7 +10,7 @@ import pytest
 
 from skyfacet.client import Client
 from skyfacet.node.processes import python_module
-from skyfacet.node.settings import reserve_port
+from skyfacet.node.settings import reserve_private_port
 from skyfacet.state.backends import open_store
 from tests.support.clusters import signal_all, tree, wait_for
 from tests.support.metrics import samples
@@ -21,7 +21,7 @@ from tests.support.service import SMALL, TOKEN
 def api(tmp_path):
     """Its URL, and its three processes with the parent first."""
     open_store(tmp_path / "store")
-    with reserve_port("127.0.0.1") as holder:
+    with reserve_private_port("127.0.0.1") as holder:
         port = holder.getsockname()[1]
         places = f"--catalog=sqlite://{tmp_path}/catalog", f"--store={tmp_path}/store"
         command = python_module("skyfacet.service", *places, f"--port={port}", "--processes=3")

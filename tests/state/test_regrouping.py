@@ -1,5 +1,6 @@
 """Regrouping's units, one after another in this process."""
 
+import hashlib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import pairwise
@@ -20,6 +21,7 @@ from skyfacet.state.regrouping import Regrouper, SampleChecksum, require_same_sa
 from skyfacet.state.sources import whole_source
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.pushes import SHAPES, every_sample, pushed_chunks
+from tests.support.service import running_service
 
 SIMULATION = Simulation("cored", 3, antennas=60, channels=150, dumps=5, size=512)
 LOAD_BYTES = 2**21
@@ -210,3 +212,28 @@ def test_a_copy_takes_no_chunks_and_is_never_sealed_once_it_has_been_abandoned(t
     with pytest.raises(NotFoundError):
         bench.regroup()
     assert "copy" not in [each.name for each in bench.observations.all()]
+
+
+def test_a_copy_is_never_given_the_id_of_another_observation(tmp_path, monkeypatch):
+    bench = Bench(tmp_path, [noise_chunk(0)])
+    text = f'["run","copy","{bench.pushed.id}"]'.encode()
+    assert bench.copy.id == hashlib.sha256(text).hexdigest()[:32]  # which nobody can invert
+    monkeypatch.setattr("skyfacet.state.observations.copy_id", lambda *_: bench.pushed.id)
+    before = sorted(bench.store.keys(""))
+    with pytest.raises(ConflictError, match="taken"):
+        bench.observations.reserve_copy("forged", "bob", bench.pushed, "other")
+    assert sorted(bench.store.keys("")) == before
+
+
+def test_a_copy_stays_counted_for_as_long_as_its_run_may_write(tmp_path):
+    with running_service(tmp_path) as service:
+        service.add_node()
+        service.simulate()
+        client = service.client
+        run = client.regroup("obs", "copy").id
+        client.abandon_if_empty(client.observation("copy"))
+        assert client.observation("copy").state == "open"
+        with pytest.raises(ConflictError, match="cancel that run"):
+            client.abandon("copy")
+        client.cancel(run)
+        client.abandon("copy")

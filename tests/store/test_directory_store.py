@@ -124,3 +124,11 @@ def test_a_repeated_put_leaves_a_sound_object_alone_and_replaces_a_damaged_one(t
         path.write_bytes(damaged)
         store.put("a/b", b"data")
         assert store.get("a/b") == b"data"
+
+
+def test_a_new_store_syncs_the_folders_that_were_made_just_before_it(tmp_path, monkeypatch):
+    home, synced = tmp_path / "new" / "home", set()
+    home.mkdir(parents=True)
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    DirectoryStore(home / "store")
+    assert {path.stat().st_ino for path in (home, home.parent, tmp_path)} <= synced

@@ -91,10 +91,11 @@ def page() -> None:
     """Print a link that opens the web page as you. It holds your token, so keep it secret."""
     from urllib.parse import quote
 
-    from skyfacet.client.address import locator
+    from skyfacet.client import Client
 
-    address = locator(None, None, None)()
-    print(f"{address.urls[0]}/#token={quote(address.token, safe='')}")
+    with Client() as client:
+        answer = client.connection.request("GET", "/page-token")
+    print(f"{answer.url.join('/')}#token={quote(answer.json()['token'], safe='')}")
 
 
 def scrub(

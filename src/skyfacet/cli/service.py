@@ -17,6 +17,7 @@ from skyfacet.client import Address, Client
 from skyfacet.client.address import default_home
 from skyfacet.client.display import aside
 from skyfacet.errors import ConflictError
+from skyfacet.machine import make_private_folder
 from skyfacet.node.processes import in_use, lock_folder
 
 _TEMPORARY = "temporary"
@@ -83,7 +84,7 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
     from skyfacet.state.deletion import Deletion
     from skyfacet.state.identity import open_cluster_store
 
-    home.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_private_folder(home)
     catalog = open_catalog(f"sqlite://{home / 'catalog.sqlite'}")
     token = secrets.token_urlsafe()
     objects = open_cluster_store(str(home / "store"), catalog)

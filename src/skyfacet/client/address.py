@@ -7,12 +7,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
+from skyfacet.machine import require_own_folder
 
 
 @dataclass(frozen=True)
 class Address:
     urls: tuple[str, ...]  # of one node or more; the rest are learnt from them
     token: str = field(repr=False)
+    ours: bool = False  # the service runs as this user, on this machine
 
     def __call__(self) -> "Address":
         """Return this address, so that a fixed address can stand where a lookup function is
@@ -57,6 +59,7 @@ class LocalCluster:
 
     def __call__(self) -> Address:
         try:
+            require_own_folder(self.home)
             urls = json.loads((self.home / "cluster.json").read_text())["urls"]
             token = self.token or (self.home / "token").read_text().strip()
         except FileNotFoundError:
@@ -64,7 +67,7 @@ class LocalCluster:
                 f"No cluster is running in {self.home}: "
                 "start one with `skyfacet up`, or set SKYFACET_URL."
             ) from None
-        return Address(tuple(urls), token)
+        return Address(tuple(urls), token, ours=True)
 
 
 def locator(url: str | None, token: str | None, home: Path | None) -> Locator:

@@ -36,6 +36,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.address import Address, Locator
 from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
 from skyfacet.hedging import HedgedRequest
+from skyfacet.machine import loopback_sockets
 from skyfacet.store import Bytes, checksum
 
 CONNECT_SECONDS = 2.0
@@ -153,6 +154,7 @@ class Connection:
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                     **content,
+                    extensions={"trace": _refuse_strangers} if address.ours else None,
                 )
                 return _checked_response(
                     _without_control_characters(response), trusted=url in address.urls
@@ -302,6 +304,25 @@ def escape(name: str) -> str:
     if "/" in name or not name.strip("."):
         raise BadInputError(f"{name!r} cannot be a name: use letters and digits, and no slash.")
     return quote(name, errors="replace")
+
+
+def _refuse_strangers(event: str, details: dict[str, Any]) -> None:
+    """Close a new connection, before the token is sent, if another user holds its other end.
+
+    Anyone may listen on the port of a local cluster that has stopped.
+    """
+    if event != "connection.connect_tcp.complete":
+        return
+    stream = details["return_value"]
+    connection = stream.get_extra_info("socket")
+    try:
+        near, far = connection.getsockname()[1], connection.getpeername()[1]
+        ends = (each for each in loopback_sockets() if each.port == far)
+        if any(each.peer_port in (0, near) and each.owner != os.geteuid() for each in ends):
+            raise PermissionError(f"Another user listens on port {far}.")
+    except OSError as error:
+        stream.close()
+        raise httpx.ConnectError(str(error)) from error
 
 
 def _tls_context() -> ssl.SSLContext:

@@ -10,7 +10,9 @@ from concurrent.futures import Executor, Future, ProcessPoolExecutor, as_complet
 from concurrent.futures.process import BrokenProcessPool
 from contextlib import contextmanager
 from itertools import islice
+from multiprocessing import resource_tracker
 from multiprocessing.connection import Connection, wait
+from multiprocessing.context import SpawnContext, SpawnProcess
 from typing import TypeVar
 
 import psutil
@@ -23,6 +25,8 @@ R = TypeVar("R")
 Progress = Callable[[int, int], None]
 """A callback that is told how many pieces of a transfer are done, and how many there are."""
 
+_SAFE_PATH = "PYTHONSAFEPATH"
+_environment_lock = threading.Lock()
 _forking_allowed = threading.Event()
 
 
@@ -96,9 +100,41 @@ def in_pool(pool: Executor, work: Callable[[A], R], items: Iterable[A], width: i
 
 
 @contextmanager
+def _without_the_working_folder() -> Iterator[None]:
+    """Keep interpreters that are started in the block from importing from the working folder.
+
+    `multiprocessing` starts them with `python -c`, and takes no flags. The variable is not left
+    set, because the user's own scripts would inherit it.
+    """
+    with _environment_lock:
+        if os.environ.get(_SAFE_PATH):
+            yield
+            return
+        os.environ[_SAFE_PATH] = "1"
+        try:
+            yield
+        finally:
+            del os.environ[_SAFE_PATH]
+
+
+class _SafeSpawnProcess(SpawnProcess):
+    def start(self) -> None:
+        with _without_the_working_folder():
+            super().start()
+
+
+class _SafeSpawnContext(SpawnContext):
+    Process = _SafeSpawnProcess
+
+    def __init__(self) -> None:
+        with _without_the_working_folder():
+            resource_tracker.ensure_running()
+
+
+@contextmanager
 def process_pool(width: int) -> Iterator[Executor]:
     """Yield a pool of processes that end at once if the block fails, or if this process dies."""
-    context = multiprocessing.get_context("fork" if _may_fork() else "spawn")
+    context = multiprocessing.get_context("fork") if _may_fork() else _SafeSpawnContext()
     far_end, lifeline = context.Pipe(duplex=False)
     ends = far_end, lifeline
     with far_end, lifeline, ProcessPoolExecutor(width, context, _start_pool_process, ends) as pool:

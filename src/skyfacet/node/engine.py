@@ -28,6 +28,7 @@ from skyfacet.node.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.node.settings import (
     API_TOKEN,
     ENGINE_SECRET,
+    START_SECRET,
     NodeSettings,
     ray_auth_token,
     redis_password,
@@ -121,7 +122,7 @@ def ray_environment(host: str, keys: Keys | None) -> dict[str, str]:
     inherited = {
         name: value
         for name, value in os.environ.items()
-        if not name.startswith("RAY_") and name not in (API_TOKEN, ENGINE_SECRET)
+        if not name.startswith("RAY_") and name not in (API_TOKEN, ENGINE_SECRET, START_SECRET)
     }
     return {
         **inherited,

@@ -55,7 +55,15 @@ from skyfacet.node.processes import (
     lock_folder,
     python_module,
 )
-from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET, NodeSettings, Ports, reserve_port
+from skyfacet.node.settings import (
+    API_TOKEN,
+    ENGINE_SECRET,
+    START_SECRET,
+    NodeSettings,
+    Ports,
+    reserve_port,
+    reserve_private_port,
+)
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
@@ -72,6 +80,7 @@ _START_SECONDS = 180.0
 _WARM_SECONDS = 10.0
 _STOP_SECONDS = 4.0
 _TRIM_SECONDS = 30.0
+_PORT_TRIES = 8
 
 
 @dataclass(frozen=True)
@@ -161,6 +170,7 @@ class _Supervisors:
         environment = os.environ | ONE_BLAS_THREAD
         environment[API_TOKEN] = _secret(home / "token")
         environment[ENGINE_SECRET] = _secret(home / "engine-secret")
+        environment[START_SECRET] = secrets.token_urlsafe(32)
         self.managed_processes = [
             ManagedProcess(node.name, home / "logs", environment) for node in nodes
         ]
@@ -245,19 +255,23 @@ def _divide_machine_among_nodes(
     Their ports stay reserved as long as the stack.
     """
 
-    def reserve(port: int = 0) -> int:
-        return stack.enter_context(reserve_port(LOOPBACK, port)).getsockname()[1]
+    def reserve() -> int:
+        return stack.enter_context(reserve_port(LOOPBACK)).getsockname()[1]
+
+    def reserve_for_api(port: int) -> int:
+        return stack.enter_context(reserve_private_port(LOOPBACK, port)).getsockname()[1]
 
     def reserve_again(port: int) -> int:
-        try:
-            return reserve(port)
-        except BadInputError:
-            return reserve()
+        for _ in range(_PORT_TRIES):  # even a port that was free a moment ago may be taken
+            with suppress(BadInputError):
+                return reserve_for_api(port)
+            port = 0
+        return reserve_for_api(0)
 
     store = settings.store or str(home / "store")
     runs = Runs(catalog, open_cluster_store(store, catalog))  # a bad URL is refused here
     cores, gridder_memory, facet_memory = _choose_node_resources(settings, runs)
-    api_ports = [reserve(settings.port)] if settings.port else []
+    api_ports = [reserve_for_api(settings.port)] if settings.port else []
     earlier = _earlier_ports(home / "ports.json")
     for index in range(len(api_ports), settings.nodes):
         port = earlier[index] if index < len(earlier) else 0
@@ -276,6 +290,7 @@ def _divide_machine_among_nodes(
             gridder_memory=gridder_memory,
             facet_memory=facet_memory,
             tls=settings.tls,
+            api_port_is_reserved=True,
         )
         for index, api_port in enumerate(api_ports)
     ]

@@ -22,6 +22,7 @@ from typing import TextIO
 import psutil
 
 from skyfacet.errors import ConflictError
+from skyfacet.machine import make_private_folder
 from skyfacet.node.health_checks import HealthCheck
 from skyfacet.node.tether import command_that_dies_with_parent
 
@@ -208,8 +209,11 @@ def adopt_and_kill_descendants() -> Iterator[threading.Event]:
 
 @contextmanager
 def lock_folder(folder: Path, refusal: str) -> Iterator[None]:
-    """Lock a folder until the block or the process ends, or raise `ConflictError(refusal)`."""
-    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    """Close a folder to other users, and lock it until the block or the process ends.
+
+    If it is locked already, this raises `ConflictError(refusal)`.
+    """
+    make_private_folder(folder)
     with (folder / "lock").open("a") as lock:
         deadline = time.monotonic() + 1.0  # the holder may be dying, or only looking
         while not _try_lock(lock, fcntl.LOCK_EX):

@@ -13,6 +13,7 @@ from skyfacet.node.tls import Tls, client_hello
 
 API_TOKEN = "SKYFACET_TOKEN"
 ENGINE_SECRET = "SKYFACET_ENGINE_SECRET"
+START_SECRET = "SKYFACET_START_SECRET"
 REDIS_SERVER = "SKYFACET_REDIS_SERVER"
 ENGINE_TLS = "SKYFACET_ENGINE_TLS"
 
@@ -64,6 +65,7 @@ class NodeSettings:
     facet_memory: int
     may_lead: bool = True
     tls: Tls | None = None
+    api_port_is_reserved: bool = False  # by whoever started the node
 
     def __post_init__(self) -> None:
         if not _NAME.fullmatch(self.name):
@@ -128,8 +130,22 @@ def reserve_port(host: str, port: int = 0) -> socket.socket:
     While it is open the kernel gives its port to nobody who asks for any port, yet a server that
     asks for it by number can come and go.
     """
+    return _bind(host, port, socket.SO_REUSEADDR)
+
+
+def reserve_private_port(host: str, port: int = 0) -> socket.socket:
+    """Reserve a port on which no other user can listen, even while its server is down.
+
+    Its server must set SO_REUSEPORT, by which the kernel lets only one user's sockets share a port.
+    """
+    with reserve_port(host, port) as probe:  # which fails even if the port's holder is this user
+        port = probe.getsockname()[1]
+    return _bind(host, port, socket.SO_REUSEPORT)
+
+
+def _bind(host: str, port: int, sharing: int) -> socket.socket:
     holder = socket.socket()
-    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.setsockopt(socket.SOL_SOCKET, sharing, 1)
     try:
         holder.bind((host, port))
     except OSError as error:

@@ -13,7 +13,7 @@ import shutil
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from threading import Event
@@ -42,6 +42,7 @@ from skyfacet.node.settings import (
     NodeSettings,
     ray_certificate_authority,
     reserve_port,
+    reserve_private_port,
 )
 from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
@@ -297,13 +298,15 @@ def run_node(settings: NodeSettings) -> None:
     ports = settings.ports
     if settings.may_lead and not redis_server():
         log.warning("There is no redis-server, so a new leader will restart every worker")
-    for port in filter(None, (settings.api_port, ports.head, ports.raylet, ports.redis)):
+    for port in filter(None, (ports.head, ports.raylet, ports.redis)):
         reserve_port(settings.host, port).close()
+    api_port = None if settings.api_port_is_reserved else settings.api_port
+    reservation = reserve_private_port(settings.host, api_port) if api_port else nullcontext()
     catalog = open_catalog(settings.catalog)
     store = open_cluster_store(settings.store, catalog)
     if not os.environ.get(ENGINE_SECRET):
         log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)
-    with adopt_and_kill_descendants() as stopping:
+    with reservation, adopt_and_kill_descendants() as stopping:
         while not stopping.is_set():
             membership = Membership(settings, catalog, store)
             with _locked_scratch_folders(Path(settings.scratch)) as folders, membership:
@@ -340,7 +343,6 @@ def _locked_scratch_folders(scratch: Path) -> Iterator[engine.RayFolders]:
     """
     scratch = scratch.absolute()
     with lock_folder(scratch, f"Another node is using {scratch}: give this one its own folder."):
-        scratch.chmod(0o700)  # Ray opens the folders that it uses, with its sockets, to everyone
         run = scratch / "run"
         shutil.rmtree(run, ignore_errors=True)
         run.mkdir(mode=0o700)

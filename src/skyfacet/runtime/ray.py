@@ -10,6 +10,7 @@ import inspect
 import pickle
 from collections.abc import Iterable
 from concurrent.futures import Future
+from contextlib import chdir
 from functools import cache, partial
 from typing import Any
 
@@ -55,9 +56,10 @@ class RayRuntime:
     @staticmethod
     def attach(head: str, host: str, folder: str) -> None:
         """Attach this process to the head at `head`, by the raylet with this host and folder."""
-        ray.init(
-            head, namespace=NAMESPACE, log_to_driver=False, _node_ip_address=host, _temp_dir=folder
-        )
+        place: dict[str, Any] = {"_node_ip_address": host, "_temp_dir": folder}
+        # Ray has the workers of every machine import from the folder in which this is called.
+        with chdir("/"):
+            ray.init(head, namespace=NAMESPACE, log_to_driver=False, **place)
 
     def nodes(self) -> dict[str, str]:
         alive = (each for each in ray.nodes() if each["Alive"])

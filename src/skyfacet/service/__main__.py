@@ -36,7 +36,8 @@ def main() -> None:
         catalog = open_catalog(arguments.catalog)
         store = open_cluster_store(arguments.store, catalog, local_writes=True)
         limits = Limits().shared_by(arguments.processes)
-        return create_app(catalog, store, token, limits, (arguments.catalog, arguments.store))
+        urls = arguments.catalog, arguments.store
+        return create_app(catalog, store, token, limits, urls, os.getenv("SKYFACET_START_SECRET"))
 
     tls = arguments.certificate, arguments.key
     serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes, *tls)

@@ -69,7 +69,8 @@ def _submit_regrouping(
     try:
         return context.runs.submit(submission)
     except (BadInputError, ConflictError):  # after any other error, it may yet be queued
-        observations.abandon(new.name, copy_id(run.id, new.name, run.observation))
+        with suppress(ConflictError):  # a repeat of the request has queued it after all
+            observations.abandon(new.name, copy_id(run.id, new.name, run.observation))
         raise
 
 

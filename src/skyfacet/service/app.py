@@ -66,10 +66,12 @@ def create_app(
     token: str,
     limits: Limits | None = None,
     urls: BackendUrls | None = None,
+    start_secret: str | None = None,
 ) -> FastAPI:
     """Build the HTTP API's application.
 
-    Give the backends' `urls` too, so that it plans in processes that it can kill.
+    Give the backends' `urls` too, so that it plans in processes that it can kill. With a
+    `start_secret`, browsers stay signed in only for as long as it is the same.
     """
     limits = limits or Limits()
     app = FastAPI(
@@ -90,7 +92,8 @@ def create_app(
     for router in (page.router, maps.router, viewer.router, extents.router, fences.router):
         app.include_router(router)
     answer_errors_with_problems(app)
-    app.add_middleware(Gatekeeper, callers=Authenticator(Users(catalog), token), limits=limits)
+    app.state.callers = Authenticator(Users(catalog), token, start_secret)
+    app.add_middleware(Gatekeeper, callers=app.state.callers, limits=limits)
     app.state.traffic = RequestCounters()
     app.add_middleware(RequestMeter, traffic=app.state.traffic)
     _document_token(app)

@@ -10,6 +10,7 @@ from fastapi import Depends, Request
 
 from skyfacet.catalog import ABSENT
 from skyfacet.errors import UnauthorisedError
+from skyfacet.service.page_tokens import PageTokens
 from skyfacet.state.users import CLUSTER, Credential, User, Users, name_in
 
 TRUST_SECONDS = 2.0
@@ -22,7 +23,8 @@ _LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share 
 class Authenticator:
     """A cache that maps a request's token to its user. It is used only from the event loop."""
 
-    def __init__(self, users: Users, cluster_token: str) -> None:
+    def __init__(self, users: Users, cluster_token: str, start_secret: str | None = None) -> None:
+        self.page_tokens = PageTokens(start_secret or cluster_token)
         self._users = users
         self._cluster_token = cluster_token.encode()
         self._known: dict[str, tuple[User, int, float]] = {}  # its version, and when it was read
@@ -33,6 +35,7 @@ class Authenticator:
     async def identify(self, authorization: str, afresh: bool) -> Credential:
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() == "bearer":
+            token = self.page_tokens.open(token)
             if hmac.compare_digest(token.encode("latin-1"), self._cluster_token):
                 return Credential(CLUSTER, token, ABSENT)
             if (name := name_in(token)) and (found := await self._credential(name, token, afresh)):

@@ -42,7 +42,8 @@ def _make_server(
 
 
 def _listen(host: str, port: int) -> socket.socket:
-    return socket.create_server((host, port), backlog=MAX_CONNECTIONS)
+    """Listen on any free port, or on one that a process of this user may have reserved."""
+    return socket.create_server((host, port), backlog=MAX_CONNECTIONS, reuse_port=bool(port))
 
 
 def serve_in_processes(

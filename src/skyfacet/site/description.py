@@ -18,6 +18,7 @@ import msgspec
 
 from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import BadInputError
+from skyfacet.node.processes import python_module
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import secrets_file
 from skyfacet.site.ceph_site import CephSite
@@ -173,7 +174,7 @@ class Server:
         if self.process and self.process.poll() is None:
             return
         print(f"Starting {self.role}", file=sys.stderr)
-        command = [sys.executable, "-m", *map(str, self.launcher), *options]
+        command = python_module(*map(str, self.launcher), *options)
         self.process = subprocess.Popen(command_that_dies_with_parent(command))
 
     def stop(self) -> None:

@@ -19,7 +19,7 @@ from skyfacet.errors import ConflictError, NotFoundError, UnreadableError
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
-from skyfacet.state.observations import Observations, copy_id
+from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, Run, decode
 from skyfacet.state.runs import ACTIVE, Runs, folder, folders_of, use_key
 from skyfacet.state.users import User
@@ -95,8 +95,7 @@ class Deletion:
     def _discard_unfinished_copy(self, run: Run) -> None:
         """Abandon the observation that an ended regrouping was making, unless it is sealed."""
         if run.kind == "regroup" and run.state not in ACTIVE:
-            name = run.provenance.settings["name"]
-            id = copy_id(run.id, name, run.observation)
+            name, id = (run.step.operation[each] for each in ("copy_name", "copy_id"))
             with suppress(ConflictError, NotFoundError):
                 Observations(self._catalog, self._store).abandon(name, id)
             self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since

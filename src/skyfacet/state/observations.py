@@ -9,6 +9,7 @@ page then moves to the store, and one commit names it and closes it to further r
 holds a few pages' rows for each sender, however many chunks there are.
 """
 
+import hashlib
 import re
 import threading
 import time
@@ -70,8 +71,11 @@ def copy_bytes(source: Observation) -> int:
 
 
 def copy_id(run: str, name: str, source: Observation) -> str:
-    """Give the id of the observation that a run makes by regrouping. A run's id is never reused."""
-    return checksum(encode([run, name, source.id]))
+    """Give the id of the observation that a run makes by regrouping. A run's id is never reused.
+
+    The id names a folder of the store, and a user chooses the text, so the hash is cryptographic.
+    """
+    return hashlib.sha256(encode([run, name, source.id])).hexdigest()[:32]
 
 
 def streamed_observation(name: str, owner: str, recipe: SimulationSpec) -> Observation:
@@ -218,6 +222,8 @@ class Observations:
         fingerprint, recipe = f"regrouped-{id}", source.recipe
         wanted = Observation(name, id, owner, source.pointing, fingerprint, recipe=recipe)
         if self._catalog.get(_key(name)) is None:
+            if any(each.id == id and each.name != name for each in self.all()):
+                raise ConflictError(f"The id of {name} is taken: submit the run under a new id.")
             with suppress(ConflictError):  # the source has no contents
                 contents = encode(whole_source(self._store, source).contents)
                 stored = write(self._store, f"{folder(id)}contents", contents)
@@ -393,6 +399,11 @@ class Observations:
                 raise ConflictError(
                     f"{name} is no longer being ingested, so it cannot be abandoned."
                 )
+            # The run's scratch counts against a quota only through its copy.
+            if observation.made_by and self._catalog.get(f"queue/{observation.made_by}"):
+                raise ConflictError(
+                    f"Run {observation.made_by} is making {name}: cancel that run instead."
+                )
             observation_id = observation.id
             trash = {
                 _deleted_key(observation.id): b"",
@@ -406,7 +417,9 @@ class Observations:
         """Free the name of an ingest that has accepted no chunk. Any other is left as it is."""
         observation, version = self.versioned(name, observation_id, by)
         expect = {_key(name): version, _latest_key(observation.id): ABSENT}
-        if observation.state == "sealed" or self._catalog.commit(expect, {}, [_key(name)]) is None:
+        if observation.state == "sealed" or observation.made_by:  # a run names its chunks last
+            return
+        if self._catalog.commit(expect, {}, [_key(name)]) is None:
             return
         if observation.contents:
             self._store.delete(observation.contents.key)

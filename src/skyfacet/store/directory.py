@@ -134,10 +134,11 @@ class DirectoryStore:
 
     def _create(self) -> None:
         with self._unavailable_on_failure():
-            missing = [path for path in self._incoming.parents if not path.exists()]
             self._incoming.mkdir(parents=True, exist_ok=True)
-            for folder in (self._incoming, *missing):
-                _sync_folder(folder.parent)
+            incoming = self._incoming.resolve()
+            for folder in {*self._incoming.parents, *incoming.parents}:  # any may be new
+                if os.access(folder, os.R_OK | os.W_OK) and _same_disk(folder, incoming):
+                    _sync_folder(folder)
 
     def _make_folder(self, folder: Path) -> None:
         """Create a folder and its parents durably.
@@ -220,6 +221,10 @@ def _write_with_direct_io(descriptor: int, data: memoryview) -> memoryview:
         return data
     finally:
         fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+
+
+def _same_disk(one: Path, other: Path) -> bool:
+    return one.stat().st_dev == other.stat().st_dev
 
 
 def _sync_folder(folder: Path) -> None:

@@ -5,12 +5,16 @@ and fills its part of a draft column, which becomes MODEL_DATA only when it is w
 """
 
 import math
+import os
 import pickle
 import re
+import tempfile
+import weakref
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,6 +38,7 @@ SLAB_SAMPLES = 2**24
 """The most samples that are sorted at once, at 9 bytes each, or wait to be written, at 8."""
 
 _SLAB_ROWS = 2**20
+_SCRATCH_FILES = 64
 _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
@@ -104,7 +109,11 @@ def write_model_column(
 
 
 class RowSorter:
-    """Scratch files through which predicted chunks are sorted back into ranges of whole rows."""
+    """Scratch files through which predicted chunks are sorted back into ranges of whole rows.
+
+    The files have no names, since others may be able to write to their folder. Each serves some
+    neighbouring ranges, and its room is freed once the last of them has been taken.
+    """
 
     def __init__(self, main: Table, folder: Path, channels: int) -> None:
         self.spans = segments(main, min(_SLAB_ROWS, max(1, SLAB_SAMPLES // channels)))
@@ -112,6 +121,10 @@ class RowSorter:
         self._folder = folder
         self._waiting: defaultdict[int, list[Predicted]] = defaultdict(list)  # by first row
         self._samples = 0
+        self._rows_per_file = -(-main.nrows() // _SCRATCH_FILES)
+        self._files: dict[int, BinaryIO] = {}
+        self._stored: defaultdict[int, list[int]] = defaultdict(list)  # offsets, by first row
+        weakref.finalize(self, _close_all, self._files)
 
     def add(self, sampling: Sampling, visibilities: NDArray[np.complex64]) -> None:
         starts = self._starts[np.searchsorted(self._starts, sampling.rows, side="right") - 1]
@@ -127,21 +140,31 @@ class RowSorter:
             self._flush_to_scratch()
 
     def take(self, span: range) -> Iterator[Predicted]:
-        path = self._folder / str(span.start)
-        path.touch()
-        with path.open("rb") as file:
-            while file.peek(1):
-                yield pickle.load(file)
-        path.unlink()
+        number = span.start // self._rows_per_file
+        for offset in self._stored.pop(span.start, ()):
+            self._files[number].seek(offset)
+            yield from pickle.load(self._files[number])
+        for spent in self._files.keys() - {start // self._rows_per_file for start in self._stored}:
+            self._files.pop(spent).close()
         yield from self._waiting.pop(span.start, ())
 
     def _flush_to_scratch(self) -> None:
         for start, parts in self._waiting.items():
-            with (self._folder / str(start)).open("ab") as file:
-                for part in parts:
-                    pickle.dump(part, file, pickle.HIGHEST_PROTOCOL)
+            number = start // self._rows_per_file
+            if number not in self._files:
+                self._files[number] = tempfile.TemporaryFile(dir=self._folder)  # noqa: SIM115
+            file = self._files[number]
+            self._stored[start].append(file.seek(0, os.SEEK_END))
+            pickle.dump(parts, file, pickle.HIGHEST_PROTOCOL)
+            file.flush()
         self._waiting.clear()
         self._samples = 0
+
+
+def _close_all(files: dict[int, BinaryIO]) -> None:
+    for file in files.values():
+        with suppress(OSError):  # what a full disk did not take is no longer wanted
+            file.close()
 
 
 class TargetMeasurementSet:

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from functools import partial
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Request
 
 from skyfacet.api.schemas import Identifier
 from skyfacet.api.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
@@ -17,6 +17,13 @@ router = APIRouter(tags=["users"])
 @router.get("/whoami")
 async def get_caller(caller: Caller) -> UserInfo:
     return UserInfo.model_validate(caller)
+
+
+@router.get("/page-token")
+async def get_page_token(request: Request) -> dict[str, str]:
+    """Get the caller's token in the form that a browser keeps, which ends with `skyfacet up`."""
+    token = request.headers["authorization"].partition(" ")[2]
+    return {"token": request.app.state.callers.page_tokens.seal(token)}
 
 
 @router.get("/users")

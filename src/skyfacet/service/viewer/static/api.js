@@ -3,9 +3,25 @@
 const TOKEN = "skyfacet-token";
 const BEING_MADE = 202;
 
-export const token = () => localStorage.getItem(TOKEN);
-export const signIn = (text) => localStorage.setItem(TOKEN, text.trim());
-export const signOut = () => localStorage.removeItem(TOKEN);
+let given = null; // what the user gave, which is never stored
+
+export const token = () => given ?? localStorage.getItem(TOKEN);
+
+export function signIn(text) {
+  given = text.trim();
+}
+
+export function signOut() {
+  given = null;
+  localStorage.removeItem(TOKEN);
+}
+
+/** Exchanges the token for one that is worthless to whoever has this port after the cluster. */
+export async function staySignedIn(signal) {
+  const kept = token().startsWith("page:") ? token() : (await get("page-token", signal)).token;
+  localStorage.setItem(TOKEN, kept);
+  given = null;
+}
 
 export class Refusal extends Error {
   constructor(message, status) {

@@ -1,6 +1,6 @@
 // Signing in, and choosing the view from the address: #/, #/runs/ID or #/runs/ID/PRODUCT.
 
-import { Refusal, get, poll, post, signIn, signOut, token } from "./api.js";
+import { Refusal, get, poll, post, signIn, signOut, staySignedIn, token } from "./api.js";
 import { h, template, update } from "./dom.js";
 import { download } from "./downloads.js";
 import { showOverview } from "./overview.js";
@@ -23,7 +23,7 @@ function report(error) {
   if (error?.status === 401) {
     signOut();
     route();
-    trouble.textContent = "That token is wrong, or has been revoked.";
+    trouble.textContent = "That token is wrong, or has been revoked. After a restart, sign in again.";
   } else {
     trouble.textContent = error?.message ?? "";
   }
@@ -68,6 +68,7 @@ function route() {
 }
 
 async function show(signal, id, product) {
+  await staySignedIn(signal);
   const user = await get("whoami", signal);
   const repeat = (seconds, step) => poll(step, seconds, signal, report);
   const frame = { main, signal, report, repeat, user };
