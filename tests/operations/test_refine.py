@@ -9,9 +9,11 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
+from skyfacet.killable import StoppedError
 from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
 from skyfacet.science.calibration import Calibration, Refinement, SkyCircle, antenna_sums
 from skyfacet.state.records import SimulationSpec
+from skyfacet.workers.facet import WorkerFacet
 from tests.support.inline import WHOLE, InlineCluster
 
 SMALL = {"antennas": 24, "dumps": 8, "channels": 48, "size": 128, "extended": 0, "bandwidth": 0.5}
@@ -289,3 +291,10 @@ def test_a_direction_whose_source_is_gone_is_dropped() -> None:
     gains = refined(cluster, *[CHAIN] * 7, gains=gains)
     assert [each.name for each in cluster.gains(gains).directions] == ["outside-1", "source-1"]
     assert residual_over_noise(cluster, gains) < 1.2
+
+
+def test_no_fit_is_begun_for_a_run_that_has_ended(monkeypatch):
+    monkeypatch.setattr(WorkerFacet, "wanted", lambda _: False)
+    monkeypatch.setattr(refine, "refine_fast_terms", None)
+    with pytest.raises(StoppedError):
+        refined(cluster_of(), CHAIN)

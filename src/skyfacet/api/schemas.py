@@ -1,9 +1,11 @@
 """The bodies of the HTTP API's requests and responses, shared by the service and its client."""
 
+import re
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from typing import Annotated, Any, Literal, Self
 
-from pydantic import BaseModel, ConfigDict, Field, model_validator
+from pydantic import BaseModel, ConfigDict, Field, GetCoreSchemaHandler, model_validator
 
 from skyfacet import errors
 from skyfacet.data.contents import Contents
@@ -46,6 +48,11 @@ CHECKPOINT_SECONDS = 300.0
 
 MAX_PORTIONS = 256
 """The most observations times sub-bands in one run, since every commit writes their list."""
+
+_CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
+"""A character that moves a terminal's cursor or reverses text."""
+
+_DEEPEST = 16  # levels of a request's body
 
 Identifier = Annotated[str, Field(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$")]
 Index = Annotated[int, Field(ge=0, lt=2**31)]
@@ -114,6 +121,45 @@ class RequestBody(BaseModel):
     """
 
     model_config = ConfigDict(extra="forbid", allow_inf_nan=False, frozen=True, str_max_length=4096)
+
+    @classmethod
+    def __get_pydantic_core_schema__(cls, source: Any, handler: GetCoreSchemaHandler) -> Any:
+        """Stop at a list's first fault, since describing millions of them takes gigabytes."""
+        seen = set[int]()
+
+        def visit(part: Any) -> None:
+            if not isinstance(part, dict | list | tuple) or id(part) in seen:
+                return
+            seen.add(id(part))
+            if isinstance(part, dict):
+                if part.get("type") in ("list", "tuple", "dict"):
+                    part["fail_fast"] = True
+                elif part.get("type") == "definition-ref":
+                    with suppress(LookupError):  # a model's own is not yet defined
+                        visit(handler.resolve_ref_schema(part))
+            for each in part.values() if isinstance(part, dict) else part:
+                visit(each)
+
+        visit(schema := handler(source))
+        return schema
+
+    @model_validator(mode="before")
+    @classmethod
+    def _clean_text(cls, given: Any) -> Any:
+        return _without_control_characters(given)
+
+
+def _without_control_characters(given: Any, depth: int = 0) -> Any:
+    """Replace by spaces, in all the text of some JSON, what could harm another user's terminal."""
+    if isinstance(given, str):
+        return _CONTROL.sub(" ", given)
+    if depth > _DEEPEST:  # which validation will refuse
+        return given
+    if isinstance(given, dict):
+        return {key: _without_control_characters(each, depth + 1) for key, each in given.items()}
+    if isinstance(given, list) and given and not isinstance(given[0], int | float):
+        return [_without_control_characters(each, depth + 1) for each in given]
+    return given
 
 
 class ResponseBody(BaseModel):

@@ -11,6 +11,9 @@ MAX_ANTENNAS = 2**16
 MAX_DUMPS = 2**17
 """The most distinct times that an observation lists. Unevenly averaged data may have one a row."""
 
+LOWEST_FREQUENCY, HIGHEST_FREQUENCY = 1e-3, 1e18
+"""The limits of a channel's frequency, in Hz. Far beyond them, powers of their ratios overflow."""
+
 
 @dataclass(frozen=True)
 class Window:
@@ -21,11 +24,11 @@ class Window:
     widths: tuple[float, ...]
 
     def __post_init__(self) -> None:
-        sound = all(0 < each < math.inf for each in self.frequencies)
+        sound = all(LOWEST_FREQUENCY <= each <= HIGHEST_FREQUENCY for each in self.frequencies)
         if not (self.frequencies and sound and 0 <= self.number < 2**31):
             raise BadInputError(
                 f"Spectral window {self.number} needs a number of 0 or more, and frequencies "
-                "that are finite and positive: repair it."
+                "that are finite, positive and in hertz: repair it."
             )
         sound = all(0 <= each < math.inf for each in self.widths)
         if not (sound and len(self.widths) == len(self.frequencies)):

@@ -7,7 +7,8 @@ also fits the bright patches of its own part of the model. See docs/calibration.
 """
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -18,6 +19,7 @@ from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
+from skyfacet.killable import StoppedError
 from skyfacet.operations.base import Facet, Job, Visibilities
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
@@ -292,10 +294,18 @@ class _FacetSums:
         shard = _RefinedShard(tiles, statistics, *self._patches())
         if not self._is_last:
             return shard
-        with ONE_FIT:
+        with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(), self._outside_sources()
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         return shard._replace(bandpasses=tuple(written), outside=sources)
+
+    @contextmanager
+    def _turn_to_fit(self) -> Iterator[None]:
+        """Wait for the worker's other fits, and give up if the run has ended meanwhile."""
+        with ONE_FIT:
+            if not self._facet.wanted():
+                raise StoppedError
+            yield
 
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
         table, first = self._table, block.start - self._blocks[0].start
@@ -305,7 +315,7 @@ class _FacetSums:
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         step = self._refinement.settings.step
-        with ONE_FIT:
+        with self._turn_to_fit():
             return refine_fast_terms(sums, old, table.band, inside, *freedoms, step)
 
     def _bandpasses(self) -> list[NDArray[np.complex64]]:

@@ -68,6 +68,8 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
 
 
 def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Faceting:
+    if facets > MAX_FACETS_PER_AXIS**2:
+        raise BadInputError(f"Use at most {MAX_FACETS_PER_AXIS**2} facets, not {facets}.")
     side = math.isqrt(max(facets, 1))
     faceting = _cut_into_facets(image, side, accuracy) if side**2 == facets else None
     if faceting is None:

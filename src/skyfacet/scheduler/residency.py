@@ -18,6 +18,7 @@ class FacetLocations:
         """The facets that are not serving and not finished: unplaced, loading, or about to be
         moved."""
         self.current: dict[int, FacetIncarnation] = {}
+        self._on: dict[Worker, dict[int, FacetIncarnation]] = {}  # the same, by host
         self.most_on_one_host = 0
         """The most facets that any worker has held at once, which grows when facets move."""
         self._numbers = count()
@@ -28,7 +29,8 @@ class FacetLocations:
     def adopt(self, incarnation: FacetIncarnation) -> None:
         self.homeless.remove(incarnation.facet)
         self.current[incarnation.facet] = incarnation
-        self.most_on_one_host = max(self.most_on_one_host, self.counts()[incarnation.host])
+        self._on.setdefault(incarnation.host, {})[incarnation.facet] = incarnation
+        self.most_on_one_host = max(self.most_on_one_host, self.count_on(incarnation.host))
 
     def place(self, facet: int, host: Worker) -> FacetIncarnation:
         self.adopt(FacetIncarnation(facet, next(self._numbers), host))
@@ -41,12 +43,12 @@ class FacetLocations:
         return self.is_current(incarnation) and incarnation.facet not in self.away
 
     def lose(self, facet: int) -> None:
-        del self.current[facet]
+        self._remove(facet)
         self.homeless.add(facet)
         self.away.add(facet)
 
     def finish(self, facet: int) -> None:
-        del self.current[facet]
+        self._remove(facet)
         self.away.discard(facet)
 
     def by_host(self) -> dict[Worker, list[FacetIncarnation]]:
@@ -56,7 +58,17 @@ class FacetLocations:
         return hosts
 
     def on(self, host: Worker) -> list[FacetIncarnation]:
-        return self.by_host().get(host, [])
+        held = self._on.get(host, {})
+        return [held[facet] for facet in sorted(held)]
+
+    def count_on(self, host: Worker) -> int:
+        return len(self._on.get(host, ()))
 
     def counts(self) -> Counter[Worker]:
         return Counter(incarnation.host for incarnation in self.current.values())
+
+    def _remove(self, facet: int) -> None:
+        host = self.current.pop(facet).host
+        del self._on[host][facet]
+        if not self._on[host]:
+            del self._on[host]

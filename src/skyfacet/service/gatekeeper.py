@@ -24,6 +24,7 @@ from skyfacet.state.users import CLUSTER
 
 LARGEST_JSON = MIB // 4
 LARGEST_OPENING = 8 * MIB  # it lists an observation's channels and times
+MAX_JSON_MEMBERS = 2**17  # objects, arrays and fields: enough for 20,000 windows or files
 
 REQUEST_SHARES = 8
 """All users together may have this many times one user's requests under way."""
@@ -64,6 +65,8 @@ class Gatekeeper:
         has_left = state.get("has_left", disconnected.is_set)
         SENDER.set(Sender(scope["credential"], has_left) if user else None)
         REQUESTER.set(Requester(user.name if user else "", disconnected))
+        if not _is_upload(scope):
+            receive = _receive_few_members(receive)
         if user is CLUSTER or _is_upload(scope):  # uploads have a budget of their own
             return await self._app(scope, receive, send)
         # With a thread for every request that is let in, none waits for another user's.
@@ -141,6 +144,21 @@ class Gatekeeper:
             await send_in_time({**message, "body": bytes(body[last:])} if body else message)
 
         return paced
+
+
+def _receive_few_members(receive: Receive) -> Receive:
+    """Wrap ASGI's `receive`, to refuse JSON that would be slow and large once it is parsed."""
+    members = 0
+
+    async def counted() -> Message:
+        nonlocal members
+        message = await receive()
+        members += sum(map(message.get("body", b"").count, b"{[:"))
+        if members > MAX_JSON_MEMBERS:
+            raise HTTPException(413, f"The body has over {MAX_JSON_MEMBERS} objects and fields")
+        return message
+
+    return counted
 
 
 def _is_upload(scope: Scope) -> bool:

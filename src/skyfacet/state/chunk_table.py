@@ -20,7 +20,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import SUMMARY, Chunk, footprints
-from skyfacet.data.contents import Contents
+from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
@@ -49,6 +49,8 @@ def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
     sampling = chunk.sampling
     if contents:
         sampling.check_within(contents)
+    if sampling.frequencies.min() < LOWEST_FREQUENCY:
+        raise BadInputError("Some frequencies are absurdly low: give them in hertz.")
     wavelengths_per_metre = float(sampling.frequencies.max()) / SPEED_OF_LIGHT
     metres = float(np.abs(sampling.uvw).max())
     if max(1, metres) * max(1, wavelengths_per_metre) > LONGEST_BASELINE:

@@ -195,7 +195,9 @@ class FacetWorker(WorkerActor[_State]):
         self._cache.give_up(lambda cache_key: cache_key[:3] == replaced)
         with state.stays.setdefault(incarnation, threading.Lock()):
             if (facet := state.facets.get(incarnation)) is None:
-                facet = ResidentFacet(self._facet(job, incarnation), checkpoint)
+                own = self._facet(job, incarnation)
+                own.is_wanted = lambda: job.id in self._jobs
+                facet = ResidentFacet(own, checkpoint)
                 _keep_loaded_facet(state, state.facets, incarnation, facet)
         return facet.ledger.units.copy()
 
@@ -230,7 +232,10 @@ class FacetWorker(WorkerActor[_State]):
     def finish(self, job: str, incarnation: FacetIncarnation) -> tuple[Any, Tally]:
         state = self._state(job)
         if (result := state.results.get(incarnation)) is None:
-            result = state.results[incarnation] = _resident(state.facets, incarnation).finish()
+            try:
+                result = state.results[incarnation] = _resident(state.facets, incarnation).finish()
+            except StoppedError:
+                raise WorkAbandonedError from None
         return result
 
     def _take(self, state: _State, fence: int, ticket: int, offer: UnitOffer) -> None:

@@ -315,7 +315,7 @@ class Pass(ABC, Generic[S, O]):
     ) -> T:
         host = incarnation.host
         self._used.add(host)
-        size = self.schedule.plan.facet_bytes * len(self.schedule.facets.on(host))
+        size = self.schedule.plan.facet_bytes * self.schedule.facets.count_on(host)
         seconds = PATIENCE + size / SLOWEST_STORE
         try:
             return await _retry_once_on_damage(

@@ -17,6 +17,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.data import linear
 from skyfacet.science.calibration.gain_sums import BaselineSums
 
 MIN_EXPLAINED = 0.5
@@ -50,7 +51,7 @@ class PhaseSlopeSums(NamedTuple):
     def shift(self) -> tuple[float, float]:
         """Return the true sky's offset (l, m) from the model, or zeros if the fit is in doubt."""
         pull = np.array([self.ut, self.vt])
-        turns = np.linalg.lstsq([[self.uu, self.uv], [self.uv, self.vv]], pull, rcond=1e-6)[0]
+        turns = linear.lstsq([[self.uu, self.uv], [self.uv, self.vv]], pull, rcond=1e-6)
         explained = turns @ pull
         if not MIN_EXPLAINED * self.tt < explained < FARTHEST**2 * self.weight:
             return 0.0, 0.0

@@ -13,6 +13,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.data import linear
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SMALLEST_IMAGE, SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
@@ -233,14 +234,14 @@ def _fit_and_subtract(
         own = np.flatnonzero(lengths < limit)
         uvw, values, weights = (samples[name][own] for name in ("uvw", "value", "weight"))
         weighted = powers[own].T * weights
-        inverse = np.linalg.pinv(weighted @ powers[own], rcond=1e-7, hermitian=True)
+        inverse = linear.pinv(weighted @ powers[own], rcond=1e-7, hermitian=True)
         slopes = math.tau * (uvw[:, :2] - uvw[:, 2:] * place / (1 + towards(*place)[2]))
         for _ in range(_STEPS):
             turned = values * _phasors(-uvw @ towards(*place))
             spectrum = inverse @ (weighted @ turned.real)
             flux = (powers @ spectrum)[own]
             normal = (slopes.T * (weights * flux**2)) @ slopes
-            step = np.linalg.lstsq(normal, (weights * flux * turned.imag) @ slopes, rcond=1e-6)[0]
+            step = linear.lstsq(normal, (weights * flux * turned.imag) @ slopes, rcond=1e-6)
             place = place + step
             if math.hypot(*step) * limit < 1e-3:
                 break

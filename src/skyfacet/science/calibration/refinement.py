@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.linear import lstsq, pinv
 from skyfacet.science.calibration import Flag, GainSummary, Span
 from skyfacet.science.calibration import antenna_sums as columns
 from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
@@ -280,9 +281,7 @@ def _as_logarithm(step: _Step, basis: Floats) -> Complex:
     ratios = 1 + change[large] @ basis
     phases = np.unwrap(np.angle(ratios))
     phases -= math.tau * np.rint(phases[:, basis.shape[1] // 2, None] / math.tau)
-    exact = (np.log(np.abs(ratios).clip(_MIN_AMPLITUDE_RATIO)) + 1j * phases) @ np.linalg.pinv(
-        basis
-    )
+    exact = (np.log(np.abs(ratios).clip(_MIN_AMPLITUDE_RATIO)) + 1j * phases) @ pinv(basis)
     change[large] += (exact - change[large]) / (1 + (variances / _RELIABLE_VARIANCE) ** 2)[:, None]
     change[..., 0] += math.log(step.scale)
     return change
@@ -337,7 +336,7 @@ def _fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Fl
     patterns = np.array([each - _mean(each, precisions, 1) for each in patterns])
     pulls = times(precisions, patterns).reshape(len(patterns), -1)
     normal = pulls @ patterns.reshape(pulls.shape).T
-    return np.tensordot(np.linalg.lstsq(normal, pulls @ values.ravel(), rcond=1e-6)[0], patterns, 1)
+    return np.tensordot(lstsq(normal, pulls @ values.ravel(), rcond=1e-6), patterns, 1)
 
 
 def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
@@ -349,7 +348,7 @@ def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Float
     patterns = np.array([each - _mean(each, precisions, 1) for each in patterns])
     roots = np.sqrt(precisions[..., 1, 1]).ravel()
     design, delays = patterns[..., 1].reshape(2, -1) * roots, phases[..., 1].ravel() * roots
-    shift = np.linalg.lstsq(design.T, delays, rcond=1e-6)[0]
+    shift = lstsq(design.T, delays, rcond=1e-6)
     explained = np.sum((shift @ design) ** 2)
     excess = max(delays @ delays - np.count_nonzero(roots), explained)  # beyond their noise
     is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
@@ -435,7 +434,7 @@ def _shrunk(values: Complex, precisions: Floats, amplitudes_of: Complex | None) 
 
 def _mean(values: NDArray, precisions: Floats, axis: int | tuple[int, ...]) -> NDArray:
     """Return the weighted mean of [interval, antenna, term] values, keeping their dimensions."""
-    inverses = np.linalg.pinv(precisions.sum(axis, keepdims=True), hermitian=True)
+    inverses = pinv(precisions.sum(axis, keepdims=True), hermitian=True)
     return times(inverses, times(precisions, values).sum(axis, keepdims=True))
 
 
@@ -473,7 +472,7 @@ def refine_bandpass(
 
     basis = fast_basis(band, bins.middles)
     normals = np.einsum("ab,kb,lb->akl", power, basis, basis)
-    inverses = np.linalg.pinv(normals, rcond=1e-9, hermitian=True)
+    inverses = pinv(normals, rcond=1e-9, hermitian=True)
     estimate = old + change - times(inverses, (change * power) @ basis.T) @ basis
 
     def shrunk(values: Floats) -> Floats:
@@ -495,7 +494,7 @@ def _smooth_part(
     """Fit a polynomial in frequency to the mean of the antennas' log amplitudes."""
     powers = np.vander(band_position(band, bins.middles), SMOOTH_TERMS)
     counts, totals = present.sum(axis=0), (amplitudes * present).sum(axis=0)
-    return powers @ np.linalg.lstsq(powers.T * counts @ powers, totals @ powers, rcond=1e-9)[0]
+    return powers @ lstsq(powers.T * counts @ powers, totals @ powers, rcond=1e-9)
 
 
 def refine_spectrum(direction: Direction, sums: Floats) -> Direction:
@@ -504,7 +503,7 @@ def refine_spectrum(direction: Direction, sums: Floats) -> Direction:
         return direction
     powers = np.arange(SPECTRUM_TERMS)
     normal = sums[SPECTRUM_TERMS:][powers[:, None] + powers]
-    change = np.linalg.lstsq(normal, sums[:SPECTRUM_TERMS], rcond=1e-7)[0]
+    change = lstsq(normal, sums[:SPECTRUM_TERMS], rcond=1e-7)
     [point] = direction.points
     spectrum = tuple((point.spectrum + change).tolist())
     return replace(direction, points=(replace(point, spectrum=spectrum),))

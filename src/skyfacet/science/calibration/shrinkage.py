@@ -12,6 +12,8 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data import linear
+
 _SCALE_RATIO = 6  # between the lengths of one average and the next
 _MIN_VARIANCE = 1.0  # relative to the noise: a spread must double the scatter to be believed
 _CHANCE = 8.0  # and pass that by this over the root of the number of estimates
@@ -71,7 +73,7 @@ def _significant_spread(precisions: Floats, pulls: Floats) -> Floats:
     excess = values.T @ values - (shares @ limits).sum(axis=0)
     flat = shares.reshape(count, -1)
     response = (flat.T @ flat).reshape((terms,) * 4).swapaxes(1, 2).reshape(terms**2, -1)
-    spread = np.linalg.lstsq(response, excess.ravel(), rcond=1e-6)[0].reshape(terms, terms)
+    spread = linear.lstsq(response, excess.ravel(), rcond=1e-6).reshape(terms, terms)
     variances, axes = np.linalg.eigh(spread)
     variances *= variances > _MIN_VARIANCE + _CHANCE / math.sqrt(count)
     return whiten.T @ (axes * variances) @ axes.T @ whiten

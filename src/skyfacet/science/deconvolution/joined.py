@@ -11,6 +11,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data import linear
 from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
 from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
@@ -73,7 +74,7 @@ class BandModel:
         """The weighted least-squares fit of the terms to sub-bands' values, as [term, band]."""
         roots, out = np.sqrt(self.shares), np.zeros(self.in_bands.shape[::-1])
         design = roots[:, None] * self.in_bands[:, : self.fitted]
-        out[: self.fitted] = np.linalg.pinv(design) * roots
+        out[: self.fitted] = linear.pinv(design) * roots
         return out
 
     @cached_property

@@ -7,6 +7,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER, Beam
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
@@ -213,7 +214,7 @@ def _peak_between_pixels(
     slopes = np.array([logs[2, 1] - logs[0, 1], logs[1, 2] - logs[1, 0]]) / 2
     twist = (logs[2, 2] - logs[2, 0] - logs[0, 2] + logs[0, 0]) / 4
     curvature = [[logs[2, 1] + logs[0, 1], twist], [twist, logs[1, 2] + logs[1, 0]]]
-    step = np.linalg.lstsq(curvature, slopes)[0]
+    step = linear.lstsq(curvature, slopes)
     return top - step if np.abs(step).max() < 1 else otherwise
 
 
