@@ -106,11 +106,26 @@ def test_wscleans_image_of_our_corrected_data_is_our_own(shell, solved):
     assert wscleans_error(shell, "corrected.ms", "plain.fits") < WSCLEAN_ERROR
 
 
+def test_an_export_checks_the_whole_set_and_spares_the_ingested_column(shell, solved):
+    with edit(ms := shutil.copytree(shell.folder / "failing.ms", shell.folder / "own.ms")) as main:
+        main.renamecol("DATA", "CALIBRATED")
+    shell.run("predict own.ms --column CALIBRATED --model first-model.fits")
+    export = f"export {last_run(shell)} --to-ms own.ms"
+    assert "would be lost" in shell.refusal(f"{export} --to-column CALIBRATED")
+    assert "--column" in shell.refusal(f"{export} --column CALIBRATED")
+    assert "MODEL_DATA" in shell.run(export)
+    for row in np.flatnonzero(~column(ms, "FLAG")[:, 0].any(axis=1))[[3, -3]]:
+        changed = shutil.copytree(shell.folder / "failing.ms", shell.folder / f"changed{row}.ms")
+        with edit(changed) as main:
+            main.putcell("DATA", row, 2 * main.getcell("DATA", row))
+        assert "does not hold" in shell.refusal(f"export {solved} --to-ms {changed.name}")
+
+
 def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
     copy(shell, "residual.ms")
     shell.run(f"selfcal residual.ms {IMAGE} -o self.fits --to-ms residual.ms")
     run = last_run(shell)
-    shell.run(f"export {run} --to-ms residual.ms --residual --column LEFT --no-scale-weights")
+    shell.run(f"export {run} --to-ms residual.ms --residual --to-column LEFT --no-scale-weights")
     assert last_run(shell) == run  # the predict has been deleted
     peak, left = (fits.getdata(shell.folder / f"self{end}.fits") for end in ("", "-residual"))
     assert np.abs(left).max() < 0.02 * peak.max()
@@ -127,7 +142,7 @@ def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
     shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms")
     assert not fits.getdata(shell.folder / "blank-model.fits").any()
     assert column(ms, "FLAG")[..., [0, 3]][hit[..., [0, 3]]].mean() > 0.95
-    shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --column LEFT")
+    shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --to-column LEFT")
     left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
     assert residual_error(shell.folder, "blank.ms", left) < WSCLEAN_ERROR * left.max()
 
@@ -161,7 +176,7 @@ def test_outliers_are_flagged_and_so_are_channels_that_were_not_solved_for(shell
     added = column(ms, "SKYFACET_GAIN_FLAG")
     assert (added | flags)[hit].all() and (added | flags)[:, 36:].all()
     assert added[:, :36][~hit[:, :36]].mean() < 0.002
-    shell.run(f"export {run} --to-ms noisy.ms --residual --column LEFT")
+    shell.run(f"export {run} --to-ms noisy.ms --residual --to-column LEFT")
     assert np.abs(column(ms, "LEFT")[~column(ms, "FLAG")]).max() < 1
     shell.run(f"export {run} --to-ms noisy.ms --no-flag-outliers")
     assert not column(ms, "SKYFACET_GAIN_FLAG")[:, :36].any()

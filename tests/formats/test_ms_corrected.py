@@ -101,7 +101,8 @@ def test_flags_that_another_program_adds_later_are_kept(tmp_path):
     write_corrected_column(path, correction(path, 2))
     taql(f"update {path} set FLAG = True where ANTENNA2 == 7").close()
     with table(str(path), ack=False) as main:
-        for row in np.flatnonzero(main.getcol("ANTENNA2") == 7):
+        # The export's own flags can no longer be told from the other program's, so they stay too.
+        for row in np.flatnonzero(np.isin(main.getcol("ANTENNA2"), [2, 7])):
             originals[row][2][:] = True
     write_corrected_column(path, correction(path, 3))
     assert_corrected(path, [PLAIN], originals, [3])

@@ -53,17 +53,10 @@ def check_image_output(path: Path) -> None:
 def check_ms_output(
     client: Client, observation: str, patterns: list[Path], column: str | None
 ) -> None:
-    from skyfacet.client.results import chunks_of_files
-    from skyfacet.formats.ms import check_model_target
+    from skyfacet.client.results import model_targets
 
     client.require_stokes_i(observation)
-    count = client.observation(observation).accepted.chunks
-    for path, chunks in chunks_of_files(
-        client, observation, _expand_patterns(patterns), count
-    ).items():
-        check_model_target(
-            path, [client.chunk(observation, chunks.start).sampling], column or "MODEL_DATA"
-        )
+    model_targets(client, observation, _expand_patterns(patterns), column or "MODEL_DATA")
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
@@ -86,9 +79,10 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:
     paths, column = _expand_patterns(patterns), column or "MODEL_DATA"
     with progress_bar(f"Writing {column}") as update:
-        client.export_to_ms(run, paths, update, column)
+        kept = client.export_to_ms(run, paths, update, column)
     for path in paths:
         print(f"Wrote {column} in {path}.")
+        _say_kept(column, kept[path])
 
 
 def check_corrected_output(
@@ -110,6 +104,7 @@ def write_corrected(
         print("Self-calibration found no gains that were worth applying, so they are all 1.")
     for path, report in reports.items():
         print(f"Wrote {column} in {path}, from {report.source}.")
+        _say_kept(column, report.kept)
         if report.usable:
             print(
                 "FLAG and WEIGHT_SPECTRUM now suit that column, and their originals are in "
@@ -123,6 +118,11 @@ def write_corrected(
             f"Bright sources outside the image ({outside}) were subtracted from {column}: "
             "`skyfacet export --no-peel` keeps them."
         )
+
+
+def _say_kept(column: str, kept: str | None) -> None:
+    if kept:
+        print(f"The earlier {column} may be another program's, so it is kept as {kept}.")
 
 
 def _expand_patterns(patterns: list[Path]) -> list[Path]:

@@ -131,9 +131,7 @@ def export(
     run: RunId,
     output: outputs.ImageOutput = None,
     to_ms: outputs.ToMs = None,
-    to_column: Annotated[
-        str | None, typer.Option("--to-column", "--column", help="For --to-ms to write instead.")
-    ] = None,
+    to_column: outputs.ToColumn = None,
     residual: outputs.Residual = False,
     scale_weights: outputs.ScaleWeights = True,
     peel: outputs.Peel = True,

@@ -306,26 +306,28 @@ class Client(Jobs):
         paths: str | Path | Sequence[str | Path],
         progress: Progress | None = None,
         column: str = "MODEL_DATA",
-    ) -> None:
+    ) -> dict[Path, str | None]:
         """Write a complete predict run to MODEL_DATA of Measurement Sets that were ingested.
 
         Give any of the observation's files, in any order: each takes only its own chunks.
+        Returns, for each, the name under which another program's column was kept, if one was.
         """
         from skyfacet.client.parallel import reporting
-        from skyfacet.client.results import all_predicted, chunks_of_files, require_visibilities
+        from skyfacet.client.results import all_predicted, model_targets, require_visibilities
         from skyfacet.formats.ms import write_model_column
 
-        chunk_count = require_visibilities(self, run)
+        require_visibilities(self, run)
         [observation] = self.status(run).observations
-        api, name = self.pinned([observation]), observation.name
-        api.require_stokes_i(name)
-        targets = chunks_of_files(api, name, _as_list(paths), chunk_count)
-        indices = chain.from_iterable(targets.values())
-        total = sum(map(len, targets.values()))
+        api, kept = self.pinned([observation]), {}
+        api.require_stokes_i(observation.name)
+        targets = model_targets(api, observation.name, _as_list(paths), column)
+        indices = chain.from_iterable(own for _, own, _ in targets)
+        total = sum(len(own) for _, own, _ in targets)
         chunks = reporting(all_predicted(self, run, indices), total, progress)
-        for path, own in targets.items():
+        for path, own, origin in targets:
             predicted = ((each.sampling, each.visibilities) for each in islice(chunks, len(own)))
-            write_model_column(path, predicted, column)
+            kept[path] = write_model_column(path, predicted, column, origin)
+        return kept
 
     def export_corrected(
         self,

@@ -14,7 +14,7 @@ from pydantic import TypeAdapter
 from skyfacet.api.schemas import RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
-from skyfacet.client.results import chunks_of_files
+from skyfacet.client.results import chunks_of_files, origin_of
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
@@ -22,7 +22,13 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import Correction, CorrectionReport, check_correction, check_model_target
+from skyfacet.formats.ms import (
+    Correction,
+    CorrectionReport,
+    Origin,
+    check_correction,
+    check_model_target,
+)
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
@@ -52,7 +58,13 @@ def destinations(
     for path in map(Path, paths):
         for name, chunks in _origins(api, names, path, column):
             stokes = api.observation(name).pointing.stokes
-            correction = Correction(column, _weighted_chunk(api, name, chunks), stokes)
+            correction = Correction(
+                column,
+                _weighted_chunk(api, name, chunks),
+                stokes,
+                origin=origin_of(api, name, chunks),
+                chunks=partial(_stored_chunks, api, name, chunks),
+            )
             check_correction(path, correction, with_gains)
             found.append(Destination(path, name, chunks, correction))
     return found
@@ -63,7 +75,7 @@ def added(report: CorrectionReport, earlier: CorrectionReport | None) -> Correct
     if earlier is None:
         return report
     usable, flagged = report.usable + earlier.usable, report.flagged + earlier.flagged
-    return replace(report, usable=usable, flagged=flagged)
+    return replace(report, usable=usable, flagged=flagged, kept=report.kept or earlier.kept)
 
 
 def with_gains(
@@ -104,7 +116,7 @@ def with_outliers_marked(
     def as_imaged(chunk: Chunk) -> Chunk:
         return shift.chunk(selector.chunk(chunk)) if selection.centre else selector.chunk(chunk)
 
-    stored = in_threads(partial(api.chunk, name), destination.chunks, _TRANSFERS_AT_ONCE)
+    stored = _stored_chunks(api, name, destination.chunks)
     for index, data, model in zip(destination.chunks, stored, predicted, strict=True):
         rejected = np.zeros(data.sampling.shape, bool)
         if selector.touches(data.sampling):
@@ -152,7 +164,8 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
             count = api.observation(name).accepted.chunks
             [chunks] = chunks_of_files(api, name, [path], count).values()
             sampling = api.chunk(name, chunks.start).sampling
-            check_model_target(path, [sampling], column)
+            centre = api.observation(name).pointing.direction
+            check_model_target(path, [sampling], column, Origin(centre))
         except BadInputError as error:
             refusals.append(error)
         else:  # the Stokes parameters of one field have the same rows, and the first serves
@@ -160,6 +173,10 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
     if not found:
         raise refusals[-1]
     return list(found.values())
+
+
+def _stored_chunks(api: Api, name: str, chunks: range) -> Iterator[Chunk]:
+    return in_threads(partial(api.chunk, name), chunks, _TRANSFERS_AT_ONCE)
 
 
 def _weighted_chunk(api: Api, name: str, chunks: range) -> Chunk:

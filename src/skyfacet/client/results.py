@@ -17,6 +17,7 @@ from skyfacet.api.schemas import GainsInfo
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece, image_format
 from skyfacet.science.calibration.chain import BandpassBins
@@ -29,6 +30,8 @@ from skyfacet.store import checksum
 if TYPE_CHECKING:
     import xarray
     from astropy.table import QTable
+
+    from skyfacet.formats.ms import Origin
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
@@ -229,11 +232,7 @@ def chunks_of_files(
     """Find which of an observation's chunks came from each of these Measurement Sets."""
     from skyfacet.formats.ms import identify
 
-    observation, files = api.observation(name), {}
-    for delivery in api.ingest_progress(observation).deliveries if observation.senders else ():
-        first = delivery.first_chunk
-        for file in delivery.files:
-            files[file.identity] = range(first, first := first + file.chunks)
+    files = {file.identity: chunks for chunks, file in _source_files(api, name).items()}
     if len(files) < 2:  # writing will say how a wrong set differs
         return {Path(path): range(chunk_count) for path in paths}
     found = {Path(path): files.get(identify(path)) for path in paths}
@@ -243,6 +242,38 @@ def chunks_of_files(
             "give Measurement Sets that it was ingested from."
         )
     return {path: chunks for path, chunks in found.items() if chunks}
+
+
+def origin_of(api: Api, name: str, chunks: range) -> "Origin":
+    """Return what an observation records of the file that these chunks came from."""
+    from skyfacet.formats.ms import Origin
+
+    file = _source_files(api, name).get(chunks)
+    return Origin(api.observation(name).pointing.direction, file.column if file else None)
+
+
+def model_targets(
+    api: Api, name: str, paths: Sequence[str | Path], column: str
+) -> list[tuple[Path, range, "Origin"]]:
+    """Check that each of these Measurement Sets can take a prediction, and find its chunks."""
+    from skyfacet.formats.ms import check_model_target
+
+    count, targets = api.observation(name).accepted.chunks, []
+    for path, chunks in chunks_of_files(api, name, paths, count).items():
+        origin = origin_of(api, name, chunks)
+        check_model_target(path, [api.chunk(name, chunks.start).sampling], column, origin)
+        targets.append((path, chunks, origin))
+    return targets
+
+
+def _source_files(api: Api, name: str) -> dict[range, SourceFile]:
+    """Return the files that an observation was ingested from, by the indices of their chunks."""
+    observation, files = api.observation(name), {}
+    for delivery in api.ingest_progress(observation).deliveries if observation.senders else ():
+        first = delivery.first_chunk
+        for file in delivery.files:
+            files[range(first, first := first + file.chunks)] = file
+    return files
 
 
 def all_predicted(api: Api, run: str, indices: Iterable[int]) -> Iterator[Chunk]:

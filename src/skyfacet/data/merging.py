@@ -17,6 +17,7 @@ class SourceFile:
     name: str  # for messages only
     identity: str  # a digest of its rows and channels, which new flags or columns do not change
     chunks: int
+    column: str | None = None  # that was read; not known of what earlier versions ingested
 
 
 @dataclass(frozen=True)

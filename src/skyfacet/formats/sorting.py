@@ -118,7 +118,7 @@ class ChunkedFile:
     @property
     def description(self) -> FileSetDescription:
         identity = self._archive.identity() or self.fingerprint
-        file = SourceFile(self.path.name, identity, self.chunk_count)
+        file = SourceFile(self.path.name, identity, self.chunk_count, self._archive.column)
         return FileSetDescription(self.pointing, self.contents, (file,))
 
     def version(self) -> str:

@@ -264,7 +264,8 @@ def _require_within_limits(deliveries: DeclaredFiles) -> None:
             f"An observation's senders may declare {MAX_DECLARED_WINDOWS:,} spectral windows "
             "between them: use fewer senders."
         )
-    if sum(len(file.name) + len(file.identity) for file in files) > MAX_NAME_CHARACTERS:
+    names = (file.name + file.identity + (file.column or "") for file in files)
+    if sum(map(len, names)) > MAX_NAME_CHARACTERS:
         raise BadInputError("The names of the files are too long: shorten them.")
 
 

@@ -6,7 +6,7 @@ from skyfacet.formats.ms.corrected import (
     check_correction,
     write_corrected_column,
 )
-from skyfacet.formats.ms.model import check_model_target, identify, write_model_column
+from skyfacet.formats.ms.model import Origin, check_model_target, identify, write_model_column
 from skyfacet.formats.ms.reading import MeasurementSet
 from skyfacet.formats.ms.simulated import write_simulation
 
@@ -14,6 +14,7 @@ __all__ = [
     "Correction",
     "CorrectionReport",
     "MeasurementSet",
+    "Origin",
     "check_correction",
     "check_model_target",
     "identify",

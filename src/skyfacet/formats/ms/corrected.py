@@ -7,42 +7,56 @@ use them with the corrected data. So they are replaced too, in the same atomic s
     weight    = original weight * |g_p g_q|^2
     flag      = flag, or either antenna has no good gain, or the sample is an outlier
 
-The first export renames the original weights and flags, and never changes them again. Every export
-starts from those weights, and takes back the flags that the last one added, so none is cumulative.
+The first export keeps the original weights and flags. Later ones start from those weights, and take
+back the flags that the last one added, so none is cumulative. Weights or flags that another program
+has written meanwhile become the new originals.
 """
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
-from skyfacet.formats.correlations import SpectralSetup, empty_samples
-from skyfacet.formats.ms.model import Predicted, RowSorter, TargetMeasurementSet
+from skyfacet.formats.correlations import CorrelationPair, SpectralSetup, empty_samples
+from skyfacet.formats.ms.model import (
+    UNKNOWN_ORIGIN,
+    Origin,
+    Predicted,
+    RowSorter,
+    TargetMeasurementSet,
+)
 from skyfacet.formats.ms.originals import (
-    CORRECTED_FROM,
     GAIN_FLAG,
     ORIGINAL_FLAG,
     ORIGINAL_WEIGHTS,
-    is_corrected,
+    WEIGHTS,
+    DataColumn,
+    WeightColumns,
+    kept_name,
+    read_cells,
+    read_weights,
+    record_weights,
     weight_columns,
 )
 from skyfacet.formats.ms.stokes import CellReader, read_labels
 from skyfacet.formats.ms.swap import (
+    Columns,
     Draft,
     check_swap,
     is_temporary,
     open_for_swap,
     replacing_columns,
+    scratch_folder,
 )
 from skyfacet.formats.ms.tables import Table, data_columns, filled, select
-
-_WEIGHTS = "WEIGHT_SPECTRUM"
+from skyfacet.formats.output import reporting_write_errors
 
 Corrections = Callable[[Sampling], NDArray[np.complex64]]
 """A function that gives 1 / (g_p conj(g_q)) as [row, channel], or 0 where there is no good gain."""
@@ -55,13 +69,15 @@ class Correction:
     Attributes:
         column: The name of the new column.
         ingested: A chunk that was ingested from the set, with some weight. It shows which field
-            and which data column the gains belong to.
+            the gains belong to.
         stokes: The Stokes parameter of that chunk.
         gains: The corrections, or None if a model is only to be subtracted.
-        peeling: Gives the [row, channel] visibilities to add to the parallel hands, which take
+        peeling: Gives the [row, channel] visibilities to add to that parameter, which take
             away the errors of sources that have gains of their own.
         scale_weights: Whether the weights follow the gains' amplitudes.
         subtract: Whether predicted visibilities are subtracted, or only mark the outliers.
+        origin: What the ingest recorded of the set.
+        chunks: Gives all the chunks that were ingested from the set, to be compared with it.
     """
 
     column: str
@@ -71,6 +87,8 @@ class Correction:
     peeling: Callable[[Sampling], NDArray[np.complex64]] | None = None
     scale_weights: bool = True
     subtract: bool = True
+    origin: Origin = UNKNOWN_ORIGIN
+    chunks: Callable[[], Iterable[Chunk]] | None = None
 
 
 @dataclass
@@ -80,14 +98,16 @@ class CorrectionReport:
     source: str
     usable: int = 0  # samples that were not flagged before, counting each correlation
     flagged: int = 0  # of those
+    kept: str | None = None  # the new name of another program's column that was replaced
 
 
 def check_correction(path: str | Path, correction: Correction, with_gains: bool) -> None:
     """Raise, before any work is done, if this cannot be written to the Measurement Set."""
     with open_for_swap(Path(path)) as main:
-        target = TargetMeasurementSet(main, correction.column)
-        _source_column(main, target, correction, with_gains)
-        check_swap(main, *_swap(main, target, correction.column, with_gains))
+        target = TargetMeasurementSet(main, correction.column, correction.origin)
+        _check_source(main, target, _possible_sources(main, target, correction)[0], with_gains)
+        column = {correction.column: kept_name(main, correction.column)}
+        check_swap(main, *_swap(target, column, WeightColumns() if with_gains else None))
 
 
 def write_corrected_column(
@@ -101,60 +121,112 @@ def write_corrected_column(
     or is interrupted, the data, weights and flags all stay as they were.
     """
     with open_for_swap(Path(path)) as main:
-        target = TargetMeasurementSet(main, correction.column)
-        source = _source_column(main, target, correction, bool(correction.gains))
-        swap = _swap(main, target, correction.column, bool(correction.gains))
-        with replacing_columns(main, *swap) as draft:
-            slabs = RowSorter(main, draft.scratch, target.most_channels)
-            for sampling, visibilities in predicted or ():
-                target.check_numbers(sampling.rows)
-                slabs.add(sampling, visibilities)
-            writer = _Writer(main, target, correction, source, draft)
+        target = TargetMeasurementSet(main, correction.column, correction.origin)
+        source = _source_column(main, target, correction)
+        _check_source(main, target, source, bool(correction.gains))
+        assert target.field is not None
+        old = DataColumn(main, correction.column)
+        originals = weight_columns(main, source, target.field) if correction.gains else None
+        with replacing_columns(main, *_swap(target, {old.name: old.kept_as}, originals)) as draft:
+            slabs = _sorted(main, target, draft.scratch, predicted or ())
+            writer = _Writer(main, target, correction, source, originals or WeightColumns(), draft)
             for span in slabs.spans:
                 writer.fill(span, None if predicted is None else slabs.take(span))
-        return writer.report
+            old.record(draft, target.field, source if originals else None)
+            if originals:
+                record_weights(main, draft, source, target.field, originals)
+        return replace(writer.report, kept=old.kept_as)
 
 
 def _swap(
-    main: Table, target: TargetMeasurementSet, column: str, with_gains: bool
+    target: TargetMeasurementSet, column: Columns, originals: WeightColumns | None
 ) -> tuple[dict[str, str | None], int]:
-    """Return the columns that are replaced, with their kept names, and the room that it takes."""
-    columns: dict[str, str | None] = {column: None}
-    if not with_gains:
+    """Return the columns that are replaced, with their kept names, and the room that it takes.
+
+    Weights and flags are replaced if there are `originals`. Those that are read as they stand are
+    the user's, and are kept.
+    """
+    columns = dict(column)
+    if originals is None:
         return columns, target.room()
-    first = GAIN_FLAG not in main.colnames()
-    originals = {_WEIGHTS: ORIGINAL_WEIGHTS, "FLAG": ORIGINAL_FLAG, GAIN_FLAG: None}
-    columns |= {name: kept if first else None for name, kept in originals.items()}
-    return columns, target.room(8 + 4 + 2 / 8)
+    columns[WEIGHTS] = ORIGINAL_WEIGHTS if originals.spectrum == WEIGHTS else None
+    columns["FLAG"] = None if originals.unflag else ORIGINAL_FLAG
+    return columns | {GAIN_FLAG: None}, target.room(8 + 4 + 2 / 8)
 
 
-def _source_column(
-    main: Table, target: TargetMeasurementSet, correction: Correction, with_gains: bool
-) -> str:
-    """Find the column that was ingested, by comparing the samples of one chunk with each."""
-    chunk, name = correction.ingested, main.name()
-    target.check(chunk.sampling)
-    columns = sorted(
-        data_columns(main), key=lambda each: (each != "DATA", each == correction.column)
+def _sorted(
+    main: Table, target: TargetMeasurementSet, scratch: Path, parts: Iterable[Predicted]
+) -> RowSorter:
+    slabs = RowSorter(main, scratch, target.most_channels)
+    for sampling, visibilities in parts:
+        target.check_numbers(sampling.rows)
+        slabs.add(sampling, visibilities)
+    return slabs
+
+
+def _possible_sources(
+    main: Table, target: TargetMeasurementSet, correction: Correction
+) -> list[str]:
+    """List the columns that may have been ingested, to judge by one chunk, likeliest first."""
+    target.check(correction.ingested.sampling)
+    columns = [each for each in data_columns(main) if not is_temporary(each)]
+    if correction.origin.column in columns:
+        columns = [correction.origin.column]
+    columns.sort(key=lambda each: (each != "DATA", each == correction.column))
+    if found := [each for each in columns if _holds(main, target, each, correction)]:
+        return found
+    raise _changed_error(main, correction)
+
+
+def _source_column(main: Table, target: TargetMeasurementSet, correction: Correction) -> str:
+    """Find the column that was ingested, and confirm it by every sample that had any weight."""
+    digests = {each: xxhash.xxh3_128() for each in _possible_sources(main, target, correction)}
+    if correction.chunks is None:
+        return next(iter(digests))
+    stored = (
+        (each.sampling, np.where(each.weights > 0, each.visibilities, np.complex64(0)))
+        for each in correction.chunks()
     )
-    found = (c for c in columns if not is_temporary(c) and _holds(main, target, c, correction))
-    if (source := next(found, None)) is None:
+    check_swap(main, {}, target.room(0))
+    with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
+        slabs = _sorted(main, target, scratch, stored)
+        batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
+        for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
+            assert ingested is not None
+            view, ingested = select(main, rows[ours]), ingested[ours]
+            for column in list(digests):
+                shape = view.nrows(), *setup.cell_shape
+                data = read_cells(view, [column], np.zeros(shape, np.complex64))
+                digests[column].update(data.data)
+                if ((_stokes(data, setup, correction.stokes) != ingested) & (ingested != 0)).any():
+                    del digests[column]
+            if not digests:
+                raise _changed_error(main, correction)
+    if len({each.digest() for each in digests.values()}) > 1:
         raise BadInputError(
-            f"No column of {name} holds the visibilities that were ingested: "
+            f"It is not recorded which of {' and '.join(digests)} of {main.name()} was ingested: "
             "ingest it again under a new name, and calibrate that."
         )
-    if source == correction.column:
+    return next(iter(digests))
+
+
+def _changed_error(main: Table, correction: Correction) -> BadInputError:
+    column, name = correction.origin.column, main.name()
+    lacks = f"{column} of {name} does not hold" if column else f"No column of {name} holds"
+    return BadInputError(
+        f"{lacks} the visibilities that were ingested: "
+        "ingest it again under a new name, and calibrate that."
+    )
+
+
+def _check_source(main: Table, target: TargetMeasurementSet, source: str, with_gains: bool) -> None:
+    target.protect(source)
+    assert target.field is not None
+    if with_gains and (original := DataColumn(main, source).corrected.get(target.field)):
         raise BadInputError(
-            f"{source} of {name} is the column that was ingested, and would be lost: "
-            "name another with --to-column."
+            f"{source} of {main.name()} has been corrected already, and its weights would be "
+            f"scaled twice: calibrate {original} instead."
         )
-    if with_gains and is_corrected(main, source):
-        original = main.getcolkeywords(source)[CORRECTED_FROM]
-        raise BadInputError(
-            f"{source} of {name} has been corrected already, and its weights would be scaled "
-            f"twice: calibrate {original} instead."
-        )
-    return source
 
 
 def _holds(main: Table, target: TargetMeasurementSet, column: str, correction: Correction) -> bool:
@@ -168,14 +240,16 @@ def _holds(main: Table, target: TargetMeasurementSet, column: str, correction: C
     channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
     cells = CellReader(main, rows, setup, channels, {})
     data = cells.read(column, slice(0, len(rows)), np.complex64)
-    values, weights = empty_samples(*sampling.shape)
-    unflagged = (
-        np.ones(data.shape, np.float32),
-        np.zeros(data.shape, bool),
-        np.zeros(len(rows), bool),
-    )
-    setup.hands(correction.stokes).reduce(data, *unflagged, (values, weights))
+    values = _stokes(data, setup, correction.stokes)
     return bool(((values == chunk.visibilities[order]) | (chunk.weights[order] == 0)).all())
+
+
+def _stokes(data: NDArray, setup: SpectralSetup, stokes: Stokes) -> NDArray[np.complex64]:
+    """Form a Stokes parameter as an ingest would if nothing were flagged."""
+    values, weights = empty_samples(*data.shape[:2])
+    unflagged = np.ones(data.shape, np.float32), np.zeros(data.shape, bool)
+    setup.hands(stokes).reduce(data, *unflagged, np.zeros(len(data), bool), (values, weights))
+    return values
 
 
 class _Writer:
@@ -187,17 +261,17 @@ class _Writer:
         target: TargetMeasurementSet,
         correction: Correction,
         source: str,
+        originals: WeightColumns,
         draft: Draft,
     ) -> None:
         self.report = CorrectionReport(source)
         self._main, self._target, self._correction, self._draft = main, target, correction, draft
-        self._originals = weight_columns(main, source)
-        kinds = {_WEIGHTS: "float", "FLAG": "boolean", GAIN_FLAG: "boolean"}
+        self._originals = originals
+        kinds = {WEIGHTS: "float", "FLAG": "boolean", GAIN_FLAG: "boolean"}
         for name in draft.names:
             target.add_column(draft, name, kinds.get(name, "complex"))
-        keywords = main.getcolkeywords(source)
-        if correction.gains:
-            keywords[CORRECTED_FROM] = source
+        given = main.getcolkeywords(source).items()
+        keywords = {key: value for key, value in given if not key.startswith(("SKYFACET_", "_"))}
         draft.table.putcolkeywords(draft.names[correction.column], keywords)
 
     def fill(self, span: range, predicted: Iterable[Predicted] | None) -> None:
@@ -205,13 +279,11 @@ class _Writer:
             view, setup = select(self._main, batch.rows), batch.setup
             cells = {} if batch.ours.all() else self._present_cells(view, setup)
             if batch.ours.any():
-                model = None if batch.model is None else batch.model[batch.ours, :, None]
-                outliers = False if model is None else np.isnan(model)
+                model = None if batch.model is None else batch.model[batch.ours]
+                outliers = False if model is None else np.isnan(model)[..., None]
                 own = self._corrected(batch.rows[batch.ours], setup, outliers)
                 if model is not None and self._correction.subtract:
-                    own[self._correction.column][..., _parallel_hands(setup)] -= np.nan_to_num(
-                        model
-                    )
+                    _add(own[self._correction.column], -np.nan_to_num(model), setup.hands("I"))
                 for name in cells:
                     cells[name][batch.ours] = own[name]
                 cells = cells or own
@@ -221,12 +293,20 @@ class _Writer:
     def _present_cells(self, view: Table, setup: SpectralSetup) -> dict[str, NDArray]:
         """Read what the columns hold now, which rows of other fields keep."""
         shape, column = (view.nrows(), *setup.cell_shape), self._correction.column
-        cells = {column: _read(view, [column, self.report.source], np.zeros(shape, np.complex64))}
+        cells = {
+            column: read_cells(view, [column, self.report.source], np.zeros(shape, np.complex64))
+        }
         if self._correction.gains:
-            cells[_WEIGHTS] = _read_weights(view, _WEIGHTS, shape)
-            for name in ("FLAG", GAIN_FLAG):
-                cells[name] = _read(view, [name], np.zeros(shape, bool))
+            cells[WEIGHTS] = read_weights(view, WEIGHTS, shape)
+            cells["FLAG"] = read_cells(view, ["FLAG"], np.zeros(shape, bool))
+            cells[GAIN_FLAG] = self._own_flags(view, shape)
         return cells
+
+    def _own_flags(self, view: Table, shape: tuple[int, ...]) -> NDArray[np.bool_]:
+        """Read the flags that are certainly the last export's, and nobody else's."""
+        return read_cells(
+            view, [GAIN_FLAG] if self._originals.unflag else [], np.zeros(shape, bool)
+        )
 
     def _corrected(
         self, rows: Rows, setup: SpectralSetup, outliers: NDArray[np.bool_] | bool
@@ -243,38 +323,22 @@ class _Writer:
         factors = correction.gains(sampling)[..., None]
         lacking = factors == 0
         factors = np.where(lacking, 1, factors)
-        weights = _read_weights(view, self._originals.spectrum, data.shape)
-        flags = view.getcol("FLAG") & ~_read(view, [GAIN_FLAG], np.zeros(data.shape, bool))
+        weights = read_weights(view, self._originals.spectrum, data.shape)
+        flags = view.getcol("FLAG") & ~self._own_flags(view, data.shape)
         added = (lacking | outliers) & ~flags
         with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
             data *= factors
             if correction.scale_weights:
                 weights /= factors.real**2 + factors.imag**2
         if correction.peeling:
-            data[..., _parallel_hands(setup)] += correction.peeling(sampling)[..., None]
+            _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
         counted = ~labels["excluded"]
         self.report.usable += int(np.count_nonzero(~flags[counted]))
         self.report.flagged += int(np.count_nonzero(added[counted]))
-        return {correction.column: data, _WEIGHTS: weights, "FLAG": flags | added, GAIN_FLAG: added}
+        return {correction.column: data, WEIGHTS: weights, "FLAG": flags | added, GAIN_FLAG: added}
 
 
-def _parallel_hands(setup: SpectralSetup) -> list[int]:
-    return sorted(set(setup.hands("I")[:2]))
-
-
-def _read(view: Table, columns: Iterable[str], out: NDArray) -> NDArray:
-    """Fill each row of `out` from the first of these columns that has a value there."""
-    missing = np.ones(len(out), bool)
-    for column in columns:
-        if len(rows := np.flatnonzero(missing & filled(view, column))):
-            out[rows] = (view if len(rows) == len(out) else select(view, rows)).getcol(column)
-            missing[rows] = False
-    return out
-
-
-def _read_weights(view: Table, spectrum: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
-    """Read a weight for each sample: from `spectrum` in the rows that have one, or else WEIGHT."""
-    weights = np.zeros(shape, np.float32)
-    if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, "WEIGHT"))):
-        weights[plain] = select(view, plain).getcol("WEIGHT")[:, None]
-    return _read(view, [spectrum], weights)
+def _add(data: NDArray, values: NDArray, hands: CorrelationPair) -> None:
+    """Add [row, channel] values to one Stokes parameter of [row, channel, correlation] data."""
+    for hand, sign in {hands.first: 1, hands.second: hands.sign}.items():
+        data[..., hand] += sign * hands.factor.conjugate() * values

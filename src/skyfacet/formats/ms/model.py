@@ -20,10 +20,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup, uvw_frame
+from skyfacet.formats.ms.originals import DataColumn, kept_name
 from skyfacet.formats.ms.swap import Draft, check_swap, open_for_swap, replacing_columns
 from skyfacet.formats.ms.tables import (
     Table,
@@ -43,8 +45,20 @@ _ROW_SAMPLES = 4  # a row's number and uvw take as many bytes
 _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
 _COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
+_SAME_DIRECTION = 1e-11  # radians
+_SAME_TIME = 1e-3  # seconds
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
+
+
+class Origin(NamedTuple):
+    """What an observation records of the set that it was ingested from, where that is known."""
+
+    centre: Direction | None = None  # the phase centre, in J2000
+    column: str | None = None
+
+
+UNKNOWN_ORIGIN = Origin()
 
 
 class _RowMetadata(NamedTuple):
@@ -76,27 +90,38 @@ def identify(path: str | Path) -> str:
 
 
 def check_model_target(
-    path: str | Path, samplings: Iterable[Sampling] = (), column: str = _COLUMN
+    path: str | Path,
+    samplings: Iterable[Sampling] = (),
+    column: str = _COLUMN,
+    origin: Origin = UNKNOWN_ORIGIN,
 ) -> None:
     """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
     with open_for_swap(Path(path)) as main:
-        target = TargetMeasurementSet(main, column)
+        target = TargetMeasurementSet(main, column, origin)
         for sampling in samplings:
             target.check(sampling)
-        check_swap(main, {column: None}, target.room())
+        check_swap(main, {column: kept_name(main, column)}, target.room())
 
 
 def write_model_column(
-    path: str | Path, predicted: Iterable[Predicted], column: str = _COLUMN
-) -> None:
+    path: str | Path,
+    predicted: Iterable[Predicted],
+    column: str = _COLUMN,
+    origin: Origin = UNKNOWN_ORIGIN,
+) -> str | None:
     """Write predicted chunks, given in any order, to a Measurement Set's MODEL_DATA column.
 
     Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
     they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
+
+    Returns:
+        The name under which the earlier column is kept, if another program wrote it and it is not
+        MODEL_DATA.
     """
     with open_for_swap(Path(path)) as main:
-        target = TargetMeasurementSet(main, column)
-        with replacing_columns(main, {column: None}, target.room()) as draft:
+        target = TargetMeasurementSet(main, column, origin)
+        old = DataColumn(main, column)
+        with replacing_columns(main, {column: old.kept_as}, target.room()) as draft:
             slabs = RowSorter(main, draft.scratch, target.most_channels)
             for sampling, visibilities in predicted:
                 if target.field is None:
@@ -106,6 +131,9 @@ def write_model_column(
             target.add_column(draft, column)
             for span in slabs.spans:
                 target.fill(draft, span, slabs.take(span))
+            assert target.field is not None
+            old.record(draft, target.field)
+    return old.kept_as
 
 
 class RowSorter:
@@ -173,7 +201,7 @@ class TargetMeasurementSet:
     The samples' rows say which field is meant.
     """
 
-    def __init__(self, main: Table, column: str) -> None:
+    def __init__(self, main: Table, column: str, origin: Origin) -> None:
         other_kinds = set(main.colnames()) - set(data_columns(main))
         if column in {"DATA", "WEIGHT_SPECTRUM", *other_kinds} or not _COLUMN_NAME.fullmatch(
             column
@@ -183,6 +211,7 @@ class TargetMeasurementSet:
                 "name a column such as CORRECTED_DATA or RESIDUAL_DATA."
             )
         self._main, self._rows, self._column = main, main.nrows(), column
+        self._origin = origin
         self._counts = Counter[int]()
         for span in segments(main):
             keys, rows = np.unique(read_column(main, "DATA_DESC_ID", span), return_counts=True)
@@ -195,6 +224,24 @@ class TargetMeasurementSet:
     def check(self, sampling: Sampling) -> None:
         self.check_numbers(sampling.rows)
         self._check_rows_match(sampling, _RowMetadata.read(self._main, sampling.rows))
+        # The snapshots of a drift scan agree in all of the above.
+        if sampling.times is not None:
+            times = select(self._main, sampling.rows).getcol("TIME")
+            if (np.abs(times - sampling.times) > _SAME_TIME).any():
+                raise self._mismatch_error("has other times than")
+        if centre := self._origin.centre:
+            offsets = np.subtract(centre, self.frame.direction)
+            if any(abs(math.remainder(each, math.tau)) > _SAME_DIRECTION for each in offsets):
+                raise self._mismatch_error("has another phase centre than")
+        self.protect(self._origin.column)
+
+    def protect(self, ingested: str | None) -> None:
+        """Raise if the column that was ingested is the one that is to be replaced."""
+        if ingested == self._column:
+            raise BadInputError(
+                f"{ingested} of {self._main.name()} is the column that was ingested, and would be "
+                "lost: name another with --to-column."
+            )
 
     def check_numbers(self, rows: Rows) -> None:
         if rows.min() < 0 or rows.max() >= self._rows:

@@ -1,33 +1,243 @@
-"""Where a Measurement Set keeps its original weights and flags once gains have been applied."""
+"""What an export leaves in a Measurement Set, and whether it is still as the export left it.
 
-from typing import NamedTuple
+Each export records checksums of what it wrote, in the keywords of its columns. Whatever no longer
+matches has been written by another program. It is then the user's: it is read as it stands, and the
+next export keeps it.
+"""
 
-from skyfacet.formats.ms.tables import Table
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple
 
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms.description import read_setup
+from skyfacet.formats.ms.swap import Draft, manager_files
+from skyfacet.formats.ms.tables import Table, data_columns, filled, read_column, segments, select
+
+WEIGHTS = "WEIGHT_SPECTRUM"
 ORIGINAL_WEIGHTS = "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"
 ORIGINAL_FLAG = "SKYFACET_ORIGINAL_FLAG"
 
 GAIN_FLAG = "SKYFACET_GAIN_FLAG"
-"""The column of the flags that were added for lack of a gain, or on outliers. Flags that another
-program adds later are not among them, and so are never taken back."""
+"""The column of the flags that were added for lack of a gain, or on outliers."""
 
-CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"
-"""The keyword of a data column that holds corrected data. It names the column of the originals."""
+_RECORD = "SKYFACET_EXPORT"
+_CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"  # the only keyword that earlier versions wrote
+_OTHER_FIELDS = "others"
+_PIECE_VALUES = 2**21
+_PROBED_ROWS = 64
 
 
 class WeightColumns(NamedTuple):
     """The columns that give the weights and flags of one data column."""
 
-    spectrum: str = "WEIGHT_SPECTRUM"  # WEIGHT serves for the rows that have no value here
+    spectrum: str = WEIGHTS  # WEIGHT serves for the rows that have no value here
     unflag: str | None = None  # the samples whose FLAG does not count
 
 
-def is_corrected(main: Table, column: str) -> bool:
-    return CORRECTED_FROM in main.getcolkeywords(column)
+def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
+    """Choose the weights and flags for one field of a data column.
+
+    The originals are for the column that the last export corrected, and each serves only as long as
+    no other program has written what replaced it. Everything else gets the standard columns.
+    """
+    if GAIN_FLAG not in main.colnames():
+        return WeightColumns()
+    if not (record := _record_of(main, GAIN_FLAG)):
+        return _unrecorded_weight_columns(main, column)
+    source = record["sources"].get(str(field)) or record["sources"].get(_OTHER_FIELDS)
+    if source and (source["column"] != column or _is_rewritten(main, column, source["probes"])):
+        return WeightColumns()
+    has_originals = record["has_originals"] == (ORIGINAL_WEIGHTS in main.colnames())
+    weights = has_originals and record["weights"] == checksum(main, WEIGHTS)
+    # Flagging a sample that is flagged already changes no checksum, so the files' times count too.
+    flags = (
+        record["flag_times"] == _file_times(main, "FLAG")
+        and (not source or source["times"] == _file_times(main, column))
+        and record["flags"] == checksum(main, "FLAG")
+    )
+    return WeightColumns(ORIGINAL_WEIGHTS if weights else WEIGHTS, GAIN_FLAG if flags else None)
 
 
-def weight_columns(main: Table, column: str) -> WeightColumns:
-    """Choose the original weights and flags for uncorrected data, and otherwise the usual ones."""
-    if GAIN_FLAG in main.colnames() and not is_corrected(main, column):
-        return WeightColumns(ORIGINAL_WEIGHTS, GAIN_FLAG)
-    return WeightColumns()
+def record_weights(
+    main: Table, draft: Draft, source: str, field: int, originals: WeightColumns
+) -> None:
+    """Record a draft's finished weights and flags, which were made from these `originals`."""
+    draft.sync()
+    own: dict[str, Any] = {
+        "column": source,
+        "probes": _probes(main, source, field),
+        "times": _file_times(main, source),
+    }
+    # An earlier version did not record which fields it had corrected.
+    unknown: dict[str, Any] = (
+        {_OTHER_FIELDS: own | {"probes": {}}} if GAIN_FLAG in main.colnames() else {}
+    )
+    earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
+    record = {
+        "sources": earlier | {str(field): own},
+        "has_originals": originals.spectrum in main.colnames(),
+        "weights": checksum(main, WEIGHTS, draft),
+        "flags": checksum(main, "FLAG", draft),
+        "flag_times": _file_times(draft.table, draft.names["FLAG"]),
+    }
+    draft.table.putcolkeyword(draft.names[GAIN_FLAG], _RECORD, json.dumps(record))
+
+
+class DataColumn:
+    """A data column that is to be read or replaced, and what Skyfacet knows of its contents.
+
+    Attributes:
+        corrected: For each field that holds Skyfacet's corrected data, the column they came from.
+        kept_as: The name under which it is kept if replaced, since another program wrote it.
+    """
+
+    def __init__(self, main: Table, name: str) -> None:
+        record = _record_of(main, name)
+        is_ours = bool(record) and record["checksum"] == checksum(main, name)
+        self.name, self._main = name, main
+        self.corrected = {int(k): v for k, v in record["corrected"].items()} if is_ours else {}
+        self.kept_as = None if is_ours else kept_name(main, name)
+
+    def record(self, draft: Draft, field: int, corrected_from: str | None = None) -> None:
+        """Mark the finished draft of this column, in which one field is new, as Skyfacet's own."""
+        temporary = draft.names[self.name]
+        sources = self.corrected | {field: corrected_from}
+        corrected = {key: source for key, source in sources.items() if source}
+        if corrected or self.name != "MODEL_DATA":
+            record = {"checksum": checksum(self._main, self.name, draft), "corrected": corrected}
+            draft.table.putcolkeyword(temporary, _RECORD, json.dumps(record))
+        if corrected_from:
+            draft.table.putcolkeyword(temporary, _CORRECTED_FROM, corrected_from)
+
+
+def kept_name(main: Table, column: str) -> str | None:
+    """Return the name under which another program's data column is kept, if it needs keeping."""
+    disposable = column == "MODEL_DATA" or column not in main.colnames()
+    return None if disposable else f"SKYFACET_ORIGINAL_{column}"
+
+
+def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
+    """Hash the values of an array column, or of its draft, and which rows have any."""
+    table, column = (draft.table, draft.names[column]) if draft else (main, column)
+    digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
+    for key, rows, _ in _pieces(main):
+        if len(rows := rows[filled(select(table, rows), column)]):
+            digests[key, "rows"].update(rows.astype("<i8"))
+            digests[key, "values"].update(select(table, rows).getcol(column).tobytes())
+    parts = b"".join(digests[key].digest() for key in sorted(digests))
+    return xxhash.xxh3_128_hexdigest(parts, seed=table.nrows())
+
+
+def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:
+    """Fill each row of `out` from the first of these columns that has a value there."""
+    missing = np.ones(len(out), bool)
+    for column in columns:
+        if len(rows := np.flatnonzero(missing & filled(view, column))):
+            out[rows] = (view if len(rows) == len(out) else select(view, rows)).getcol(column)
+            missing[rows] = False
+    return out
+
+
+def read_weights(view: Table, spectrum: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
+    """Read a weight for each sample: from `spectrum` in the rows that have one, or else WEIGHT."""
+    weights = np.zeros(shape, np.float32)
+    if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, "WEIGHT"))):
+        weights[plain] = select(view, plain).getcol("WEIGHT")[:, None]
+    return read_cells(view, [spectrum], weights)
+
+
+def _record_of(main: Table, column: str) -> dict[str, Any]:
+    if column in main.colnames():
+        with suppress(KeyError, TypeError, ValueError):
+            return dict(json.loads(main.getcolkeywords(column)[_RECORD]))
+    return {}
+
+
+def _file_times(table: Table, column: str) -> list[int]:
+    return [file.stat().st_mtime_ns for file in manager_files(table, column)]
+
+
+def _pieces(table: Table) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
+    """Yield all rows in pieces that fit in memory, each with its data description and shape."""
+    shapes: dict[int, tuple[int, int]] = {}
+    for span in segments(table):
+        descriptions = read_column(table, "DATA_DESC_ID", span)
+        for key in set(descriptions.tolist()) - set(shapes):
+            shapes[key] = read_setup(table, key).cell_shape
+        step = int(np.clip(_PIECE_VALUES // max(a * b for a, b in shapes.values()), 1, 4096))
+        for start in range(0, len(span), step):
+            near = descriptions[start : start + step]
+            for key in np.unique(near).tolist():
+                rows = np.flatnonzero(near == key) + span.start + start
+                yield key, rows, (len(rows), *shapes[key])
+
+
+def _probes(main: Table, column: str, field: int) -> dict[str, str]:
+    """Hash a few of a field's rows, passing over empty ones, which a correction would not alter."""
+    rows: list[int] = []
+    for span in segments(main):
+        own = np.flatnonzero(read_column(main, "FIELD_ID", span) == field) + span.start
+        rows += own[:: len(own) // _PROBED_ROWS + 1].tolist()
+    probes = {str(row): _probe(main, column, row) for row in rows[:: len(rows) // _PROBED_ROWS + 1]}
+    return {row: digest for row, digest in probes.items() if digest}
+
+
+def _probe(main: Table, column: str, row: int) -> str:
+    if row >= main.nrows() or not main.iscelldefined(column, row):
+        return ""
+    cell = main.getcell(column, row)
+    return xxhash.xxh3_64_hexdigest(cell.tobytes()) if np.nan_to_num(cell).any() else ""
+
+
+def _is_rewritten(main: Table, column: str, probes: dict[str, str]) -> bool:
+    """Return whether most of a column is new, as when corrected data have been copied into it."""
+    changed = sum(_probe(main, column, int(row)) != digest for row, digest in probes.items())
+    return 2 * changed > len(probes)
+
+
+def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
+    """Choose for a set that an earlier version exported to, by whether its columns still agree."""
+    made = (
+        name
+        for name in data_columns(main)
+        if main.getcolkeywords(name).get(_CORRECTED_FROM) == column
+    )
+    if not any(_weights_follow_gains(main, column, name) for name in made):
+        return WeightColumns()
+    ours, flags = (max(_file_times(main, name), default=0) for name in (GAIN_FLAG, "FLAG"))
+    intact = 0 < flags <= ours and ORIGINAL_FLAG in main.colnames()
+    for _, rows, shape in _pieces(main) if intact else ():
+        view = select(main, rows)
+        now, kept, added = (
+            read_cells(view, [name], np.zeros(shape, bool))
+            for name in ("FLAG", ORIGINAL_FLAG, GAIN_FLAG)
+        )
+        intact = intact and np.array_equal(now, kept | added)
+    return WeightColumns(ORIGINAL_WEIGHTS, GAIN_FLAG if intact else None)
+
+
+def _weights_follow_gains(main: Table, source: str, corrected: str) -> bool:
+    """Return whether each weight is its original, as it was or scaled as the data were."""
+    for _, rows, shape in _pieces(main):
+        view = select(main, rows)
+        now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, ORIGINAL_WEIGHTS))
+        before, after = (
+            np.abs(read_cells(view, [name], np.zeros(shape, np.complex128)))
+            for name in (source, corrected)
+        )
+        with np.errstate(all="ignore"):
+            # Any correlation may show the gain, since a model is subtracted from only some.
+            squares = (before / after)[..., None, :] ** 2
+            scaled = np.isclose(now[..., None], kept[..., None] * squares, rtol=1e-5, atol=0)
+        unknown = ~(np.isfinite(before) & (before > 0)).any(axis=-1, keepdims=True)
+        same = (now == kept) | (np.isnan(now) & np.isnan(kept))
+        if not (same | scaled.any(axis=-1) | unknown).all():
+            return False
+    return True

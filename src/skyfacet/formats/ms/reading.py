@@ -73,7 +73,7 @@ class MainTable(VisibilityReader):
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
             self._identity, self._frame = identity(main), uvw_frame(main, field)
-            self._weights = spectrum, unflag = weight_columns(main, column)
+            self._weights = spectrum, unflag = weight_columns(main, column, field)
             self._needed = [column, "FLAG", *([unflag] if unflag else [])]
             if spectrum in main.colnames() and not is_empty(main, spectrum):
                 self._needed.append(spectrum)

@@ -126,7 +126,7 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
                 f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
                 f"{free / 1e6:,.0f} MB free: make room and try again."
             )
-        with _scratch_folder(main) as scratch:
+        with scratch_folder(main) as scratch:
             _link_draft(main, scratch)  # which some file systems cannot do
 
 
@@ -140,7 +140,7 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
         room: How many bytes the new columns and the scratch files will take.
     """
     check_swap(main, columns, room)
-    with reporting_write_errors(main.name()), _scratch_folder(main) as scratch:
+    with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
         (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
         folder = _link_draft(main, scratch)
         _open_draft(folder).close()  # which puts the number of rows in table.dat: see `_commit`
@@ -248,7 +248,8 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
 
 
 @contextmanager
-def _scratch_folder(main: Table) -> Iterator[Path]:
+def scratch_folder(main: Table) -> Iterator[Path]:
+    """Make a temporary folder inside a set that has passed `check_swap`."""
     (scratch := Path(main.name(), _SCRATCH)).mkdir()
     try:
         yield scratch

@@ -1,0 +1,247 @@
+"""What another program writes to an exported set is read as it stands, and is never lost."""
+
+import dataclasses
+import os
+from functools import partial
+
+import numpy as np
+import pytest
+from casacore.tables import makearrcoldesc, maketabdesc, table, taql
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import (
+    MeasurementSet,
+    Origin,
+    check_correction,
+    check_model_target,
+    swap,
+    write_corrected_column,
+    write_model_column,
+)
+from tests.formats.test_ms_corrected import correction
+from tests.formats.test_ms_model import predictions
+from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
+from tests.support.wsclean import column
+
+WEIGHTED = Setup(PLAIN.frequencies, spectrum=1)
+KEPT_WEIGHTS = "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"
+
+
+@pytest.fixture
+def path(tmp_path):
+    return build(tmp_path / "a.ms", [WEIGHTED], blemished=False)
+
+
+@pytest.fixture(params=["now", "by an earlier version"])
+def exported(request, path):
+    """A set whose export flagged antenna 2."""
+    write_corrected_column(path, correction(path, 2))
+    if request.param != "now":
+        with edit(path) as main:
+            for name in ("CORRECTED_DATA", "SKYFACET_GAIN_FLAG"):
+                main.removecolkeyword(name, "SKYFACET_EXPORT")
+    return path
+
+
+def update(path, assignments):
+    taql(f"update '{path}' set {assignments}").close()
+
+
+def add_column(path, name, values):
+    with edit(path) as main:
+        described = makearrcoldesc(name, 0j, shape=values.shape[1:], valuetype="complex")
+        main.addcols(maketabdesc(described), {"TYPE": "StandardStMan", "NAME": name})
+        main.putcol(name, values)
+
+
+def weights_read(path, name="DATA", field=None):
+    """The weights that an ingest gives each row."""
+    found = np.zeros(column(path, "FLAG").shape[:2], np.float32)
+    for chunk in all_chunks(MeasurementSet(path, name, field)):
+        found[chunk.sampling.rows] = chunk.weights
+    return found
+
+
+def weights_stored(path, spectrum="WEIGHT_SPECTRUM", flags="FLAG"):
+    return (column(path, spectrum) * ~column(path, flags))[..., [0, 3]].min(axis=-1)
+
+
+def test_an_untouched_set_is_read_with_its_originals(exported):
+    wanted = weights_stored(exported, KEPT_WEIGHTS, "SKYFACET_ORIGINAL_FLAG")
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+    write_corrected_column(exported, correction(exported, 3))
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+    np.testing.assert_array_equal(
+        weights_read(exported, "CORRECTED_DATA"), weights_stored(exported)
+    )
+
+
+@pytest.mark.parametrize("rows", ["ANTENNA2 == 2", "ANTENNA2 in [2, 5]"])
+def test_a_sample_that_both_programs_flagged_stays_flagged(exported, rows):
+    update(exported, f"FLAG = True where {rows}")
+    with table(str(exported), ack=False) as main:
+        for file in swap.manager_files(main, "FLAG"):  # whatever the resolution of the clock
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    flags, wanted = column(exported, "FLAG"), weights_stored(exported, KEPT_WEIGHTS)
+    for level in (3, 4):
+        np.testing.assert_array_equal(weights_read(exported), wanted)
+        write_corrected_column(exported, correction(exported, level))
+        assert column(exported, "FLAG")[flags].all()
+
+
+def test_new_flags_are_noticed_although_the_files_keep_their_times(exported):
+    before = {file: file.stat().st_mtime_ns for file in exported.glob("table.f*")}
+    update(exported, "FLAG = True where ANTENNA2 in [2, 5]")
+    for file, time in before.items():
+        os.utime(file, ns=(time, time))
+    np.testing.assert_array_equal(weights_read(exported), weights_stored(exported, KEPT_WEIGHTS))
+
+
+def test_later_weights_are_read_and_become_the_originals(exported):
+    first = column(exported, KEPT_WEIGHTS)
+    update(exported, "WEIGHT_SPECTRUM = 0 * WEIGHT_SPECTRUM where ANTENNA2 == 5")
+    later, others = column(exported, "WEIGHT_SPECTRUM"), column(exported, "ANTENNA2") != 2
+    wanted = weights_stored(exported)[others]
+    for level in (3, 4):
+        np.testing.assert_array_equal(weights_read(exported)[others], wanted)
+        write_corrected_column(exported, correction(exported, level))
+        np.testing.assert_array_equal(column(exported, KEPT_WEIGHTS), later)
+        np.testing.assert_array_equal(column(exported, f"{KEPT_WEIGHTS}_1"), first)
+
+
+def test_appended_rows_keep_their_weights(exported):
+    with edit(exported) as main:
+        main.addrows(120)
+        for name in ("UVW", "ANTENNA2", "DATA", "FLAG", "WEIGHT", "WEIGHT_SPECTRUM", "TIME"):
+            main.putcol(name, main.getcol(name, 0, 120) + (name == "TIME" and 1e4), 120)
+        main.putcol("WEIGHT_SPECTRUM", np.full((120, 6, 4), 9, np.float32), 120)
+    wanted = weights_stored(exported)
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+    write_corrected_column(exported, correction(exported, 3))
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+
+
+@pytest.mark.parametrize("name", ["SUBTRACTED_DATA", "DATA"])
+def test_a_copy_of_the_corrected_data_is_read_with_their_weights_and_flags(exported, name):
+    if name == "DATA":
+        update(exported, "DATA = CORRECTED_DATA")
+    else:
+        add_column(exported, name, column(exported, "CORRECTED_DATA"))
+    np.testing.assert_array_equal(weights_read(exported, name), weights_stored(exported))
+
+
+def test_a_residual_for_one_field_leaves_another_fields_correction_known(tmp_path):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    write_corrected_column(path, correction(path, 2, field=0))
+    write_corrected_column(path, correction(path, 0, field=1), predictions(path, field=1))
+    first = column(path, "FIELD_ID") == 0
+    found = weights_read(path, "CORRECTED_DATA", field=0)
+    np.testing.assert_array_equal(found[first], weights_stored(path)[first])
+    again = partial(correction, path, 3, column="AGAIN", source="CORRECTED_DATA")
+    with pytest.raises(BadInputError, match="scaled twice"):
+        check_correction(path, again(field=0), with_gains=True)
+    check_correction(path, again(field=1), with_gains=True)
+
+
+def test_a_column_that_another_program_has_rewritten_is_no_longer_ours(exported):
+    update(exported, "CORRECTED_DATA = 5 * DATA where ROWID() == 77")
+    theirs = column(exported, "CORRECTED_DATA")
+    again = correction(exported, 3, column="AGAIN", source="CORRECTED_DATA")
+    check_correction(exported, again, with_gains=True)
+    report = write_corrected_column(exported, correction(exported, 3))
+    np.testing.assert_array_equal(column(exported, report.kept), theirs)
+
+
+@pytest.mark.parametrize("kind", ["corrected", "model"])
+def test_another_programs_column_is_kept_and_our_own_is_not(path, kind):
+    def export():
+        if kind == "model":
+            return write_model_column(path, predictions(path), "CORRECTED_DATA")
+        return write_corrected_column(path, correction(path, 2)).kept
+
+    add_column(path, "CORRECTED_DATA", theirs := 3 * column(path, "DATA"))
+    kept = "SKYFACET_ORIGINAL_CORRECTED_DATA"
+    assert [export(), export()] == [kept, None]
+    np.testing.assert_array_equal(column(path, kept), theirs)
+    update(path, "CORRECTED_DATA = DATA")
+    assert export() == kept
+    np.testing.assert_array_equal(column(path, kept), column(path, "DATA"))
+    np.testing.assert_array_equal(column(path, f"{kept}_1"), theirs)
+
+
+def of_every_chunk(path, source, recorded, target="SELFCAL_DATA"):
+    """A correction whose one sample chunk is of the first of two windows."""
+    file = MeasurementSet(path, source)
+    chunks = all_chunks(file)
+    origin = Origin(column=file.description.files[0].column if recorded else None)
+    wanted = correction(path, 2, column=target, source=source)
+    return dataclasses.replace(wanted, ingested=chunks[0], origin=origin, chunks=lambda: chunks)
+
+
+@pytest.fixture
+def two_windows(tmp_path):
+    path = build(tmp_path / "a.ms", [PLAIN, Setup(2 * PLAIN.frequencies)], blemished=False)
+    add_column(path, "CORRECTED_DATA", column(path, "DATA"))
+    return path
+
+
+@pytest.mark.parametrize("recorded", [True, False])
+def test_the_ingested_column_is_found_although_one_window_equals_data(two_windows, recorded):
+    update(path := two_windows, "CORRECTED_DATA = 5 * DATA where DATA_DESC_ID == 1")
+    with pytest.raises(BadInputError, match="would be lost"):
+        write_corrected_column(
+            path, of_every_chunk(path, "CORRECTED_DATA", recorded, "CORRECTED_DATA")
+        )
+    report = write_corrected_column(path, of_every_chunk(path, "CORRECTED_DATA", recorded))
+    assert report.source == "CORRECTED_DATA"
+
+
+def test_columns_that_differ_only_in_their_cross_hands_are_told_apart_by_the_record(two_windows):
+    update(path := two_windows, "CORRECTED_DATA[,1] = 0")
+    with pytest.raises(BadInputError, match="not recorded which"):
+        write_corrected_column(path, of_every_chunk(path, "CORRECTED_DATA", recorded=False))
+    report = write_corrected_column(path, of_every_chunk(path, "CORRECTED_DATA", recorded=True))
+    assert report.source == "CORRECTED_DATA"
+
+
+def test_one_sample_that_has_changed_since_the_ingest_is_noticed(two_windows):
+    wanted = of_every_chunk(path := two_windows, "DATA", recorded=True)
+    row = np.flatnonzero(column(path, "DATA_DESC_ID") == 1)[9]
+    update(path, f"DATA[2,0] = 7 where ROWID() == {row}")
+    with pytest.raises(BadInputError, match=r"DATA of .* does not hold"):
+        write_corrected_column(path, wanted)
+
+
+def test_a_model_is_not_written_over_the_ingested_column(two_windows):
+    path, origin = two_windows, Origin(column="CORRECTED_DATA")
+    with pytest.raises(BadInputError, match="would be lost"):
+        write_model_column(path, predictions(path), "CORRECTED_DATA", origin)
+
+
+def test_another_snapshot_with_the_same_baselines_is_refused(path):
+    samplings = [sampling for sampling, _ in predictions(path)]
+    check_model_target(path, samplings, origin=Origin((1.0 - 2 * np.pi, -0.5)))
+    with pytest.raises(BadInputError, match="another phase centre"):
+        check_model_target(path, samplings, origin=Origin((1.1, -0.5)))
+    update(path, "TIME = TIME + 2")
+    with pytest.raises(BadInputError, match="other times"):
+        check_model_target(path, samplings)
+
+
+@pytest.mark.parametrize("hands", ["XX XY YX YY", "RR RL LR LL"])
+@pytest.mark.parametrize("stokes", "IQUV")
+def test_what_is_peeled_goes_to_its_own_stokes_parameter_alone(tmp_path, hands, stokes):
+    setup = Setup(PLAIN.frequencies, hands)
+    path = build(tmp_path / "a.ms", [setup], blemished=False)
+    wanted = dataclasses.replace(
+        correction(path, 2),
+        ingested=all_chunks(MeasurementSet(path, stokes=stokes), stokes)[0],
+        stokes=stokes,
+        gains=lambda where: np.ones(where.shape, np.complex64),
+        peeling=lambda where: np.full(where.shape, 2 + 3j, np.complex64),
+    )
+    write_corrected_column(path, wanted)
+    change = column(path, "CORRECTED_DATA") - column(path, "DATA")
+    for each in "IQUV":
+        found = sum(change[..., hand] * factor for hand, factor in setup.terms(each).items())
+        np.testing.assert_allclose(found, (2 + 3j) * (each == stokes), atol=1e-6)
