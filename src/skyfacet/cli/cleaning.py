@@ -40,6 +40,7 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
         check_destination(path, replace=True)
     if calibrated:
         gains.check_outputs(*_gain_files(image))
+        gains.files_of(*_gain_files(image), directions=True)
 
 
 def check_beam(client: Client, observations: list[ObservationInfo], primary_beam: str) -> None:

@@ -67,7 +67,7 @@ def observation_names(
     of that name, which anybody may have chosen.
     `gains` is an H5parm, which is applied as the files are ingested.
     """
-    paths = [each for each in arguments if _looks_like_a_file(each)]
+    paths = files_among(arguments)
     if paths:
         with connect() as client:
             paths = [each for each in paths if _means_the_file(client, each)]
@@ -84,6 +84,11 @@ def observation_names(
     name = _ingest_once(files)
     say_which_column(files, column)
     return [name, *(each for each in arguments if each not in paths)]
+
+
+def files_among(arguments: Sequence[str]) -> list[str]:
+    """Return those of a job's arguments that may be files, and not observations' names."""
+    return [each for each in arguments if _looks_like_a_file(each)]
 
 
 def _looks_like_a_file(argument: str) -> bool:

@@ -72,6 +72,17 @@ def check_outputs(table: Path | None, plot: Path | None) -> None:
         check_destination(plot, replace=True)
 
 
+def files_of(table: Path | None, plot: Path | None, directions: bool) -> list[Path | None]:
+    """List the files that these options write. Gains with directions have a file of regions."""
+    from skyfacet.formats.output import gains_format
+
+    if not (table and directions and gains_format(table) == "h5parm"):
+        return [table, plot]
+    from skyfacet.formats.h5parm import regions_beside
+
+    return [table, plot, regions_beside(table)]
+
+
 def write_outputs(
     client: Client, run: str, table: Path | None, plot: Path | None, product: str | None = None
 ) -> None:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from skyfacet.api.schemas import NewSelfcal, SelfcalPlanRequest
-from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, sizing
+from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, side_files, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import display
@@ -117,12 +117,21 @@ def invert(
     for product, path in places.items():
         require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
-    taken = [output] if output else []
+    written = [*places.values()]
+    clash = psf and output and psf.resolve() == output.resolve()
     if clean and output:
         cleaning.check_outputs(output)
-        taken += [cleaning.beside(output, each) for each in cleaning.PRODUCTS if each != "psf"]
-    if psf and psf.resolve() in map(Path.resolve, taken):
+        written += side_files.found_beside(output, gains=False)
+        if psf and psf.name != cleaning.beside(output, "psf").name:
+            clash = clash or side_files.is_beside(psf, output)
+    elif channels_out > 1 or len(stokes or "") > 1:
+        for path in places.values():
+            written += side_files.found_beside(path, side_files.SERIES)
+    if clash:
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
+    given = subtract, applied, mask, primary_beam, _file
+    inputs = side_files.files_read(*given, sets=files.files_among(names))
+    side_files.protect(inputs, written)
     sky = None if subtract is None else model_named(subtract)
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
@@ -156,10 +165,11 @@ def invert(
         follow(client, run, ensure_workers)
         if not output:
             say_how_to_export(run, "its image", "-o IMAGE.fits")
-        if clean and output:
-            cleaning.write_outputs(client, run, places.pop("image"), primary_beam)
-        for product, path in places.items():
-            outputs.write_image(client, run, path, product)
+        with side_files.replacing_earlier(output, run, inputs):
+            if clean and output:
+                cleaning.write_outputs(client, run, places.pop("image"), primary_beam)
+            for product, path in places.items():
+                outputs.write_image(client, run, path, product)
 
 
 def predict(
@@ -224,6 +234,8 @@ def solve(
     if (directions or regions or search) and passes < 2:
         raise BadInputError("Directions take several passes to find and solve: give --refine 6.")
     gains.check_outputs(table, plot)
+    inputs = side_files.files_read(model, regions, _file, sets=files.files_among([name]))
+    side_files.protect(inputs, gains.files_of(table, plot, bool(directions or regions or search)))
     sky = model_named(model)
     [name] = files.observation_names([name], column, field)
     with connect_with_workers() as (client, ensure_workers):

@@ -56,7 +56,7 @@ def check_ms_output(
     from skyfacet.client.results import model_targets
 
     client.require_stokes_i(observation)
-    model_targets(client, observation, _expand_patterns(patterns), column or "MODEL_DATA")
+    model_targets(client, observation, expand_patterns(patterns), column or "MODEL_DATA")
 
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
@@ -77,7 +77,7 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
 
 
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:
-    paths, column = _expand_patterns(patterns), column or "MODEL_DATA"
+    paths, column = expand_patterns(patterns), column or "MODEL_DATA"
     with progress_bar(f"Writing {column}") as update:
         kept = client.export_to_ms(run, paths, update, column)
     for path in paths:
@@ -90,7 +90,7 @@ def check_corrected_output(
 ) -> None:
     from skyfacet.client.corrected import destinations
 
-    destinations(client, names, _expand_patterns(patterns), column or "CORRECTED_DATA", True)
+    destinations(client, names, expand_patterns(patterns), column or "CORRECTED_DATA", True)
 
 
 def write_corrected(
@@ -98,7 +98,7 @@ def write_corrected(
 ) -> None:
     """Write a run's corrected data. `choices` are those of `Client.export_corrected`."""
     column = column or "CORRECTED_DATA"
-    reports = client.export_corrected(run, _expand_patterns(patterns), column, **choices)
+    reports = client.export_corrected(run, expand_patterns(patterns), column, **choices)
     status = client.status(run)
     if status.kind == "selfcal" and not status.chief_gains:
         print("Self-calibration found no gains that were worth applying, so they are all 1.")
@@ -125,7 +125,7 @@ def _say_kept(column: str, kept: str | None) -> None:
         print(f"The earlier {column} may be another program's, so it is kept as {kept}.")
 
 
-def _expand_patterns(patterns: list[Path]) -> list[Path]:
+def expand_patterns(patterns: list[Path]) -> list[Path]:
     """Expand file patterns. One that matches nothing stays, to be reported as a missing file."""
     matches = (
         [each] if each.exists() else sorted(glob.glob(str(each))) or [each]  # noqa: PTH207

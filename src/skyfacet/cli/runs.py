@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, gains, outputs
+from skyfacet.cli import cleaning, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
@@ -153,6 +153,8 @@ def export(
     if output:
         outputs.check_image_output(output)
     gains.check_outputs(table, plot)
+    inputs = side_files.files_read(primary_beam, sets=to_ms)
+    side_files.protect(inputs, [output, table, plot, *side_files.found_beside(output)])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
         if residual and status.kind == "predict":
@@ -165,9 +167,11 @@ def export(
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
         if output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
-            cleaning.write_outputs(client, run, output, primary_beam)
+            with side_files.replacing_earlier(output, run, inputs):
+                cleaning.write_outputs(client, run, output, primary_beam)
         elif output:
-            outputs.write_image(client, run, output, product or "image")
+            with side_files.replacing_earlier(output, run, inputs):
+                outputs.write_image(client, run, output, product or "image")
         gains.write_outputs(client, run, table, plot, product)
         if to_ms and status.kind == "predict":
             outputs.write_ms(client, run, to_ms, to_column)

@@ -4,7 +4,17 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, files, gains, jobs, outputs, selecting, settings, sizing
+from skyfacet.cli import (
+    cleaning,
+    files,
+    gains,
+    jobs,
+    outputs,
+    selecting,
+    settings,
+    side_files,
+    sizing,
+)
 from skyfacet.cli.runs import follow
 from skyfacet.cli.service import connect_with_workers
 from skyfacet.client import cycles, wording
@@ -69,6 +79,9 @@ def selfcal(
         cleaning.check_outputs(output, calibrated=True)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")
+    sets = [*files.files_among(names), *(to_ms or ())]
+    inputs = side_files.files_read(model, mask, regions, primary_beam, _file, sets=sets)
+    side_files.protect(inputs, [output, *side_files.found_beside(output)])
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
@@ -103,7 +116,8 @@ def selfcal(
             return
         follow(client, run, ensure_workers)
         if output:
-            cleaning.write_outputs(client, run, output, primary_beam)
+            with side_files.replacing_earlier(output, run, inputs):
+                cleaning.write_outputs(client, run, output, primary_beam)
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")
         if to_ms:

@@ -28,10 +28,10 @@ _RENAMED = {
 }
 
 
-def _load_settings_file(context: typer.Context, path: Path | None) -> None:
+def _load_settings_file(context: typer.Context, path: Path | None) -> Path | None:
     """Load a TOML file of settings as the command's defaults, so that flags override them."""
     if path is None:
-        return
+        return None
     try:
         table = tomllib.loads(path.read_text("utf-8"))
     except ValueError as error:
@@ -48,6 +48,7 @@ def _load_settings_file(context: typer.Context, path: Path | None) -> None:
         if isinstance(value, dict):
             raise BadInputError(f"{path} makes {key} a table: write it as {key} = VALUE.")
         context.default_map[options[key]] = _as_command_text(value)
+    return path
 
 
 File = Annotated[

@@ -29,7 +29,6 @@ from skyfacet.formats.ms import (
     check_correction,
     check_model_target,
 )
-from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
 
@@ -203,9 +202,4 @@ def _corrected(table: GainTable, sampling: Sampling, value: int) -> NDArray[np.c
     values, weights = np.full(sampling.shape, value, np.complex64), np.ones((1, 1), np.float32)
     chunk = Chunk(sampling, values, weights.repeat(len(values), axis=0))
     corrected = table.correct(chunk).with_gain_factors_applied()
-    return corrected.visibilities * (corrected.weights > 0) * _in_band(table, sampling)
-
-
-def _in_band(table: GainTable | None, sampling: Sampling) -> NDArray[np.bool_] | bool:
-    """Return which channels were solved for. A chain's own correction would extrapolate."""
-    return not table or find_spans(np.transpose(table.intervals.bands), sampling.frequencies) >= 0
+    return corrected.visibilities * (corrected.weights > 0) * table.was_solved(sampling.frequencies)

@@ -142,14 +142,14 @@ def model_named(name: str | Path, role: "Role" = "model") -> AnyModel:
     if role == "model" and is_source_list(Path(name)):
         return SourceList.from_text(name)
     if not Path(name).exists():
-        if role == "model" and (files := _sub_band_files(str(name))):
+        if role == "model" and (files := sub_band_files(str(name))):
             return Model.from_sub_bands(files) if files[1:] else Model.from_fits(files[0])
         if isinstance(name, str) and name.replace("-", "").isalnum():
             return name
     return Model.from_fits(name, role)
 
 
-def _sub_band_files(name: str) -> list[str]:
+def sub_band_files(name: str) -> list[str]:
     """List the files of a pattern such as 'sky-*-model.fits', or of WSClean's `-name` prefix.
 
     WSClean's mean over the band, whose name has MFS, is left out.

@@ -157,6 +157,12 @@ class RemoteImage:
 
 
 def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:
+    table = _fetch_solutions(api, run, info)
+    table.solved_spans = info.solving.solved_spans
+    return table
+
+
+def _fetch_solutions(api: Api, run: str, info: GainsInfo) -> GainTable:
     fetch, intervals = partial(api.gain_tile, run, product=info.product), info.solving.intervals
     tiles = list(in_threads(fetch, range(info.tiles), _TRANSFERS_AT_ONCE))
     antennas = len(intervals.antennas)
@@ -188,7 +194,7 @@ def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":
 
 def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[Path]:
     """Write a run's gains as an H5parm, and their directions as regions. Return the files."""
-    from skyfacet.formats.h5parm import write_h5parm, write_regions
+    from skyfacet.formats.h5parm import regions_beside, write_h5parm, write_regions
 
     info, status = api.gains_info(run, product), api.status(run)
     settings, pinned = status.provenance.settings, api.pinned(status.observations)
@@ -197,12 +203,16 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
         with suppress(NotFoundError):  # the gains outlive their observation
             windows = pinned.contents(observation.name).windows
             channels += [each for own in windows for each in own.frequencies]
-    write_h5parm(path, table, info.direction, np.array(channels or table.frequencies))
-    if not table.directions:
+    if not channels:
+        known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
+        channels = known[table.was_solved(known)].tolist()
+    regions = regions_beside(path) if table.directions else None
+    write_h5parm(path, table, info.direction, np.array(channels), run)
+    if not regions:
         return [path]
     image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)
     reach = 0.51 * image["size"] * image["pixel"] if image else min(1.2 * farthest, 0.7)
-    write_regions(regions := path.with_suffix(".reg"), table, info.direction, reach)
+    write_regions(regions, table, info.direction, reach, run)
     return [path, regions]
 
 

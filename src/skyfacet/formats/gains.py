@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.formats import marks
 from skyfacet.formats.output import atomic_output, plot_format
 from skyfacet.science.calibration import Flag, SolutionIntervals
 
@@ -89,7 +90,9 @@ def plot_gains(
     bottom.set_xlabel("interval in time" + (f", in each of {bands} bands" if bands > 1 else ""))
     top.set_title(f"Gains of run {run} (green: flagged)")
     with atomic_output(path, replace=True) as draft:
-        figure.savefig(draft, format=plot_format(path), dpi=110)
+        kind = plot_format(path)
+        metadata = {"Description": marks.note(run)} if kind == "png" else None
+        figure.savefig(draft, format=kind, dpi=110, metadata=metadata)
 
 
 def _mjd_seconds_to_datetimes(seconds: NDArray[np.float64]) -> NDArray[np.datetime64]:

@@ -5,6 +5,7 @@ and in frequency, and a solution of weight 0 is flagged.
 """
 
 import math
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -19,8 +20,10 @@ from numpy.typing import NDArray
 from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
+from skyfacet.formats import marks
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import ChainTable, GainTable
 
 MAX_GAINS = 2**27
@@ -37,7 +40,9 @@ _FEEDS = {"X": 0, "Y": 1, "R": 0, "L": 1}  # DP3 calls the two XX and YY, whiche
 Floats = NDArray[np.float64]
 
 
-def write_h5parm(path: str | Path, table: GainTable, centre: Direction, channels: Floats) -> None:
+def write_h5parm(
+    path: str | Path, table: GainTable, centre: Direction, channels: Floats, run: str
+) -> None:
     """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
 
     The first direction is the phase centre's, and holds for the whole field. Each of the others
@@ -48,6 +53,7 @@ def write_h5parm(path: str | Path, table: GainTable, centre: Direction, channels
         table: The gains.
         centre: The phase centre that the table's directions refer to.
         channels: The observation's frequencies in Hz, at which smooth gains are sampled.
+        run: The id of the run that solved for them.
     """
     directions = named_directions(table, centre)
     names = np.char.encode(table.intervals.antennas, "utf-8")
@@ -58,9 +64,11 @@ def write_h5parm(path: str | Path, table: GainTable, centre: Direction, channels
     sources = np.array(list(directions.items()), [("name", "S128"), ("dir", "f4", 2)])
     times = _samples_of(table.intervals.times)
     frequencies = _frequencies(table, channels, len(times) * len(names) * len(sources))
+    solved = table.was_solved(channels)[_nearest(channels, frequencies)]
     axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
     with atomic_output(path, replace=True) as draft, h5py.File(draft, "w") as file:
+        file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
         solutions["antenna"], solutions["source"] = antennas, sources
@@ -74,7 +82,7 @@ def write_h5parm(path: str | Path, table: GainTable, centre: Direction, channels
         for own in (slice(first, first + step) for first in range(0, len(times), step)):
             places = [None, *range(len(table.directions))]
             gains = np.stack([table.evaluate(times[own], frequencies, k) for k in places], axis=-1)
-            good = gains != 0
+            good = (gains != 0) & solved[:, None, None]
             gains = np.where(good, gains, 1).astype(np.complex128)
             for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
                 solutions[f"{kind}000/val"][own] = values
@@ -102,14 +110,36 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
 
 def _frequencies(table: GainTable, channels: Floats, gains_in_each: int) -> Floats:
     """Choose the frequency axis: every channel for gains that vary smoothly, if there is room."""
+    channels = np.unique(channels)
+    solved, bands = table.was_solved(channels), table.intervals.bands
+    if solved.all() and not isinstance(table, ChainTable):
+        return _samples_of(bands)
+    # A reader takes the nearest solution, so channels that have none need flagged ones nearby.
+    labels = np.where(solved, find_spans(np.transpose(bands), channels), -1)
+    runs = np.split(channels, np.flatnonzero(np.diff(labels)) + 1)
     if not isinstance(table, ChainTable):
-        return _samples_of(table.intervals.bands)
-    own = np.unique(channels[(table.band[0] <= channels) & (channels <= table.band[1])])
+        return _samples_of([(run[0], run[-1]) for run in runs])
+    own = channels[solved]
     count = min(len(own), max(len(table.frequencies), MAX_GAINS // gains_in_each))
-    return np.array([part.mean() for part in np.array_split(own, count)])
+    middles = [part.mean() for part in np.array_split(own, count)]
+    return np.union1d(middles, [run[end] for run in runs for end in (0, -1) if runs[1:]])
 
 
-def write_regions(path: str | Path, table: GainTable, centre: Direction, reach: float) -> None:
+def regions_beside(h5parm: Path) -> Path:
+    """Choose where an H5parm's regions go: G.reg, or G.h5.reg if a user's own file is there."""
+    places = h5parm.with_suffix(".reg"), h5parm.with_name(f"{h5parm.name}.reg")
+    for path in places:
+        if not path.exists() or marks.mark_of(path):
+            return path
+    raise BadInputError(
+        f"The regions of {h5parm} would replace {places[0]}, which is not as Skyfacet wrote it: "
+        "move that, or give the gains another name."
+    )
+
+
+def write_regions(
+    path: str | Path, table: GainTable, centre: Direction, reach: float, run: str
+) -> None:
     """Write DS9 regions that divide a field among the directions of a table's H5parm.
 
     Each direction has a named point, and a polygon around the part of the field that is nearer to
@@ -120,6 +150,7 @@ def write_regions(path: str | Path, table: GainTable, centre: Direction, reach: 
         table: The gains.
         centre: The phase centre.
         reach: Half the width of the square field, in direction cosines.
+        run: The id of the run that solved for the gains.
     """
     places = np.array([(0.0, 0.0), *((each.l, each.m) for each in table.directions)])
     lines = ["# Region file format: DS9 version 4.1", "global color=green", "fk5"]
@@ -137,7 +168,7 @@ def write_regions(path: str | Path, table: GainTable, centre: Direction, reach: 
                 f"circle({_degrees(direction)},{math.degrees(reach) / 50:.6g}) # text={{{name}}}"
             ]
     with atomic_output(path, replace=True) as draft:
-        draft.write_text("\n".join(lines) + "\n")
+        draft.write_text(marks.signed("\n".join(lines) + "\n", run), "utf-8")
 
 
 def _nearer_part(corners: Floats, own: Floats, other: Floats) -> Floats:
@@ -274,8 +305,7 @@ class H5parm:
                 f"has {table.name}, which is not an amplitude, phase, TEC or clock for each feed",
                 "apply that with DP3's applycal, or name other tables after a colon",
             )
-        places = {name: place for place, name in enumerate(_texts(table["ant"]))}
-        antennas = np.array([places.get(name, -1) for name in self._antennas], np.intp)
+        antennas = self._places_of_antennas(_texts(table["ant"]))
         if (antennas < 0).all():
             raise self._refusal("has none of these data's antennas", "give gains for these data")
         times, frequencies = (
@@ -285,6 +315,23 @@ class H5parm:
         place = directions.index(direction) if direction and directions[1:] else 0
         feeds = tuple(_FEEDS[each[0]] for each in hands) if hands[1:] else ()
         return _Term(table.name, _kind(table), times, frequencies, antennas, feeds, place)
+
+    def _places_of_antennas(self, names: list[str]) -> NDArray[np.intp]:
+        """Find each of the data's antennas among a table's, or give -1.
+
+        An antenna that has moved is listed twice under one name. Such are matched in their order.
+        """
+        places, counts = defaultdict[str, list[int]](list), Counter(self._antennas)
+        for place, name in enumerate(names):
+            places[name].append(place)
+        for name, count in counts.items():
+            if len(places[name]) not in (0, count):
+                raise self._refusal(
+                    f"has {len(places[name])} antennas named {name!r} where the data have {count}",
+                    "give each antenna a name of its own",
+                )
+        found = [places[name].pop(0) if places[name] else -1 for name in self._antennas]
+        return np.array(found, np.intp)
 
     def _ask_for(self, what: str, names: list[str]) -> BadInputError:
         return self._refusal(

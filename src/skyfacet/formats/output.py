@@ -4,7 +4,7 @@ import math
 import os
 import re
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -33,6 +33,7 @@ UNLABELLED = ImageMetadata()
 MODEL = ImageMetadata(unit="Jy/pixel")
 
 
+_RANDOM_GROUPS = re.compile(rb"SIMPLE  =.*NAXIS1  = +0\b")
 _KNOWN_ENDING = re.compile(
     r"\.(fits?|fts|zarr|h5|hdf5?|h5parm|nc|np[yz]|ms|tab|table|im|image|txt|e?csv|json"
     r"|gz|fz|zip|tar|png|jpe?g|gif|tiff?|webp|bmp|pdf|svg|eps)"
@@ -79,13 +80,24 @@ def plot_format(path: str | Path) -> str:
 def check_destination(path: str | Path, replace: bool) -> None:
     """Raise `BadInputError` if an output cannot be written to this path.
 
-    Only a plain file is ever replaced.
+    Only a plain file is ever replaced, and never one of visibilities.
     """
     path = Path(path)
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
         raise BadInputError(f"Cannot write {path}: choose a folder that exists and is writable.")
     if path.exists() and not (replace and path.is_file()):
         raise BadInputError(f"{path} already exists: remove it or choose another name.")
+    if is_uvfits(path):
+        raise BadInputError(f"{path} holds visibilities, which would be lost: choose another name.")
+
+
+def is_uvfits(path: Path) -> bool:
+    """Return whether a file is FITS with random groups, whose first axis has no length."""
+    with suppress(OSError):
+        if path.is_file():
+            with path.open("rb") as file:
+                return bool(_RANDOM_GROUPS.match(file.read(2880)))
+    return False
 
 
 @contextmanager

@@ -3,16 +3,13 @@
 Each is slow to import.
 """
 
-import re
 from contextlib import suppress
 from pathlib import Path
 
 from skyfacet.errors import require_zarr_extra
 from skyfacet.formats.archive import VisibilityReader
+from skyfacet.formats.output import is_uvfits
 from skyfacet.formats.sorting import ChunkedFile
-
-_FITS_RECORD = 2880  # bytes
-_RANDOM_GROUPS = re.compile(rb"NAXIS1  = +0\b")
 
 
 def open_chunked_file(
@@ -37,10 +34,7 @@ def open_chunked_file(
 
 def holds_visibilities(path: Path) -> bool:
     """Return whether a file or folder looks like a Measurement Set, an MSv4 or UVFITS."""
-    if path.is_file() and _begins_as_fits(path):
-        with path.open("rb") as file:
-            return bool(_RANDOM_GROUPS.search(file.read(_FITS_RECORD)))
-    return (path / "table.dat").exists() or _is_zarr(path)
+    return is_uvfits(path) or (path / "table.dat").exists() or _is_zarr(path)
 
 
 def _is_zarr(path: Path) -> bool:

@@ -505,7 +505,7 @@ class WorkflowBuilder:
                 f"The gains of run {id} are not for the antennas of {observation.name}: "
                 "name a run that solved on these data."
             )
-        if not all(intervals.cover_selection(each, observation.selection) for each in contents):
+        if not all(gains.solving.covers(each, observation.selection) for each in contents):
             raise BadInputError(
                 f"The gains of run {id} do not cover all these times and channels: "
                 "select only what it solved on."

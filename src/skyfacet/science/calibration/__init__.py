@@ -8,7 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from enum import IntEnum
-from itertools import pairwise
+from itertools import compress, pairwise
 from typing import Annotated, Literal, Self
 
 from skyfacet.data.contents import Contents
@@ -157,6 +157,7 @@ class GainSolveSetup:
     intervals: SolutionIntervals
     centred: bool = False  # the model need not lie where the sky does: see `centring`
     bins: tuple[tuple[Span, ...], ...] = ()  # of a bandpass, in Hz, for each spectral window
+    windows: tuple[Span, ...] = ()  # the selected part of each spectral window, in Hz
 
     @classmethod
     def of(
@@ -178,7 +179,20 @@ class GainSolveSetup:
         )
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
-        return cls(calibration, intervals, bins=_bandpass_bins(contents, selection))
+        bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
+        return cls(calibration, intervals, bins=bins, windows=windows)
+
+    @property
+    def solved_spans(self) -> tuple[Span, ...]:
+        """The frequencies that are solved on, ascending. A band may span windows that are not."""
+        by_bins = tuple((own[0][0], own[-1][1]) for own in self.bins)  # in older tables
+        return self.windows or by_bins or self.intervals.bands
+
+    def covers(self, contents: Contents, selection: Selection) -> bool:
+        """Return whether every selected time and channel has been solved on."""
+        channels = (middle for middle, _ in selection.channels_of(contents))
+        in_windows = _all_within_spans(channels, self.solved_spans)
+        return in_windows and self.intervals.cover_selection(contents, selection)
 
     def with_joined_intervals(self, count: int) -> Self:
         """Return this solve with about `count` solution intervals in time joined into each."""
@@ -248,6 +262,22 @@ def _bandpass_bins(
         edges = pairwise(first + (stop - first) * index // count for index in range(count + 1))
         bins.append(tuple((channels[low], channels[high - 1]) for low, high in edges))
     return tuple(bins)
+
+
+def _selected_spans(contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
+    """Return the span of each window's selected channels, joining those that overlap."""
+    windows = {window for each in contents for window in each.windows}
+    chosen = (
+        list(compress(each.frequencies, selection.wanted(each.number, 0, each.frequencies)))
+        for each in windows
+    )
+    spans = list[Span]()
+    for low, high in sorted((min(own), max(own)) for own in chosen if own):
+        if spans and low <= spans[-1][1]:
+            spans[-1] = spans[-1][0], max(high, spans[-1][1])
+        else:
+            spans.append((low, high))
+    return tuple(spans)
 
 
 def _all_within_spans(values: Iterable[float], spans: Sequence[Span]) -> bool:

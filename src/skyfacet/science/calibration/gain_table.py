@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration import Flag, SolutionIntervals, _loops
+from skyfacet.science.calibration import Flag, SolutionIntervals, Span, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
@@ -93,6 +93,8 @@ class GainTable:
     """A table of antenna gains that corrects chunks, loading only the intervals that it needs."""
 
     directions: Sequence[Direction] = ()
+    solved_spans: Sequence[Span] = ()
+    """The frequencies that were solved on, in Hz, if they are known better than by the bands."""
 
     def __init__(
         self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
@@ -107,6 +109,12 @@ class GainTable:
     def frequencies(self) -> Floats:
         """Frequencies in Hz, ascending, that sample the gains well."""
         return np.mean(self.intervals.bands, axis=1)
+
+    def was_solved(self, frequencies: Floats) -> NDArray[np.bool_]:
+        """Return which frequencies were solved for. A chain's own correction would extrapolate."""
+        spans = self.intervals.bands, self.solved_spans or self.intervals.bands
+        in_band, solved = (find_spans(np.transpose(each), frequencies) >= 0 for each in spans)
+        return in_band & solved
 
     def evaluate(
         self, times: Floats, frequencies: Floats, direction: int | None = None

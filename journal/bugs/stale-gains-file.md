@@ -1,0 +1,16 @@
+# An earlier run's gains and images were left beside a new image
+
+Scripts: `files/stale-gains-file`, `science/stale-gains-file`. State: fixed.
+
+**How it showed.** A second `selfcal -o sky.fits` that kept no gains left the first run's `sky-gains.h5`,
+`sky-alpha.fits` and sub-bands, and said nothing.
+
+**Cause.** A run wrote only the files that it had.
+
+**Fix.** Images, H5parms, plots and regions carry the id of their run. Once the new files are written, those of the run
+that was replaced are removed, unless they are inputs. Any other file with a side file's name is left and named. That
+includes source lists, Zarr, and gains from before this fix, none of which has such a mark.
+
+**Test.** `tests/cli/test_side_files.py::test_only_the_replaced_runs_own_files_are_removed`
+
+**Cost.** An H5parm has the attribute `skyfacet_run`, and a PNG a description.

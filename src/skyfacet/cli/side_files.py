@@ -1,0 +1,108 @@
+"""Keeping a command's outputs off its inputs, and an earlier run's files from beside them."""
+
+import re
+import sys
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from skyfacet.cli.outputs import expand_patterns, split_name
+from skyfacet.errors import BadInputError
+
+SERIES = r"(?:(?:\d{4}|MFS)-(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
+"""The ends of the names of several sub-bands or Stokes parameters, such as 0001-Q-image."""
+
+CLEANED = rf"dirty|psf|model|model-term\d+|residual|pb|alpha|alpha-pb|{SERIES}"
+"""And those of all the images that cleaning may write beside the restored one."""
+
+
+def is_beside(path: Path, image: Path, ends: str = CLEANED, gains: bool = True) -> bool:
+    """Return whether a run that writes `image` may write this file beside it.
+
+    Args:
+        ends: A pattern for the ends of the images' names. With `CLEANED`, the source lists count.
+        gains: Whether the gains' files then count too.
+    """
+    stem, suffix = split_name(image)
+    names = [f"(?:{ends}){re.escape(suffix)}"]
+    if ends == CLEANED:
+        names += [r"sources\.txt", r"catalogue\.ecsv", *[r"gains\.(?:h5|png|reg|h5\.reg)"] * gains]
+    pattern = f"{re.escape(stem.removesuffix('-image'))}(?:-image)?-(?:{'|'.join(names)})"
+    is_named_so = bool(re.fullmatch(pattern, path.name))
+    return is_named_so and path.parent.resolve() == image.parent.resolve()
+
+
+def found_beside(image: Path | None, ends: str = CLEANED, gains: bool = True) -> list[Path]:
+    """List the files that exist beside an image under names that a run may give its own."""
+    with suppress(OSError):  # the image's folder is checked, and refused, elsewhere
+        there = sorted(image.parent.iterdir()) if image else []
+        return [each for each in there if image and is_beside(each, image, ends, gains)]
+    return []
+
+
+def files_read(*options: str | Path | None, sets: Iterable[str | Path] | None = None) -> list[Path]:
+    """List the files and folders that a command's options name. The rest name something else.
+
+    Args:
+        options: Such as a model, perhaps in sub-bands, or an H5parm with names after a colon.
+        sets: Files of visibilities, or patterns for them.
+    """
+    from skyfacet.client.models import sub_band_files
+
+    paths = expand_patterns(list(map(Path, sets or ())))
+    for text in map(str, filter(None, options)):
+        with suppress(OSError, re.error):  # circles may be given in place of a file of regions
+            named = [text, text.rpartition(":")[0]]
+            own = next((each for each in named if each and Path(each).exists()), None)
+            paths += map(Path, [own] if own else sub_band_files(text))
+    return [each for each in paths if each.exists()]
+
+
+def protect(inputs: Sequence[Path], written: Iterable[Path | None]) -> None:
+    """Refuse, before the run, to write over a file that the command reads."""
+    for path in filter(None, written):
+        if found := _input_holding(path, inputs):
+            raise BadInputError(
+                f"Writing {path} would destroy {found}, which this command reads: "
+                "give the output another name."
+            )
+
+
+def _input_holding(path: Path, inputs: Sequence[Path]) -> Path | None:
+    """Return the input that an existing file is, under any name, or lies within."""
+    places = [path, *path.resolve().parents] if path.exists() else []
+    return next((each for each in inputs if any(map(each.samefile, places))), None)
+
+
+@contextmanager
+def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> Iterator[None]:
+    """Once a run's images are written, deal with the files beside them that are not its own.
+
+    Those that Skyfacet wrote for a run whose files have just been replaced are removed, unless
+    they are inputs. Any others are left, and named.
+    """
+    if image is None:
+        yield
+        return
+    from skyfacet.formats.marks import mark_of
+
+    before = {path: (path.lstat(), mark_of(path)) for path in found_beside(image)}
+    earlier = {mark.run} if (mark := mark_of(image)) else set()
+    # Another program's file may have a copy of the header of one of ours.
+    counts = Counter([mark, *(own for _, own in before.values())])
+    yield
+    left = {}
+    for path, (status, mark) in before.items():
+        if path.exists() and path.lstat().st_ino == status.st_ino:
+            left[path] = mark
+        elif mark:
+            earlier.add(mark.run)
+    for path, mark in left.items():
+        if (mark and mark.run == run) or _input_holding(path, inputs):
+            continue
+        if mark and mark.run in earlier and counts[mark] == 1 and mark_of(path) == mark:
+            path.unlink()
+            print(f"Removed {path}, which was of the earlier run {mark.run}.")
+        else:
+            print(f"{path} was there already, and was not written for this run.", file=sys.stderr)

@@ -1,0 +1,56 @@
+"""Which antennas and channels an H5parm's gains reach."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.client.corrected import _corrections
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.contents import Contents, Window
+from skyfacet.data.selection import Selection
+from skyfacet.errors import BadInputError
+from skyfacet.formats.h5parm import H5parm, write_h5parm
+from skyfacet.science.calibration import Calibration, GainSolveSetup
+from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable
+
+CHANNELS = 1e9 + 1e6 * np.arange(4) + 2e7 * np.arange(4)[:, None]
+WINDOWS = tuple(Window(n, tuple(own.tolist()), (1e6,) * 4) for n, own in enumerate(CHANNELS))
+CONTENTS = Contents(WINDOWS, (5e9, 5e9), (5e9,), ("a", "b", "a"))
+CENTRE = 1.0, 0.0
+
+
+def row(_):
+    return np.array([(gain, 9, 0) for gain in (1, 2, 4)], SOLUTION)
+
+
+def read(path, antennas=CONTENTS.antennas):
+    gains = H5parm(path, antennas, CENTRE)
+    return gains.gains(np.full(len(antennas), 5e9), CHANNELS.ravel(), np.arange(len(antennas)), "X")
+
+
+def test_antennas_of_one_name_are_matched_in_order_or_refused(tmp_path):
+    table = GainTable(GainSolveSetup.of(Calibration(), [CONTENTS]).intervals, row)
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS.ravel(), "run")
+    np.testing.assert_allclose(read(tmp_path / "g.h5")[:, 0], [1, 2, 4])
+    with pytest.raises(BadInputError, match="2 antennas named 'a'"):
+        read(tmp_path / "g.h5", ("a", "b"))
+
+
+@pytest.mark.parametrize("chain", [False, True])
+@pytest.mark.parametrize("is_older", [False, True])
+def test_a_window_between_those_that_were_solved_gets_no_gains(tmp_path, chain, is_older):
+    solving = GainSolveSetup.of(Calibration(), [CONTENTS], Selection(windows=(0, 2)))
+    solving = replace(solving, windows=()) if is_older else solving
+    solved = [True, False, True, False]
+    assert [solving.covers(CONTENTS, Selection(windows=(n,))) for n in range(4)] == solved
+    table = GainTable(solving.intervals, row)
+    if chain:
+        table = ChainTable(solving.intervals, row, BandpassBins(solving.bins))
+    table.solved_spans = solving.solved_spans
+    labels = np.array([5e9]), np.array([[0, 1]])
+    sampling = Sampling(np.ones((1, 3)), CHANNELS.ravel(), np.arange(1), 0, 0, *labels)
+    np.testing.assert_allclose(_corrections(table, sampling)[0], np.repeat(solved, 4) / 2, 1e-6)
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS.ravel(), "run")
+    np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2 * np.repeat(solved, 4), 1e-6)
