@@ -238,6 +238,11 @@ class NewDelivery(RequestBody):
         description="Names this sender's data. It can resume only with the same fingerprint.",
     )
     description: FileSetDescription
+    version: str = Field(
+        default="",
+        max_length=64,
+        description="Of its files. The first is kept, for those who share them to compare.",
+    )
 
     @model_validator(mode="after")
     def _has_files(self) -> Self:
@@ -249,6 +254,7 @@ class NewDelivery(RequestBody):
 class DeliveryInfo(ResponseBody):
     sender: int
     fingerprint: str = Field(default="", description="A digest of the one that it declared.")
+    version: str = Field(default="", description="Of its files, when they were first declared.")
     first_chunk: int = Field(description="The chunks of its files follow on from here, in turn.")
     files: list[SourceFile]
     window_numbers: dict[int, int] = Field(

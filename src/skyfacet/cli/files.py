@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import secrets
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
@@ -124,9 +125,10 @@ def _ingest_once(files: Sequence[ChunkedFile]) -> str:
     """Ingest the files unless they were ingested as they are now, and return their name.
 
     The name ends in a digest of the files' versions, so edited files are never taken for old ones.
+    Files whose version cannot be known are ingested every time.
     Anybody can take a name, so one that holds another owner's data, or other data, is passed over.
     """
-    from skyfacet.client.ingest import fingerprint_of
+    from skyfacet.client.ingest import fingerprint_of, version_of
     from skyfacet.state.users import CLUSTER
     from skyfacet.store import checksum
 
@@ -134,7 +136,7 @@ def _ingest_once(files: Sequence[ChunkedFile]) -> str:
     with connect() as client:
         user = client.users.me().name
         ours = client.owner if user == CLUSTER.name else user, fingerprint_of(files)
-        digest = checksum(user.encode(), *(each.version().encode() for each in files))
+        digest = checksum(user.encode(), (version_of(files) or secrets.token_hex()).encode())
         refusals = dict[str, ConflictError]()
         while True:
             name = f"{stem}-{digest[:10]}"

@@ -149,10 +149,16 @@ class Source:
         cls, recordings: Sequence[ChunkedFile], sender: SenderShare, shard: SenderShare
     ) -> Source:
         """Put files together, or raise `BadInputError` if they are not of one observation."""
-        whole, numberings = recordings[0].description, [ChunkNumbering()]
+        version, count = version_of(recordings), len(recordings) * sender.of
+        if shard.of > 1 and version is None:
+            raise BadInputError(
+                "Shards could not notice a change to a set whose columns are kept in other tables: "
+                "give the sets that it joins, or leave out --shard."
+            )
+        whole, numberings = recordings[0].description_among(count), [ChunkNumbering()]
         for recording in recordings[1:]:
             first_chunk = whole.chunks
-            whole, windows = whole.merged(recording.description)
+            whole, windows = whole.merged(recording.description_among(count))
             numberings.append(ChunkNumbering(first_chunk, windows))
         ours = shard.take(whole.chunks)
 
@@ -166,7 +172,9 @@ class Source:
                         for bundle in lot[stokes]
                     ]
 
-        files = NewDelivery(fingerprint=fingerprint_of(recordings), description=whole)
+        files = NewDelivery(
+            fingerprint=fingerprint_of(recordings), description=whole, version=version or ""
+        )
         return cls(whole.chunks, ours, batches, files, sender)
 
     @classmethod
@@ -196,6 +204,12 @@ class Source:
 
 def fingerprint_of(recordings: Sequence[ChunkedFile]) -> str:
     return f"files-{checksum(*(each.fingerprint.encode() for each in recordings))}"
+
+
+def version_of(recordings: Sequence[ChunkedFile]) -> str | None:
+    """Return a digest that any write to these files' data changes, or None if there is none."""
+    versions = [each.version() for each in recordings]
+    return None if None in versions else checksum(repr(versions).encode())
 
 
 def _generate_chunks(recipe: SimulationRecipe, indices: range) -> Iterator[tuple[int, Chunk]]:
@@ -507,8 +521,15 @@ def _declare_all(
         if source.files:
             description = _as_stokes(source.files.description, observation.pointing.stokes)
             description = description.renumbered(windows) if windows else description
-            new = NewDelivery(fingerprint=source.files.fingerprint, description=description)
+            new = source.files.model_copy(update={"description": description})
             delivery = api.declare(observation, source.sender.number, new)
+            # Only a sender of all the files' chunks compares them with those that are there.
+            if len(source.indices) < source.chunk_count and delivery.version != new.version:
+                raise ConflictError(
+                    f"These files may have been changed or copied since the ingest of "
+                    f"{observation.name} began: repeat it without --shard, which compares every "
+                    f"chunk, or run `skyfacet abandon {observation.name}` and start again."
+                )
             given = delivery.window_numbers
             own = {number: given[asked] for number, asked in windows.items()} or given
             numbering, windows = ChunkNumbering(delivery.first_chunk, own), windows or own

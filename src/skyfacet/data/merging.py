@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width
+from skyfacet.data.coverage import Coverage, joined, shared_frequency
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError
 
@@ -27,6 +28,7 @@ class FileSetDescription:
     pointing: Pointing
     contents: Contents
     files: tuple[SourceFile, ...]  # in the order of their chunks
+    coverage: tuple[Coverage, ...] = ()  # without it, only an exact copy of a file is noticed
 
     @property
     def chunks(self) -> int:
@@ -43,7 +45,8 @@ class FileSetDescription:
         self._require_compatible(other)
         ours, theirs = self.contents, other.contents
         numbers = _window_numbers(ours.windows, theirs.windows)
-        windows = {each.number: each for each in other.renumbered(numbers).contents.windows}
+        renumbered = other.renumbered(numbers)
+        windows = {each.number: each for each in renumbered.contents.windows}
         windows |= {each.number: each for each in ours.windows}
         dumps = sorted({*ours.dumps, *theirs.dumps}) if ours.dumps and theirs.dumps else []
         contents = replace(
@@ -59,12 +62,18 @@ class FileSetDescription:
         pointing = replace(
             self.pointing, frequency=middle, bandwidth=width, start=contents.times[0]
         )
-        return FileSetDescription(pointing, contents, self.files + other.files), numbers
+        coverage = joined(self.coverage + renumbered.coverage)
+        return FileSetDescription(pointing, contents, self.files + other.files, coverage), numbers
 
     def renumbered(self, numbers: dict[int, int]) -> "FileSetDescription":
         """Give the spectral windows new numbers."""
         windows = (replace(each, number=numbers[each.number]) for each in self.contents.windows)
-        return replace(self, contents=replace(self.contents, windows=tuple(windows)))
+        coverage = tuple(
+            replace(each, windows=tuple(numbers[own] for own in each.windows if own in numbers))
+            for each in self.coverage
+        )
+        contents = replace(self.contents, windows=tuple(windows))
+        return replace(self, contents=contents, coverage=coverage)
 
     def _require_compatible(self, other: "FileSetDescription") -> None:
         ours, theirs = self.pointing, other.pointing
@@ -86,6 +95,12 @@ class FileSetDescription:
                     f"{file.name} has the same rows and channels as {twin.name}, so they would "
                     "be counted twice: give each file to one sender only, and only once."
                 )
+        if shared := shared_frequency(self.coverage, self.contents, other.coverage, other.contents):
+            which = other.files[0].name + " or a file sent with it" * (len(other.files) > 1)
+            raise BadInputError(
+                f"{which} has some of the times and baselines of another file, at "
+                f"{shared / 1e6:.6g} MHz, so they would be counted twice: leave one of them out."
+            )
 
 
 def _window_numbers(known: tuple[Window, ...], new: tuple[Window, ...]) -> dict[int, int]:

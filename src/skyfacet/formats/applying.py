@@ -115,8 +115,9 @@ class WithGains(VisibilityReader):
     def identity(self) -> str | None:
         return self._file.identity()
 
-    def stamps(self) -> list[tuple[int, int]]:
-        return [*self._file.stamps(), self._gains.stamp]
+    def stamps(self) -> Sequence[object] | None:
+        stamps = self._file.stamps()
+        return None if stamps is None else [*stamps, self._gains.stamp, self._gains.chosen]
 
     def channels_read_together(self, setup: int) -> int:
         return self._file.channels_read_together(setup)

@@ -105,10 +105,10 @@ class VisibilityReader(ABC):
         """Return a digest that identifies the file when a prediction is later written to it."""
         return None
 
-    def stamps(self) -> list[tuple[int, int]]:
-        """Return the sizes and modification times of the files that hold what is read."""
+    def stamps(self) -> Sequence[object] | None:
+        """Return values that any write to what is read would change, or None if there are none."""
         files = sorted(self.path.rglob("*")) if self.path.is_dir() else [self.path]
-        return [(each.stat().st_size, each.stat().st_mtime_ns) for each in files]
+        return list(map(change_stamp, files))
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         """Return the cost of reading rows that lie far apart, or None if that is too slow."""
@@ -146,6 +146,12 @@ class VisibilityReader(ABC):
             f"{self.path} was written to while it was being read: run the command again, "
             "which resumes only if what was sent is unchanged."
         )
+
+
+def change_stamp(path: Path) -> tuple[int, int, int]:
+    """Return a file's size and times. A program can put back the first time, but not the second."""
+    status = path.stat()
+    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
 
 
 def choose_field(path: Path | str, names: Mapping[int, str], wanted: int | str | None) -> int:

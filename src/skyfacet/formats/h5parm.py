@@ -21,6 +21,7 @@ from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
+from skyfacet.formats.archive import change_stamp
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gain_sums import find_spans
@@ -214,7 +215,7 @@ class H5parm:
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self._antennas = Path(path or text).absolute(), antennas
         with _reading(self.path) as file:
-            self.stamp = _stamp(self.path)
+            self.stamp = change_stamp(self.path)
             wanted = set(filter(None, names.split(",")))
             solutions = file[self._choose_set(file, wanted)]
             tables = self._choose_tables(solutions, wanted)
@@ -233,7 +234,7 @@ class H5parm:
                 raise self._refusal("was solved on another day", "give gains for these data")
 
     def check_unchanged(self) -> None:
-        if _stamp(self.path) != self.stamp:
+        if change_stamp(self.path) != self.stamp:
             raise self._refusal("was written to while it was being read", "try again")
 
     def gains(
@@ -258,6 +259,11 @@ class H5parm:
             good = np.isfinite(values) & (places >= 0)[:, None]
             total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
         return total
+
+    @property
+    def chosen(self) -> list[tuple[str, int]]:
+        """The tables that are applied, each with the place of its direction."""
+        return [(term.name, term.direction) for term in self._terms]
 
     @property
     def is_scalar(self) -> bool:
@@ -356,12 +362,8 @@ def _reading(path: Path) -> Iterator[h5py.File]:
         raise BadInputError(f"{path} is not an H5parm, or is damaged: give a whole one.") from error
 
 
-def _stamp(path: Path) -> tuple[int, int]:
-    return path.stat().st_size, path.stat().st_mtime_ns
-
-
 @lru_cache(maxsize=8)
-def _solutions(path: Path, stamp: tuple[int, int], name: str, direction: int, time: int) -> Floats:
+def _solutions(path: Path, stamp: tuple[int, ...], name: str, direction: int, time: int) -> Floats:
     """Read one time of one table as [feed, antenna, frequency], with NaN where it is flagged."""
     with _reading(path) as file:
         axes = _texts([file[name]["val"].attrs["AXES"]])[0].split(",")

@@ -12,7 +12,7 @@ ways of doing so, which give the same chunks:
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import pairwise
 from typing import Any
@@ -26,6 +26,7 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import Stokes, stokes_in
 from skyfacet.formats.archive import Rows, VisibilityReader, split
+from skyfacet.formats.coverage import coverage_of
 from skyfacet.formats.staging import (
     HEAD,
     ChunkBundle,
@@ -54,6 +55,8 @@ MAX_SORTED_ROWS = 2**24
 _MAX_DUMPS_IN_SEGMENT = 2**15  # a set in baseline order has a new time in every row
 _EFFICIENT_READ_BYTES = 2**18  # reading so many at a random place does not waste a disk
 _LABELLED_ROWS = 2**15  # by one process at a time
+_COVERAGE_RUNS = 2**18  # of baselines, in the descriptions of all of an observation's files
+_MIN_COVERAGE_RUNS = 64  # in that of one file
 _CACHE_SHARE = 0.7  # of the available memory
 
 Spread = Callable[[Callable[[Any], Any], Iterable[Any]], Iterable[Any]]
@@ -121,12 +124,21 @@ class ChunkedFile:
         file = SourceFile(self.path.name, identity, self.chunk_count, self._archive.column)
         return FileSetDescription(self.pointing, self.contents, (file,))
 
-    def version(self) -> str:
+    def description_among(self, files: int) -> FileSetDescription:
+        """Describe the file as one of so many, which takes a list of the samples that it holds."""
+        if files == 1:
+            return self.description
+        runs = max(_MIN_COVERAGE_RUNS, _COVERAGE_RUNS // files)
+        return replace(self.description, coverage=coverage_of(self._archive, self.contents, runs))
+
+    def version(self) -> str | None:
         """Return text that changes whenever the data, flags or weights that are read may have.
 
         The fingerprint alone would not do, since it covers only some of a large file's samples.
+        It is None if a change could not be noticed.
         """
-        return repr((self.fingerprint, self._archive.column, self._archive.stamps()))
+        stamps = self._archive.stamps()
+        return None if stamps is None else repr((self.fingerprint, self._archive.column, stamps))
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
         """Prepare the file's chunks for reading, and yield them a batch at a time.

@@ -9,6 +9,7 @@ from skyfacet.data.sky import STOKES, Pointing, Stokes, separation
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
+from skyfacet.service.repeats import require_distinct_samples
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import View
@@ -39,6 +40,7 @@ class InvertInputs:
             self._require_one_centre()
         self.stokes = self._stokes_parameters()
         self._require_windows()
+        require_distinct_samples(self._members, self._sources, request.selection)
         self.whole = self.data_for_stokes(None, request.selection)
         if not self.whole.observation.accepted.weight_sum:
             raise BadInputError(

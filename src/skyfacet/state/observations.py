@@ -170,6 +170,7 @@ class Observations:
         description: FileSetDescription,
         observation_id: str | None = None,
         by: User = CLUSTER,
+        files_version: str = "",
     ) -> SenderFiles:
         """Give a sender's files their chunk indices. Declaring the same files again is harmless."""
         while True:
@@ -180,7 +181,7 @@ class Observations:
                     f"{name} holds Stokes {observation.pointing.stokes}: send that."
                 )
             found = self._senders.try_to_declare(
-                observation, expect, sender, fingerprint, description
+                observation, expect, sender, fingerprint, description, files_version
             )
             if found:
                 return found

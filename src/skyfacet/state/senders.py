@@ -24,13 +24,14 @@ from skyfacet.state.chunk_objects import folder
 from skyfacet.state.records import Observation, decode, encode
 from skyfacet.store import Ref, Store, checksum, read, write
 
-RECORD_BYTES = 500
+RECORD_BYTES = 600
 """The most bytes that one sender's declaration takes in the catalog."""
 
 MAX_CHUNKS = 10**9
 MAX_FILES = 2**16
 MAX_CHANNELS = 2**18
 MAX_DECLARED_WINDOWS = 2**20  # a window counts once for each sender that declares it
+MAX_COVERAGE = 2**23  # numbers, in the lists of the samples that the files hold
 MAX_NAME_CHARACTERS = 2**25  # of all files' names and identities
 """The limits on a whole observation, which bound what an API process must hold."""
 
@@ -45,6 +46,7 @@ class _Declaration:
     sender: int
     fingerprint: str  # a digest
     description: Ref
+    version: str = ""  # of its files, as the sender saw them; empty if it is not known
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,7 @@ class SenderFiles:
     first_chunk: int
     files: tuple[SourceFile, ...]
     window_numbers: dict[int, int]  # in the observation, by the numbers that it declared
+    version: str = ""
 
 
 @dataclass(frozen=True)
@@ -72,14 +75,16 @@ class DeclaredFiles:
         return next((each for each in self.each if each.sender == sender), None)
 
     def extended(
-        self, sender: int, fingerprint: str, description: FileSetDescription
+        self, sender: int, fingerprint: str, description: FileSetDescription, version: str = ""
     ) -> "DeclaredFiles":
         """Add a sender's files, or raise `BadInputError` if they do not fit the others."""
         if self.whole:
             whole, numbers = self.whole.merged(description)
         else:
             whole, numbers = description, {w.number: w.number for w in description.contents.windows}
-        delivery = SenderFiles(sender, fingerprint, self.chunks, description.files, numbers)
+        delivery = SenderFiles(
+            sender, fingerprint, self.chunks, description.files, numbers, version
+        )
         return DeclaredFiles((*self.each, delivery), whole, self.chunks + description.chunks)
 
 
@@ -94,7 +99,9 @@ class UnmergedDeclarations:
         deliveries = self.known
         for each in self.declarations:
             description = decode(FileSetDescription, read(store, each.description))
-            deliveries = deliveries.extended(each.sender, each.fingerprint, description)
+            deliveries = deliveries.extended(
+                each.sender, each.fingerprint, description, each.version
+            )
         return deliveries
 
     @property
@@ -105,7 +112,7 @@ class UnmergedDeclarations:
         if whole:  # every merge goes through all that is known
             channels = sum(len(window.frequencies) for window in whole.contents.windows)
             items = channels + len(whole.contents.dumps) + len(whole.contents.antennas)
-            size += 16 * (items + len(whole.files))
+            size += 16 * (items + len(whole.files) + sum(each.size for each in whole.coverage))
         return len(self.declarations) == 1 or len(self.declarations) * size <= _QUICK_BYTES
 
 
@@ -179,6 +186,7 @@ class Senders:
         sender: int,
         fingerprint: str,
         description: FileSetDescription,
+        version: str = "",
     ) -> SenderFiles | None:
         """Append a sender's declaration, or find the one that it made before.
 
@@ -188,6 +196,7 @@ class Senders:
             sender: its number, from 0.
             fingerprint: of its files. A sender can resume only with the same one.
             description: what its files hold.
+            version: of its files, which is kept if this is its first declaration.
 
         Returns:
             None if another commit came first, so that the caller must look and try again.
@@ -203,12 +212,12 @@ class Senders:
                     f"{found.files[0].name}: give it those again, or `skyfacet abandon {name}`."
                 )
             return found
-        after = before.extended(sender, fingerprint, description)
+        after = before.extended(sender, fingerprint, description, version)
         _require_within_limits(after)
         data = encode(description)
         ref = write(self._store, f"{folder(observation.id)}senders/{checksum(data)}", data)
         key = _key(observation.id, len(before.each))
-        record = encode(_Declaration(sender, fingerprint, ref))
+        record = encode(_Declaration(sender, fingerprint, ref, version))
         committed = self._catalog.commit(expect | {key: ABSENT}, {key: record})
         return None if committed is None else after.each[-1]
 
@@ -264,6 +273,8 @@ def _require_within_limits(deliveries: DeclaredFiles) -> None:
             f"An observation's senders may declare {MAX_DECLARED_WINDOWS:,} spectral windows "
             "between them: use fewer senders."
         )
+    if sum(each.size for each in deliveries.whole.coverage) > MAX_COVERAGE:
+        raise BadInputError("These files are divided too finely: make several observations.")
     names = (file.name + file.identity + (file.column or "") for file in files)
     if sum(map(len, names)) > MAX_NAME_CHARACTERS:
         raise BadInputError("The names of the files are too long: shorten them.")

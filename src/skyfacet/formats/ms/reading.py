@@ -83,7 +83,7 @@ class MainTable(VisibilityReader):
     def identity(self) -> str:
         return self._identity
 
-    def stamps(self) -> list[tuple[int, int]]:
+    def stamps(self) -> Sequence[object] | None:
         with self._open() as main:
             return column_stamps(main, [*self._needed, *_REQUIRED_COLUMNS])
 

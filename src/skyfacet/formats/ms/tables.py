@@ -10,7 +10,7 @@ from casacore.tables import table as Table
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import Rows, split
+from skyfacet.formats.archive import Rows, change_stamp, split
 
 _SEGMENT_ROWS = 2**22
 _TILE_SAMPLES = 2**15
@@ -91,17 +91,23 @@ def data_columns(main: Table) -> list[str]:
     return [name for name in main.colnames() if main.coldatatype(name).endswith("complex")]
 
 
-def column_stamps(table: Table, columns: Collection[str]) -> list[tuple[int, int]]:
-    """Return the sizes and modification times of only those files that hold these columns."""
+def column_stamps(table: Table, columns: Collection[str]) -> list[tuple[int, ...]] | None:
+    """Return the sizes and times of only those files that hold these columns.
+
+    It is None if one of them has no file of its own, as when it is forwarded to another table.
+    """
     files: list[Path] = []
     for part in table.partnames():
         with closing(Table(part, lockoptions="autonoread", ack=False)) as stored:
-            managers = stored.getdminfo().values()
-        numbers = [each["SEQNR"] for each in managers if set(each["COLUMNS"]) & set(columns)]
-        for number in numbers:
-            for ending in ("", "[!0-9]*"):
-                files += Path(part).glob(f"table.f{number}{ending}")
-    return [(file.stat().st_size, file.stat().st_mtime_ns) for file in sorted(files)]
+            managers = [*stored.getdminfo().values()]
+        for column in columns:
+            numbers = [each["SEQNR"] for each in managers if column in each["COLUMNS"]]
+            names = (f"table.f{number}{end}" for number in numbers for end in ("", "[!0-9]*"))
+            own = [file for name in names for file in Path(part).glob(name)]
+            if not own or not all(map(Path.is_file, own)):
+                return None
+            files += own
+    return [change_stamp(file) for file in sorted(set(files))]
 
 
 def read_column(table: Table, name: str, rows: range) -> NDArray:

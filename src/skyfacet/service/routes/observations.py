@@ -94,7 +94,7 @@ def declare_files(
     """
     context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
     declared = context.observations.declare(
-        name, sender, new.fingerprint, new.description, id, caller
+        name, sender, new.fingerprint, new.description, id, caller, new.version
     )
     return DeliveryInfo.model_validate(declared)
 

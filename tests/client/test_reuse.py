@@ -1,0 +1,138 @@
+"""An ingest is never reused for changed files, and no sample is counted twice."""
+
+import os
+
+import h5py
+import numpy as np
+import pytest
+from casacore.tables import msconcat, table
+
+from skyfacet.data.selection import Selection
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.formats import coverage, survey
+from skyfacet.formats.ms import MeasurementSet, write_simulation
+from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.simulate import Simulation
+from tests.support.measurement_sets import edit
+
+SIMULATION = Simulation("demo", 1, antennas=10, channels=4, dumps=6, size=64)
+DUMPS = SIMULATION.contents.dumps
+
+
+@pytest.fixture
+def whole(tmp_path, monkeypatch):
+    monkeypatch.setattr(survey, "PROBE_SAMPLES", 1)  # as if the file were large
+    write_simulation(SIMULATION, tmp_path / "whole.ms")
+    return tmp_path / "whole.ms"
+
+
+def flag_a_row(path):
+    with edit(path) as main:
+        main.putcell("FLAG", 1, ~main.getcell("FLAG", 1))
+
+
+def part(whole, name, condition, order=""):
+    with table(str(whole), ack=False) as main:
+        main.query(condition, sortlist=order).copy(str(whole.with_name(name)), deep=True).close()
+    return whole.with_name(name)
+
+
+def test_a_version_changes_although_the_times_of_the_files_are_put_back(whole):
+    before, times = MeasurementSet(whole), {path: path.stat() for path in whole.glob("table.*")}
+    version = before.version()
+    flag_a_row(whole)
+    for path, status in times.items():
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert MeasurementSet(whole).fingerprint == before.fingerprint
+    assert MeasurementSet(whole).version() != version
+
+
+def test_a_set_that_forwards_its_columns_has_no_version(service, whole, tmp_path):
+    halves = (part(whole, f"{n}.ms", f"ANTENNA1 % 2 == {n}") for n in range(2))
+    msconcat(list(map(str, halves)), str(tmp_path / "joined.ms"))
+    assert MeasurementSet(tmp_path / "joined.ms").version() is None
+    with pytest.raises(BadInputError, match="leave out --shard"):
+        service.client.ingest(tmp_path / "joined.ms", "obs", shard=(0, 2))
+
+
+def test_the_solutions_that_are_chosen_are_part_of_the_version(whole, tmp_path):
+    with h5py.File(tmp_path / "g.h5", "w") as file:
+        for name in ("sol000", "sol001"):
+            group, ones = file.create_group(f"{name}/amplitude000"), np.ones(10)
+            group.attrs["TITLE"] = np.bytes_("amplitude")
+            names = np.char.encode(SIMULATION.contents.antennas)
+            group.update({"ant": names, "val": ones, "weight": ones})
+            group["val"].attrs["AXES"] = np.bytes_("ant")
+    one, other = (open_chunked_file(whole, gains=f"{tmp_path}/g.h5:sol00{n}") for n in range(2))
+    assert one.fingerprint == other.fingerprint
+    assert one.version() != other.version()
+
+
+def test_shards_send_one_version_of_their_files(service, whole):
+    paths = [part(whole, f"{n}.ms", f"ANTENNA1 % 2 == {n}") for n in range(2)]
+    service.client.ingest(paths, "obs", shard=(1, 2))
+    flag_a_row(paths[0])
+    before = service.contents()
+    with pytest.raises(ConflictError, match="without --shard"):
+        service.client.ingest(paths, "obs", shard=(0, 2))
+    assert service.contents() == before
+    assert service.client.ingest(paths, "obs").state == "sealed"
+
+
+def on_dumps(*numbers):
+    return f"TIME in {[DUMPS[each] for each in numbers]!r}"
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "overlap"),
+    [
+        ("ANTENNA1 < 3", "ANTENNA1 >= 3", False),
+        ("rownr() < 100", "rownr() >= 100", False),
+        ("rownr() % 7 < 3", "rownr() % 7 >= 3", False),
+        (on_dumps(0, 2, 4), on_dumps(1, 3, 5), False),
+        ("TRUE", "TRUE", True),
+        ("TRUE", on_dumps(2), True),
+        ("ANTENNA1 < 3", "ANTENNA1 >= 2", True),
+        ("rownr() <= 100", "rownr() >= 100", True),
+    ],
+)
+def test_files_and_observations_are_joined_only_if_they_share_no_sample(
+    service, whole, first, second, overlap
+):
+    client = service.client
+    service.add_node()
+    paths = part(whole, "a.ms", first), part(whole, "b.ms", second, "ANTENNA2, TIME")
+    for name, path in zip("ab", paths, strict=True):
+        client.ingest(path, name)
+    client.ingest(paths[0], "senders", sender=(0, 2))
+    for join in (
+        lambda: client.ingest(paths, "together"),
+        lambda: client.ingest(paths[1], "senders", sender=(1, 2)),
+        lambda: client.invert(["a", "b"], SIMULATION.image),
+    ):
+        if overlap:
+            before = service.contents()
+            with pytest.raises(BadInputError, match="counted twice"):
+                join()
+            assert service.contents() == before
+        else:
+            join()
+
+
+def test_observations_may_share_samples_that_are_not_selected(service, whole):
+    service.add_node()
+    service.client.ingest(whole, "a")
+    service.client.ingest(part(whole, "b.ms", on_dumps(0)), "b")
+    service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(times=DUMPS[1::4]))
+
+
+def test_a_description_that_is_cut_short_claims_more_and_never_less(whole, monkeypatch):
+    monkeypatch.setattr(coverage, "_MAX_PARTS", 1)
+    conditions = "rownr() < 100", "rownr() >= 100", "rownr() == 150"
+    early, late, one = (
+        MeasurementSet(part(whole, f"{n}.ms", each)).description_among(2)
+        for n, each in enumerate(conditions)
+    )
+    early.merged(late)
+    with pytest.raises(BadInputError, match="counted twice"):
+        late.merged(one)
