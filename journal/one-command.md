@@ -17,7 +17,7 @@ image of last week's flags would be a wrong answer that exits 0.
 | the fingerprint by which ingests resume | reads the coordinates, and 500,000 samples | a flag outside those samples changes; a test shows it |
 | a checksum of every sample | reads the whole file, as an ingest does | never |
 | the fingerprint, and the size and modification time of every file in the set | reads the coordinates | never, but writing `MODEL_DATA` forces a needless ingest |
-| **the fingerprint, and the size and time of the files that hold the columns that are read** | reads the coordinates | a tool restores modification times after editing |
+| **the fingerprint, and the size and time of the files that hold the columns that are read** | reads the coordinates | never, now that [change times count too](bugs/times-kept-stale.md) |
 
 We chose the last. Casacore says which storage manager holds each column, and `MODEL_DATA` has a manager of its own when we
 write it. The digest, with the user's name, becomes part of the observation's name. So there is no table from paths to names to

@@ -7,8 +7,9 @@ from skyfacet.client.wording import date_text
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.output import MODEL
+from skyfacet.simulate import Simulation
 from tests.support.commands import Shell
-from tests.support.service import SIMULATION, TOKEN, running_service
+from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
 
 TIMES = " ".join(map(date_text, SIMULATION.contents.times))
 SKY = f"--size 128 --scale {SIMULATION.image.pixel!r}rad"
@@ -19,6 +20,7 @@ RUNNING = "--priority low --checkpoint-seconds 2min --accuracy 1e-5 --facets 4"
 def place(tmp_path_factory):
     folder = tmp_path_factory.mktemp("settings")
     write_simulation(SIMULATION, folder / "obs.ms")
+    write_simulation(Simulation("standin", 2, **SMALL), folder / "other.ms")
     pixels = np.ones((128, 128), np.float32)
     write_image(
         folder / "sky.fits", SIMULATION.image, SIMULATION.pointing, [(0, 0, pixels)], label=MODEL
@@ -26,7 +28,7 @@ def place(tmp_path_factory):
     with running_service(folder) as service:
         service.add_node()
         for name in ("obs", "other"):
-            service.client.ingest(folder / "obs.ms", name)
+            service.client.ingest(folder / f"{name}.ms", name)
         yield service.client, Shell(folder, folder, SKYFACET_URL=service.url, SKYFACET_TOKEN=TOKEN)
 
 
