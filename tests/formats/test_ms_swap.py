@@ -26,6 +26,7 @@ from skyfacet.formats.ms import (
 from skyfacet.simulate import Simulation
 from tests.formats.test_ms_corrected import correction
 from tests.formats.test_ms_model import assert_model, predictions
+from tests.support import export_trial
 from tests.support.measurement_sets import PLAIN, Setup, build, edit
 from tests.support.wsclean import column, dp3
 
@@ -211,3 +212,10 @@ def test_a_removal_that_an_earlier_version_left_unfinished_is_undone(tmp_path):
     write_model_column(path, predicted)
     assert_model(path, [PLAIN], [1])
     assert not undo.exists()
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+@pytest.mark.parametrize("name", ["dysco", "shared-StandardStMan", "lwa"])
+def test_exports_that_are_killed_between_other_programs_writes_harm_nothing(tmp_path, name):
+    outcomes = export_trial.trial(name, tmp_path, every=23)
+    assert {state for state, _ in outcomes} == {"old", "new"}

@@ -226,15 +226,16 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     """
     folder, scratch, old = Path(main.name()), draft.parent, _manager_numbers(main)
     added, removed = _files_of(draft, numbers - old), _files_of(folder, old - numbers)
-    (scratch / _MOVING).write_text("\n".join(file.name for file in [*added, *removed]))
     tables = [scratch / "table.dat", draft / "table.dat"]
-    make_durable([*added, *tables, scratch / _MOVING, scratch, folder])
+    make_durable([*added, *tables])
     lock = _descriptors_in(folder)[_LOCK]
     try:  # the first byte is casacore's lock, and whoever has the table open locks the second
         fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 2)
     except (BlockingIOError, PermissionError):
         raise _in_use_error(folder) from None
     try:
+        (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in [*added, *removed]))
+        make_durable([scratch / _MOVING, scratch, folder])
         for file in added:
             file.replace(folder / file.name)
         tables[0].replace(folder / "table.dat")
@@ -254,7 +255,8 @@ def scratch_folder(main: Table) -> Iterator[Path]:
     try:
         yield scratch
     finally:
-        shutil.rmtree(scratch, ignore_errors=True)
+        if not (scratch / _MOVING).exists():  # or the next export needs it, to finish tidying
+            shutil.rmtree(scratch, ignore_errors=True)
 
 
 def _link_draft(main: Table, scratch: Path) -> Path:
