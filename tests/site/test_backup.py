@@ -83,7 +83,7 @@ def test_old_disks_serve_nothing_when_every_member_is_started_at_once(tmp_path, 
         assert receipts(cluster) == [set()] * 3
 
 
-def test_old_disks_that_are_started_first_give_way_to_the_restored_one(tmp_path):
+def test_old_disks_that_are_started_first_wait_for_the_restored_one(tmp_path):
     file = tmp_path / "backup"
     with EtcdCluster(tmp_path) as cluster:
         etcd_backup.back_up(cluster.members, file)
@@ -93,7 +93,10 @@ def test_old_disks_that_are_started_first_give_way_to_the_restored_one(tmp_path)
         etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
         for server in cluster.servers[1:]:
             server.start()
-        wait_until(cluster.members[1].has_quorum)
+        wait_until(lambda: all(server.has_logged("so it waits") for server in cluster.servers[1:]))
+        for _ in range(3):  # 18 s, and they once gave up waiting after 10 s
+            with pytest.raises(UnavailableError):
+                open_catalog(cluster.url).get("receipts/later")
         cluster.servers[0].start()
         wait_until(lambda: receipts(cluster) == [set()] * 3)
 

@@ -1,15 +1,14 @@
 """A restart and a lost machine together are survived, and an old disk never votes."""
 
-import json
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
 
+import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.site.etcd_disk import MISSED_COUNTS, Disk, Evidence, Verdict, judge
+from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, Server, wait_until
@@ -26,32 +25,8 @@ def identity(cluster: EtcdCluster, index: int) -> str:
 
 
 def let_count(server: Server, counts: int) -> None:
-    goal = Disk(server.directory).record.count + counts
-    wait_until(lambda: Disk(server.directory).record.count >= goal)
-
-
-def reboot(server: Server) -> None:
-    """Make a stopped server's disk look as it does after its machine has been booted again."""
-    path = server.directory / "member/launcher.json"
-    path.write_text(json.dumps(json.loads(path.read_text()) | {"mount": "an earlier boot"}))
-
-
-@contextmanager
-def snapshot_restored(server: Server) -> Iterator[None]:
-    """As `Server.rolled_back`, but by a snapshot of the whole disk, which keeps the inodes."""
-
-    def files() -> list:
-        return [p for p in server.directory.rglob("*") if p.is_file() and p.suffix != ".anchor"]
-
-    with server.paused():
-        snapshot = {path: path.read_bytes() for path in files()}
-    yield
-    server.kill()
-    for path in set(files()) - snapshot.keys():
-        path.unlink()
-    for path, data in snapshot.items():
-        path.write_bytes(data)
-    reboot(server)
+    goal = Disk.of_etcd(server.directory).record.count + counts
+    wait_until(lambda: Disk.of_etcd(server.directory).record.count >= goal)
 
 
 def assert_stays_unavailable(cluster: EtcdCluster) -> None:
@@ -60,7 +35,7 @@ def assert_stays_unavailable(cluster: EtcdCluster) -> None:
             open_catalog(cluster.url).get("counter")
 
 
-@pytest.mark.parametrize("how", ["stop", "kill", "reboot"])
+@pytest.mark.parametrize("how", ["stop", "kill"])
 def test_a_machine_is_lost_at_any_moment_of_a_restart(cluster, how):
     restarted, lost, _ = cluster.servers
     original = identity(cluster, 0)
@@ -68,35 +43,64 @@ def test_a_machine_is_lost_at_any_moment_of_a_restart(cluster, how):
         for delay in (None, 0.5, 1.0, 2.0):  # None: before the restarted member is back
             let_count(restarted, 2)
             restarted.kill() if how == "kill" else restarted.stop()
-            if how == "reboot":
-                reboot(restarted)
             if delay is None:
                 lost.wipe()
             restarted.start()
             if delay is not None:
                 time.sleep(delay)
                 lost.wipe()
-            wait_until(cluster.members[0].has_quorum)
-            load.advance()
-            lost.start()
+            lost.start()  # with an empty disk, which can only join two members that have a quorum
             cluster.wait_until_whole()
+            load.advance()
     assert identity(cluster, 0) == original
 
 
-def test_two_return_from_a_power_cut_without_the_third(cluster):
+def test_two_that_return_from_a_power_cut_wait_for_the_third_or_for_an_operator(cluster):
+    *survivors, lost = cluster.servers
     with checked_load(cluster) as load:
-        let_count(cluster.servers[0], 2)
         for server in cluster.servers:
             server.kill()
-        for server in cluster.servers[:2]:
-            reboot(server)
+        lost.wipe()
+        for server in survivors:
             server.start()
+        awaited = f"waits for `serve` on 127.0.0.1 (port {cluster.members[2].witness_port})."
+        wait_until(lambda: all(server.has_logged(awaited) for server in survivors))
+        assert_stays_unavailable(cluster)
+        for server in survivors:
+            server.stop()
+            server.start("--trust-disk")
         load.advance()
-        cluster.servers[2].wipe()
-        cluster.servers[2].start()
+        lost.start()
 
 
-@pytest.mark.parametrize("roll_back", [Server.rolled_back, snapshot_restored])
+def test_a_launcher_that_kept_running_restarts_its_member_beside_a_lost_machine(cluster):
+    crashed, lost, _ = cluster.servers
+    with checked_load(cluster) as load:
+        lost.wipe()
+        [etcd] = psutil.Process(crashed.process.pid).children()
+        etcd.kill()
+        load.advance()
+        lost.start()
+
+
+def test_a_snapshot_of_a_stopped_site_cannot_help_a_lagging_member_to_forget(cluster):
+    old, lagging, informed = cluster.servers
+    with checked_load(cluster) as load:
+        for server in cluster.servers:
+            server.stop()
+        with old.snapshot_restored():
+            old.start("--trust-disk")
+            informed.start("--trust-disk")
+            load.advance()
+            let_count(old, 3)
+            informed.kill()
+        old.start()
+        lagging.start()
+        assert_stays_unavailable(cluster)
+        informed.start()
+
+
+@pytest.mark.parametrize("roll_back", [Server.rolled_back, Server.snapshot_restored])
 @pytest.mark.parametrize("witness", ["heard_more", "was_already_down"])
 def test_an_old_disk_cannot_help_a_lagging_member_to_forget(cluster, roll_back, witness):
     old, lagging, informed = cluster.servers
@@ -104,7 +108,7 @@ def test_an_old_disk_cannot_help_a_lagging_member_to_forget(cluster, roll_back, 
     with checked_load(cluster) as load:
         if witness == "was_already_down":
             lagging.kill()
-            let_count(old, MISSED_COUNTS + 1)
+            let_count(old, 4)
         with roll_back(old):
             let_count(old, 3)
             lagging.kill()
@@ -113,8 +117,10 @@ def test_an_old_disk_cannot_help_a_lagging_member_to_forget(cluster, roll_back, 
         old.start()
         lagging.start()
         assert_stays_unavailable(cluster)
+        assert old.directory.joinpath("member/wal").exists()
         informed.start()
     assert identity(cluster, 0) != original
+    wait_until(lambda: not Disk.of_etcd(old.directory).predecessors())
 
 
 def test_an_operator_can_vouch_for_a_disk_that_was_moved(cluster):
@@ -150,23 +156,3 @@ def test_a_forgotten_bootstrap_flag_does_not_let_an_empty_disk_vote(cluster):
         server.wipe()
         server.start("--bootstrap")
     assert identity(cluster, 0) != original
-
-
-@pytest.mark.parametrize(
-    ("stayed_mounted", "heard", "members", "verdict"),
-    [
-        (True, [], 3, Verdict.CURRENT),
-        (True, [101], 3, Verdict.OLD),
-        (False, [], 1, Verdict.CURRENT),
-        (False, [], 3, Verdict.UNPROVEN),
-        (False, [99], 3, Verdict.CURRENT),
-        (False, [50], 3, Verdict.UNPROVEN),
-        (False, [50, 60], 3, Verdict.CURRENT),
-        (False, [100, 101], 3, Verdict.OLD),
-        (False, [50, 60], 5, Verdict.UNPROVEN),
-        (False, [50, 60, 70], 5, Verdict.CURRENT),
-    ],
-)
-def test_verdicts(stayed_mounted, heard, members, verdict):
-    assert judge(Evidence(100, True, stayed_mounted), heard, members) is verdict
-    assert judge(Evidence(100, False, stayed_mounted), heard, members) is Verdict.OLD

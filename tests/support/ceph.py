@@ -6,10 +6,9 @@ from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from skyfacet.certificates import Keys
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.store.rados import Connection
-from tests.support.servers import Server, wait_until
+from tests.support.servers import Server, make_keys, wait_until
 
 
 class Ceph:
@@ -21,8 +20,7 @@ class Ceph:
         hosts = [f"{network}.{number + 1}" for number in range(monitors + osds)]
         small = {"disk_gb": 4, "osd_memory_gb": 1, "reserve_disk": False}
         self.site = CephSite(hosts[:monitors], hosts[monitors:], **small | settings)
-        self.root, self.keys = root, Keys(root / "keys")
-        self.keys.folder.mkdir(parents=True)
+        self.root, self.keys = root, make_keys(root, *hosts)
         self.site.make_keys(self.keys)
         self.servers = {
             (host, role): Server(root / host / role, arguments)

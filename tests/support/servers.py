@@ -139,6 +139,27 @@ class Server:
             self.wipe()
             Path(backup, self.directory.name).rename(self.directory)
 
+    @contextmanager
+    def snapshot_restored(self) -> Iterator[None]:
+        """As `rolled_back`, but by a snapshot of the whole disk, which keeps the inodes."""
+
+        def files(root: Path) -> set[Path]:
+            found = (path for path in root.rglob("*") if path.is_file())
+            return {path.relative_to(root) for path in found if path.suffix != ".anchor"}
+
+        with tempfile.TemporaryDirectory(dir=self.directory.parent) as backup:
+            with self.paused():
+                subprocess.run(["cp", "-aT", self.directory, backup], check=True)
+            yield
+            self.kill()
+            for name in files(self.directory) - files(Path(backup)):
+                (self.directory / name).unlink()
+            for name in files(Path(backup)):
+                subprocess.run(["cp", Path(backup, name), self.directory / name], check=True)
+
+    def has_logged(self, words: str) -> bool:
+        return words in self.directory.with_suffix(".log").read_text(errors="replace")
+
 
 class EtcdCluster:
     """A context manager. `url` opens it as a catalog."""

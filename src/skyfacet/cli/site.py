@@ -135,7 +135,7 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
     if host not in found.members:
         raise BadInputError(f"{host} is not one of the members in {site}.")
     etcd_backup.restore(file, directory.absolute() / "etcd", found.members.index(host), found.etcd)
-    print("Restored. Start `serve` here, and elsewhere only once `status` says that it votes.")
+    print("Restored. Start `serve` on every machine, without --bootstrap or --trust-disk.")
 
 
 def _read(path: Path) -> "Site":

@@ -1,34 +1,49 @@
-"""Become one of the daemons of a site's Ceph cluster, first setting up its disk if that is empty.
+"""Run one of the daemons of a site's Ceph cluster, first setting up its disk if that is empty.
 
     python -m skyfacet.site.ceph monitor|manager|osd|watch --help
 
-`skyfacet site serve` runs these. SETTINGS is the site's `[ceph]` table, as JSON. The
-process turns into the daemon, so signals reach the daemon itself. Every port demands cephx.
+`skyfacet site serve` runs these. SETTINGS is the site's `[ceph]` table, as JSON. A monitor or an
+OSD starts only from a disk that is proved to be current, as `disks` describes, and its launcher
+stays beside it to keep the proof up. Every port of a daemon demands cephx.
 """
 
 import json
+import logging
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
 import uuid
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Annotated, NoReturn
+from typing import Annotated
 
 import msgspec
 import typer
 
 from skyfacet.certificates import Keys, write_private
+from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, ceph_watch
 from skyfacet.site.ceph_site import CephSite, bucket_name
+from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
+TrustDisk = Annotated[bool, typer.Option(help="Only as the runbook says.")]
+
+log = logging.getLogger("launcher")
 
 SLACK_GB = 2.0
+
+_COUNTS = "skyfacet/count/"
+"""In the monitors' own keys: the count on each OSD's disk, by the OSD's UUID."""
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -94,19 +109,23 @@ def monitor(
     settings: str,
     keys: KeysFolder,
     bootstrap: Annotated[bool, typer.Option(help="Only at a new cluster's first start.")] = False,
+    trust_disk: TrustDisk = False,
 ) -> None:
-    """Vote on the cluster's maps. With an empty disk, it first copies them from a quorum."""
-    site, name = _enter(directory, host, settings, keys), bucket_name(host)
-    if not Path("data").exists():
+    """Vote on the cluster's maps. With an old or empty disk, it first copies them from a quorum."""
+    launcher = MonitorLauncher(_enter(directory, host, settings, keys), host, Keys(keys))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with suppress(KeyboardInterrupt):
+        if trust_disk:
+            launcher.witness.trust_disk()
         if bootstrap:
-            _write_first_map(site, Keys(keys))
-        else:  # never from the site's file, or two empty disks could found a new cluster
-            Path("map").write_bytes(_admin(site, keys).monitor_command("mon getmap"))
-        shutil.rmtree("new", ignore_errors=True)
-        initial = "--monmap=map", f"--keyring={ceph_keys.admin_keyring(Keys(keys))}"
-        _run("ceph-mon", "--conf=ceph.conf", f"--id={name}", "--mkfs", "--mon-data=new", *initial)
-        _publish(Path("new"), Path("data"))
-    _become("ceph-mon", name, "--mon-data=data", "--keyring=data/keyring")
+            launcher.bootstrap()
+        while True:
+            try:
+                launcher.run_once()
+            except (OSError, subprocess.CalledProcessError) as error:
+                log.warning("monitor: Trying again after: %s", error)
+            time.sleep(RETRY_SECONDS)
+    launcher.witness.announce()
 
 
 @app.command()
@@ -119,26 +138,203 @@ def manager(directory: Path, host: str, settings: str, keys: KeysFolder) -> None
     )
     write_private(Path("keyring"), ceph_keys.section(f"mgr.{name}", made["key"]).encode())
     Path("modules").mkdir(exist_ok=True)  # none of them is needed, and some open ports
-    _become("ceph-mgr", name, "--mgr-data=.", "--keyring=keyring", "--mgr-module-path=modules")
+    options = "--mgr-data=.", "--keyring=keyring", "--mgr-module-path=modules"
+    os.execvp("ceph-mgr", _command("ceph-mgr", name, *options))
 
 
 @app.command()
-def osd(directory: Path, host: str, settings: str, keys: KeysFolder) -> None:
-    """Keep objects. With an empty disk, it joins as a new OSD, and Ceph fills it."""
+def osd(
+    directory: Path, host: str, settings: str, keys: KeysFolder, trust_disk: TrustDisk = False
+) -> None:
+    """Keep objects. With an old or empty disk, it joins as a new OSD, and Ceph fills it."""
     site = _enter(directory, host, settings, keys)
-    admin, data = _admin(site, keys), Path("data").absolute()
-    if not data.exists():
-        _make_osd(admin, data)
-    Path("identity.json").unlink(missing_ok=True)  # or a later, empty disk would claim to be this
-    number = int((data / "whoami").read_text())
-    _take_place(admin, number, (data / "fsid").read_text().strip(), host, site)
-    _become("ceph-osd", number, f"--osd-data={data}", f"--keyring={data / 'keyring'}")
+    launcher = OsdLauncher(site, host, _admin(site, keys))
+    launcher.prove_or_replace_disk(trust_disk)
+    launcher.run()
 
 
 @app.command()
 def watch(directory: Path, host: str, settings: str, keys: KeysFolder) -> None:
     """Fence a slow machine, and do the cluster's housekeeping."""
     ceph_watch.run(_enter(directory, host, settings, keys), host, Keys(keys))
+
+
+class MonitorLauncher:
+    """Keeps the monitor of the current folder running, on a disk that may be trusted."""
+
+    def __init__(self, site: CephSite, host: str, keys: Keys) -> None:
+        self._site, self._name, self._keys = site, bucket_name(host), keys
+        self._disk = Disk.of_ceph(Path.cwd())
+        addresses = [(each, site.witness_port) for each in site.monitors]
+        self.witness = Witness("monitor", site.monitors.index(host), addresses, keys, self._disk)
+
+    def bootstrap(self) -> None:
+        """Help to form a new cluster, unless this monitor has run before."""
+        if self.witness.may_found():
+            _write_first_map(self._site, self._keys)
+            self._make_disk()
+
+    def run_once(self) -> None:
+        """Run the monitor until it ends, or return if it must wait."""
+        verdict, say = self.witness.verdict(), self.witness.say
+        if verdict is Verdict.CURRENT:
+            say("The disk is current, so this monitor starts from it.")
+            self._run()
+        elif verdict is Verdict.UNPROVEN:
+            # In an upgrade, one machine at a time, the others have no witnesses yet.
+            if self._disk.record.count == UNCOUNTED and self._find_quorum():
+                self.witness.trust_disk()
+        elif admin := self._find_quorum():
+            say("The disk is old or empty: this monitor copies the maps from the others.")
+            # Never from the site's file, or two empty disks could found a new cluster.
+            Path("map").write_bytes(admin.monitor_command("mon getmap"))
+            self._make_disk()
+        else:
+            say(
+                f"The disk is {verdict.value}, and the other monitors have no quorum, so this one "
+                "waits for them. If they are lost for good, see `--trust-disk` in docs/runbook.md."
+            )
+
+    def _make_disk(self) -> None:
+        shutil.rmtree("new", ignore_errors=True)
+        options = (
+            "--mon-data=new",
+            "--monmap=map",
+            f"--keyring={ceph_keys.admin_keyring(self._keys)}",
+        )
+        _run("ceph-mon", "--conf=ceph.conf", f"--id={self._name}", "--mkfs", *options)
+        self.witness.set_disk_aside()
+        _publish(Path("new"), self._disk.folder)
+        self.witness.adopt_new_disk()
+
+    def _run(self) -> None:
+        with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
+            while daemon.poll() is None and self.witness.is_proved:
+                if self._disk.predecessors() and self._votes():
+                    self._disk.delete_predecessors()
+                time.sleep(RETRY_SECONDS)
+        self.witness.say("The daemon has ended.")
+
+    def _votes(self) -> bool:
+        with suppress(OSError):
+            if admin := self._find_quorum():
+                return self._name in admin.monitor_command("quorum_status")["quorum_names"]
+        return False
+
+    def _find_quorum(self) -> Connection | None:
+        try:
+            admin = self._site.connect(self._keys, 3)
+        except OSError:
+            return None
+        admin.close_when_unused()
+        return admin
+
+
+class OsdLauncher:
+    """Runs the OSD of the current folder once, with the monitors as the witness of its disk."""
+
+    def __init__(self, site: CephSite, host: str, admin: Connection) -> None:
+        self._site, self._host, self._admin = site, host, admin
+        self._disk = Disk.of_ceph(Path.cwd())
+
+    def prove_or_replace_disk(self, trust_disk: bool) -> None:
+        """Return once the disk is known to be current, or is a new one."""
+        if self._disk.has_data() and self._verdict(trust_disk) is Verdict.OLD:
+            log.warning(
+                "osd: The disk is old, or is a copy. It will be set aside for a new one once the "
+                "other OSDs have every placement group. If they never will, see `--trust-disk` in "
+                "docs/runbook.md."
+            )
+            while not self._can_be_spared():
+                time.sleep(1)
+            self._disk.set_aside()
+        if not self._disk.folder.exists():
+            _make_osd(self._admin, self._disk.folder)
+            self._disk.adopt(0)
+        Path("identity.json").unlink(
+            missing_ok=True
+        )  # or a later, empty disk would claim to be this
+
+    def run(self) -> None:
+        """Run the OSD until it ends or this process is told to."""
+        data, ended = self._disk.folder, threading.Event()
+        self._count()
+        _take_place(self._admin, self._number, self._host, self._site)
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        options = f"--osd-data={data}", f"--keyring={data / 'keyring'}"
+        counter = threading.Thread(target=self._keep_count, args=[ended], daemon=True)
+        counter.start()
+        with suppress(KeyboardInterrupt), _daemon("ceph-osd", self._number, *options) as daemon:
+            while daemon.poll() is None and not self._disk.record.condemned:
+                time.sleep(RETRY_SECONDS / 3)
+        ended.set()
+        counter.join(2 * COUNT_SECONDS)  # the monitors may be stopping too
+
+    @property
+    def _number(self) -> int:
+        return int(self._read("whoami"))
+
+    def _read(self, name: str) -> str:
+        return (self._disk.folder / name).read_text().strip()
+
+    def _verdict(self, trust_disk: bool) -> Verdict:
+        cluster = self._admin.monitor_command("osd dump")
+        if cluster["fsid"] != self._read("ceph_fsid"):
+            sys.exit(f"The OSD in {Path.cwd()} belongs to another Ceph cluster than the monitors.")
+        key = _COUNTS + self._read("fsid")
+        heard = int(self._admin.monitor_command("config-key dump", key=key).get(key, UNCOUNTED))
+        if not self._is_known(self._read("fsid")):  # it has been replaced and removed
+            return Verdict.OLD
+        if trust_disk:  # which may be meant for another server, so the monitors' count still holds
+            self._disk.adopt(self._disk.record.count)
+        return self._disk.judge([heard], is_complete=True)
+
+    def _is_known(self, identity: str) -> bool:
+        osds = self._admin.monitor_command("osd dump")["osds"]
+        return any(each["uuid"] == identity for each in osds)
+
+    def _can_be_spared(self) -> bool:
+        """Whether other OSDs have agreed on the contents of every placement group."""
+        if not self._is_known(self._read("fsid")):
+            return True
+        self._admin.monitor_command("osd down", ids=[str(self._number)])  # Ceph may not know yet
+        with suppress(OSError):
+            return all(
+                states & {"active", "peered"} and "stale" not in states and self._number not in osds
+                for states, osds in self._groups()
+            )
+        return False
+
+    def _groups(self) -> list[tuple[set[str], list[int]]]:
+        found = self._admin.manager_command("pg dump", dumpcontents=["pgs_brief"])
+        if not found.get("pg_ready"):
+            raise OSError("The manager has not heard from the OSDs yet")
+        return [
+            (set(each["state"].split("+")), each["acting"]) for each in found.get("pg_stats", [])
+        ]
+
+    def _count(self) -> None:
+        count = str(self._disk.count_up())
+        self._admin.monitor_command("config-key set", key=_COUNTS + self._read("fsid"), val=count)
+
+    def _keep_count(self, ended: threading.Event) -> None:
+        period = COUNT_SECONDS * max(1.0, len(self._site.osds) / 20)  # the monitors vote on each
+        while True:
+            is_last = ended.wait(period)
+            with suppress(OSError):
+                self._count()
+                if not is_last and self._disk.predecessors() and self._has_caught_up():
+                    self._disk.delete_predecessors()
+            if is_last:
+                return
+
+    def _has_caught_up(self) -> bool:
+        """Whether Ceph has removed this OSD's predecessors, and every object has all its copies."""
+        earlier = (folder / "fsid" for folder in self._disk.predecessors())
+        if any(file.exists() and self._is_known(file.read_text().strip()) for file in earlier):
+            return False
+        groups = self._admin.monitor_command("status")["pgmap"].get("pgs_by_state", [])
+        return {each["state_name"] for each in groups} == {"active+clean"}
 
 
 def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
@@ -157,7 +353,7 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
         "public_addr": socket.gethostbyname(host),
         "cluster_addr": socket.gethostbyname(host),
         "ms_bind_port_min": site.port + 1,
-        "ms_bind_port_max": site.port + 20,
+        "ms_bind_port_max": site.witness_port - 1,
         "ms_cluster_mode": mode,
         "ms_service_mode": mode,
         "mon_osd_down_out_interval": site.rebuild_after_seconds,
@@ -199,19 +395,19 @@ def _make_osd(admin: Connection, data: Path) -> None:
         _run("ceph-osd", "--conf=ceph.conf", f"--id={number}", "--mkfs", *options)
     except subprocess.CalledProcessError:
         shutil.rmtree(new)
-        sys.exit(f"Cannot make an OSD in {data.parent}: check that it has room for `disk_gb`.")
+        sys.exit(
+            f"Cannot make an OSD in {data.parent}: check that it has room for `disk_gb`. If an old "
+            "disk that was set aside there takes the room, see 'Old disks' in docs/ceph.md."
+        )
     _publish(new, data)
 
 
-def _take_place(admin: Connection, number: int, identity: str, host: str, site: CephSite) -> None:
+def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> None:
     """Give this OSD its machine's share of the data, which an earlier disk of the machine had.
 
     The earlier OSD is not removed until Ceph has rebuilt all that it held, because an empty folder
     may be only a disk that is not mounted.
     """
-    known = {each["osd"]: each["uuid"] for each in admin.monitor_command("osd dump")["osds"]}
-    if known.get(number) != identity:
-        sys.exit(f"The cluster has replaced the OSD in {Path.cwd()}: empty that folder.")
     bucket, weight = bucket_name(host), site.disk_gb / 1000
     nodes = admin.monitor_command("osd tree")["nodes"]
     if any(node["id"] == number and not node["crush_weight"] for node in nodes):
@@ -257,12 +453,26 @@ def _run(*command: str) -> None:
     subprocess.run(command, check=True, stdout=sys.stderr)
 
 
-def _become(program: str, name: object, *options: str) -> NoReturn:
-    os.execvp(program, [program, "--foreground", "--conf=ceph.conf", f"--id={name}", *options])
+def _command(program: str, name: object, *options: str) -> list[str]:
+    path = shutil.which(program) or program
+    return [path, "--foreground", "--conf=ceph.conf", f"--id={name}", *options]
+
+
+@contextmanager
+def _daemon(program: str, name: object, *options: str) -> Iterator[subprocess.Popen[bytes]]:
+    """Start a daemon, which is killed on leaving, or when this process dies."""
+    command = command_that_dies_with_parent(_command(program, name, *options))
+    with subprocess.Popen(command) as daemon:
+        try:
+            yield daemon
+        finally:
+            daemon.kill()
+            daemon.wait()
 
 
 if __name__ == "__main__":
     os.umask(0o077)
+    logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     try:
         app()
     except OSError as error:

@@ -61,6 +61,11 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def monitor_addresses(self) -> list[str]:
         return [f"{host}:{self.port}" for host in self.monitors]
 
+    @property
+    def witness_port(self) -> int:
+        """The port of a monitor's launcher. Those between it and `port` are for the daemons."""
+        return self.port + 20
+
     def connect(self, keys: Keys, seconds: float) -> Connection:
         """Connect as the administrator. No call will take longer than `seconds`."""
         return ceph.connect(self.monitor_addresses, "admin", ceph_keys.admin_keyring(keys), seconds)

@@ -27,6 +27,8 @@ from skyfacet.site.seaweed_site import SeaweedSite
 
 RESTART_SECONDS = 1.0
 
+_WITH_PROVED_DISKS = {"etcd", "monitor", "osd"}
+
 
 class StoreSite(Protocol):
     """What a site needs from the table that describes its store."""
@@ -144,21 +146,18 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)
         servers = {role: Server(role, launcher) for role, launcher in launchers.items()}
-        etcd, once = (
-            servers.get("etcd"),
-            ["--bootstrap"] * bootstrap + ["--trust-disk"] * trust_disk,
-        )
         with suppress(KeyboardInterrupt):
-            if etcd:
-                etcd.keep_running(*once)
-            if bootstrap and "monitor" in servers:
-                servers["monitor"].keep_running("--bootstrap")
+            for role in servers.keys() & _WITH_PROVED_DISKS:
+                founds = bootstrap and role != "osd"
+                servers[role].keep_running(
+                    *["--bootstrap"] * founds, *["--trust-disk"] * trust_disk
+                )
             while True:
                 for server in servers.values():
                     server.keep_running()
                 time.sleep(RESTART_SECONDS)
-        if etcd:
-            etcd.stop()  # so that a leader hands over, and no commit waits for an election
+        # So that etcd's leader hands over, and the witnesses hear each disk's last count.
+        _stop([servers[role] for role in servers.keys() & _WITH_PROVED_DISKS])
         for server in servers.values():
             if server.process:  # a Ceph manager has been seen to outlive its parent otherwise
                 server.process.kill()
@@ -177,8 +176,12 @@ class Server:
         command = python_module(*map(str, self.launcher), *options)
         self.process = subprocess.Popen(command_that_dies_with_parent(command))
 
-    def stop(self) -> None:
-        if self.process:
-            self.process.terminate()
-            with suppress(subprocess.TimeoutExpired):
-                self.process.wait(STOP_SECONDS + 1)
+
+def _stop(servers: Sequence[Server]) -> None:
+    processes = [server.process for server in servers if server.process]
+    deadline = time.monotonic() + STOP_SECONDS + 1
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(max(deadline - time.monotonic(), 0))

@@ -6,19 +6,16 @@ Each MEMBER is HOST:CLIENT_PORT:PEER_PORT:WITNESS_PORT.
 
 A member whose disk is current starts from it, and never leaves the cluster. One whose disk is old
 or empty is removed, added again as a learner, and promoted once it has caught up. One that cannot
-tell waits. `etcd_disk` says how they are told apart. All three ports take mutual TLS only.
+tell waits. `disks` says how they are told apart. All three ports take mutual TLS only.
 """
 
 import logging
 import os
 import signal
 import socket
-import socketserver
 import subprocess
-import threading
 import time
-from collections.abc import Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -28,12 +25,12 @@ from ssl import SSLContext
 from typing import Annotated, Any
 
 import httpx
-import msgspec
 import typer
 
 from skyfacet.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
-from skyfacet.site.etcd_disk import Disk, Testimony, Verdict, judge
+from skyfacet.site.disks import Disk, Verdict
+from skyfacet.site.witness import RETRY_SECONDS, Testimony, Witness, ask
 
 log = logging.getLogger("etcd launcher")
 
@@ -47,18 +44,10 @@ SETTINGS = [
     f"--max-request-bytes={10 * 2**20}",
 ]
 
-COUNT_SECONDS = 1.0
-WITNESS_SECONDS = 1.0
-RETRY_SECONDS = 0.3
 STOP_SECONDS = 8.0
-
-GATHER_SECONDS = 10.0
-"""How long a launcher waits for silent ones, when it starts and finds no member running."""
 
 MAX_FAILED_STARTS = 3
 """A disk on which etcd gives up this many times in a row, without ever serving, is unusable."""
-
-_COUNT_MARGIN = 1000  # a new disk counts from well above what any absent witness may have heard
 
 
 @dataclass(frozen=True)
@@ -106,14 +95,7 @@ class Member:
 
     def testimony(self) -> Testimony | None:
         """What its launcher says, or None if that does not answer."""
-        try:
-            with (
-                socket.create_connection((self.host, self.witness_port), WITNESS_SECONDS) as plain,
-                self._tls.wrap_socket(plain, server_hostname=self.host) as connection,
-            ):
-                return msgspec.json.decode(connection.recv(4096), type=Testimony)
-        except (OSError, msgspec.DecodeError):
-            return None
+        return ask((self.host, self.witness_port), self._tls)
 
     def start(
         self, directory: Path, peer_urls: Sequence[str], *options: str, **popen: Any
@@ -155,73 +137,6 @@ class Member:
         return self.keys.client_context()
 
 
-class Witness:
-    """Exchanges counts with the other launchers, in background threads."""
-
-    def __init__(self, index: int, members: Sequence[Member], disk: Disk) -> None:
-        self.running = False  # whether etcd is running on this disk
-        self.outdated = False  # whether a higher count than this disk's was heard while it ran
-        self._index = index
-        self._others = {i: member for i, member in enumerate(members) if i != index}
-        self._disk = disk
-        self._askers = ThreadPoolExecutor(2 * len(members))
-        me = members[index]
-        self._tls = me.keys.server_context()
-        socketserver.ThreadingTCPServer.allow_reuse_address = True
-        socketserver.ThreadingTCPServer.daemon_threads = True
-        server = socketserver.ThreadingTCPServer((me.host, me.witness_port), self._testify)  # type: ignore[arg-type]
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        threading.Thread(target=self._keep_count, daemon=True).start()
-
-    def heard_of_me(self) -> list[int]:
-        """From each other launcher that answers, the highest count it has heard from this one."""
-        return self._about_me(self._ask_all())
-
-    def await_others(self) -> None:
-        """Wait for a while until every other launcher answers, or one has its member running.
-
-        After a restore, a majority of old disks can vouch for each other. Only the restored member
-        knows better, and it may be a little slower to start than they are.
-        """
-        deadline = time.monotonic() + GATHER_SECONDS
-        while time.monotonic() < deadline:
-            answers = self._ask_all().values()
-            if len(answers) == len(self._others) or any(each.count is not None for each in answers):
-                return
-            time.sleep(RETRY_SECONDS)
-
-    def _about_me(self, testimonies: Mapping[int, Testimony]) -> list[int]:
-        return [each.heard.get(self._index, -_COUNT_MARGIN) for each in testimonies.values()]
-
-    def _ask_all(self) -> dict[int, Testimony]:
-        answers = self._askers.map(Member.testimony, self._others.values())
-        return {i: answer for i, answer in zip(self._others, answers, strict=True) if answer}
-
-    def _keep_count(self) -> None:
-        while True:
-            started, was_running = time.monotonic(), self.running
-            testimonies = self._ask_all()
-            if (
-                was_running
-                and max(self._about_me(testimonies), default=0) > self._disk.record.count
-            ):
-                self.outdated = True
-            counts = {i: each.count for i, each in testimonies.items() if each.count is not None}
-            try:
-                self._disk.note(counts, self.running and not self.outdated)
-            except OSError as error:
-                log.warning("The launcher's record cannot be written: %s", error)
-            time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
-
-    def _testify(self, plain: socket.socket, *_: object) -> None:
-        plain.settimeout(WITNESS_SECONDS)
-        with suppress(OSError), self._tls.wrap_socket(plain, server_side=True) as connection:
-            record = self._disk.record
-            testimony = Testimony(record.count if self.running else None, record.heard)
-            connection.sendall(msgspec.json.encode(testimony))
-            connection.recv(1)  # closing first could reset the connection before it is read
-
-
 class Launcher:
     """Keeps one member's etcd running, on a disk that may be trusted."""
 
@@ -229,72 +144,63 @@ class Launcher:
         self._me = members[index]
         self._members = members
         self._others = [member for member in members if member != self._me]
-        self._disk = Disk(directory)
-        self._witness = Witness(index, members, self._disk)
+        self._directory, self._disk = directory, Disk.of_etcd(directory)
+        addresses = [(member.host, member.witness_port) for member in members]
+        self.witness = Witness("etcd", index, addresses, self._me.keys, self._disk)
         self._failed_starts = 0
-        self._last_said = ""
 
     def bootstrap(self) -> None:
-        """Help to form a new cluster, unless there are signs that this member has run before."""
-        if not self._disk.has_log() and max(self._witness.heard_of_me(), default=-1) < 0:
-            self._disk.adopt(0)
+        """Help to form a new cluster, unless this member has run before."""
+        if self.witness.may_found():
+            self._check_ports()
+            self.witness.adopt_new_disk()
             self._run([member.peer_url for member in self._members], "new")
-
-    def trust_disk(self) -> None:
-        """Take the operator's word that the disk is current."""
-        if self._disk.has_log():
-            self._disk.adopt(max([self._disk.record.count, *self._witness.heard_of_me()]))
-
-    def await_others(self) -> None:
-        """Give the launchers that are starting at the same time a chance to be heard."""
-        self._witness.await_others()
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        heard = self._witness.heard_of_me()
-        verdict = judge(self._disk.evidence(), heard, len(self._members))
+        verdict, say = self.witness.verdict(), self.witness.say
         unusable = self._failed_starts >= MAX_FAILED_STARTS
-        if verdict is Verdict.OLD:
-            self._disk.condemn()
+        if verdict is Verdict.UNPROVEN:
+            return
         if verdict is Verdict.CURRENT and not (unusable and self._find_quorum()):
-            self._say("The disk is current, so this member starts from it.")
+            say("The disk is current, so this member starts from it.")
             self._run([self._me.peer_url], "existing")  # etcd reads the others from its log
         elif guide := self._find_quorum():
-            if verdict is not Verdict.UNPROVEN:
-                self._say("The disk is old, empty or unusable: this member rejoins as a learner.")
-                self._run(self._rejoin(guide, heard), "existing")
+            say("The disk is old, empty or unusable: this member rejoins as a learner.")
+            self._run(self._rejoin(guide), "existing")
         else:
-            self._say(
+            say(
                 f"The disk is {verdict.value}, and the other members have no quorum, so this one "
                 "waits for them. If they are lost for good, see 'Losing the catalog's quorum' in "
                 "docs/runbook.md."
             )
 
-    def _rejoin(self, guide: Member, heard: Sequence[int]) -> list[str]:
+    def _rejoin(self, guide: Member) -> list[str]:
         """Take a new place in the cluster with an empty disk. Returns every member's peer URL."""
         if old := guide.membership().get(self._me.peer_url):
             guide.call("cluster/member/remove", ID=old["ID"])
-        self._disk.empty()
+        self.witness.set_disk_aside()
         added = guide.call("cluster/member/add", peerURLs=[self._me.peer_url], isLearner=True)
-        self._disk.adopt(max([self._disk.record.count, *heard]) + _COUNT_MARGIN)
+        self.witness.adopt_new_disk()
         self._failed_starts = 0
         return [member["peerURLs"][0] for member in added["members"]]
 
-    def _run(self, peer_urls: Sequence[str], state: str) -> None:
+    def _check_ports(self) -> None:
         for port in (self._me.client_port, self._me.peer_port):
             socket.create_server((self._me.host, port)).close()  # a busy port is no bad disk
-        directory = self._disk.directory
-        server = self._me.start(directory, peer_urls, f"--initial-cluster-state={state}")
-        self._witness.outdated, self._witness.running, serving = False, True, False
+
+    def _run(self, peer_urls: Sequence[str], state: str) -> None:
+        self._check_ports()
+        server = self._me.start(self._directory, peer_urls, f"--initial-cluster-state={state}")
+        serving = False
         try:
-            while server.poll() is None and not self._witness.outdated:
-                serving = serving or self._serves()
+            while server.poll() is None and self.witness.is_proved:
+                if not serving and (serving := self._serves()):
+                    self._disk.delete_predecessors()
                 time.sleep(RETRY_SECONDS)
-            if self._witness.outdated:
-                self._disk.condemn()
-            elif serving:
+            if serving:
                 self._failed_starts = 0
-            elif server.returncode >= 0:  # it gave up, and was not killed
+            elif server.returncode is not None and server.returncode >= 0:  # it was not killed
                 self._failed_starts += 1
         finally:
             server.terminate()  # a leader then hands over before it ends
@@ -302,7 +208,6 @@ class Launcher:
                 server.wait(STOP_SECONDS)
             server.kill()
             server.wait()
-            self._witness.running = False
 
     def _serves(self) -> bool:
         """Whether this member votes and answers. A learner is promoted once it has caught up."""
@@ -314,11 +219,6 @@ class Launcher:
 
     def _find_quorum(self) -> Member | None:
         return next((member for member in self._others if member.has_quorum()), None)
-
-    def _say(self, message: str) -> None:
-        if message != self._last_said:
-            log.warning(message)
-        self._last_said = message
 
 
 def main(
@@ -336,16 +236,16 @@ def main(
     launcher = Launcher(directory, index, [Member.parse(each, Keys(keys)) for each in members])
     with suppress(KeyboardInterrupt):
         if trust_disk:
-            launcher.trust_disk()
+            launcher.witness.trust_disk()
         if bootstrap:
             launcher.bootstrap()
-        launcher.await_others()
         while True:
             try:
                 launcher.run_once()
             except (httpx.HTTPError, OSError) as error:
                 log.warning("Trying again after: %s", error)
             time.sleep(RETRY_SECONDS)
+    launcher.witness.announce()
 
 
 if __name__ == "__main__":

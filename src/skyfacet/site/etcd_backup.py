@@ -19,8 +19,8 @@ from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.certificates import Keys, sync
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
-from skyfacet.site.etcd_disk import Disk
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 
 _START_SECONDS = 120.0
@@ -45,7 +45,7 @@ def back_up(members: Sequence[Member], file: Path) -> None:
 
 def back_up_disk(directory: Path, keys: Keys, file: Path) -> None:
     """Save a snapshot of a stopped member's data folder, which is left as it is."""
-    if not Disk(directory).has_log():
+    if not Disk.of_etcd(directory).has_data():
         raise DamagedError(f"{directory} holds no etcd log: give the folder that `serve` used.")
     with TemporaryDirectory(dir=file.parent) as scratch:
         copy = Path(shutil.copytree(directory, Path(scratch, "etcd")))
@@ -76,9 +76,10 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
     # and every such disk is found to be old.
     count = time.time_ns() // 10**6
-    disk = Disk(directory)
+    disk = Disk.of_etcd(directory)
     disk.adopt(count)
     disk.note({other: count for other in range(len(members)) if other != index})
+    disk.leave_voucher()
 
 
 def _forget_nodes(member: Member) -> None:

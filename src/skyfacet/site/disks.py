@@ -1,0 +1,185 @@
+"""Telling a server's current disk from an old one, for etcd and for Ceph's monitors and OSDs.
+
+Each of them is trusted to remember what it has voted for or acknowledged. A disk cannot prove by
+its contents that it is the newest, so the evidence here comes from outside its contents:
+
+- A copy of a folder has other inodes than the folder that was copied.
+- A launcher counts up on the disk before its server starts, while it runs, and after it stops.
+  Witnesses on other machines note the count, and so can tell a snapshot of the whole disk.
+
+The witnesses of an etcd member or a monitor are its peers (`skyfacet.site.witness`), and that of an
+OSD is the quorum of monitors. journal/bugs/old-osd-disk-loses-data.md has the argument.
+"""
+
+import os
+import secrets
+import shutil
+import threading
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from enum import Enum
+from pathlib import Path
+
+import msgspec
+
+from skyfacet.certificates import sync, write_private
+
+UNCOUNTED = -1
+"""The count of a disk that has never been counted on, and what is heard of one."""
+
+_RECORD_BYTES = 512  # one sector, which a power cut does not tear
+_MEMORY = Path("/dev/shm")
+
+
+class Verdict(Enum):
+    CURRENT = "current"
+    OLD = "old or empty"
+    UNPROVEN = "neither known to be old nor known to be current"
+
+
+class Record(msgspec.Struct, frozen=True):
+    """What a launcher keeps beside its server's data."""
+
+    files: tuple[int, ...] = ()  # identifies the very files that the record was written to
+    count: int = 0
+    heard: dict[int, int] = {}  # the highest count heard from each peer, by its index
+    condemned: bool = False  # found to be old or unreadable
+    voucher: str = ""  # see `Disk.leave_voucher`
+
+
+class Disk:
+    """A server's data folder, with the launcher's record in it. Safe to share between threads."""
+
+    def __init__(self, folder: Path, contents: str) -> None:
+        """`contents` is a pattern that matches in `folder` once the server has data there."""
+        self.folder, self._contents = folder, contents
+        self._record_path = folder / "launcher.json"
+        self._anchor = folder / "launcher.anchor"  # written once, so its ctime never changes
+        self._lock = threading.RLock()
+        self.record = self._read() or Record()
+
+    @classmethod
+    def of_etcd(cls, directory: Path) -> "Disk":
+        return cls(directory / "member", "wal/*.wal")
+
+    @classmethod
+    def of_ceph(cls, directory: Path) -> "Disk":
+        """Open a daemon's disk. One from before Ceph's disks had records is given one."""
+        disk = cls(directory / "data", "kv_backend")
+        if disk.has_data() and not disk._record_path.exists():
+            disk.adopt(UNCOUNTED)
+        return disk
+
+    def has_data(self) -> bool:
+        return any(self.folder.glob(self._contents))
+
+    def judge(self, heard: Iterable[int], *, is_complete: bool) -> Verdict:
+        """Decide whether the server may vote and answer with this disk.
+
+        Args:
+            heard: From each witness that answered, the highest count it has heard from this server.
+            is_complete: Whether one of them must know of the last time that this server ran.
+        """
+        with self._lock:
+            self._save()
+            if not self.has_data() or self.record.files != self._files() or self.is_behind(heard):
+                self.condemn()
+                return Verdict.OLD
+        return Verdict.CURRENT if is_complete else Verdict.UNPROVEN
+
+    def is_behind(self, heard: Iterable[int]) -> bool:
+        """Whether a witness knows of a later state than this disk's, or did before."""
+        return self.record.condemned or any(count > self.record.count for count in heard)
+
+    def adopt(self, count: int) -> None:
+        """Declare that what the folder holds now is current, and count on from `count`."""
+        with self._lock:
+            write_private(self._anchor, b"")
+            self._record_path.touch(0o600)
+            sync(self._anchor)
+            changes = {"files": self._files(), "count": count, "condemned": False}
+            self._write(msgspec.structs.replace(self.record, **changes))
+            for path in (self._record_path, self.folder, *self.folder.parents[:2]):
+                sync(path)
+
+    def condemn(self) -> None:
+        """Remember that the disk is old, since its witnesses may not be there next time."""
+        self._save(condemned=True)
+
+    def count_up(self) -> int:
+        """Add one to the count, and return it once it is on the disk."""
+        with self._lock:
+            self._save(count=self.record.count + 1)
+            return self.record.count
+
+    def note(self, heard: Mapping[int, int]) -> None:
+        """Save the peers' counts."""
+        with self._lock:
+            old = self.record.heard
+            self._save(heard=old | {i: max(n, old.get(i, 0)) for i, n in heard.items()})
+
+    def leave_voucher(self) -> None:
+        """Let the next launcher on this machine start from this disk without its witnesses.
+
+        The voucher is kept in memory, so that no snapshot of the disk brings back a used one.
+        """
+        self._save(voucher=f"skyfacet-voucher-{secrets.token_hex(16)}")
+        with suppress(OSError):  # the launcher will then wait for its witnesses
+            (_MEMORY / self.record.voucher).touch(0o600, exist_ok=False)
+
+    def take_voucher(self) -> bool:
+        """Use up the voucher, and return whether there was one."""
+        with suppress(OSError):
+            path = _MEMORY / self.record.voucher
+            if self.record.voucher and path.lstat().st_uid == os.getuid():
+                path.unlink()
+                return True
+        return False
+
+    def set_aside(self) -> None:
+        """Make way for an empty folder. The old one may yet turn out to have the only copies."""
+        with self._lock:
+            if self.has_data():
+                self.folder.rename(self.folder.with_name(f"set-aside-{time.time_ns()}"))
+                sync(self.folder.parent)
+            elif self.folder.exists():
+                shutil.rmtree(self.folder)
+
+    def predecessors(self) -> list[Path]:
+        """The folders that were set aside."""
+        return sorted(self.folder.parent.glob("set-aside-*"))
+
+    def delete_predecessors(self) -> None:
+        """Call this only once the server has caught up."""
+        for folder in self.predecessors():
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def _save(self, **changes: object) -> None:
+        with self._lock:
+            record, found = msgspec.structs.replace(self.record, **changes), self._read()
+            if found and found.count < self.record.count:  # rolled back under this very launcher
+                record = msgspec.structs.replace(record, condemned=True)
+            if record != self.record:
+                self._write(record)
+
+    def _read(self) -> Record | None:
+        try:
+            return msgspec.json.decode(self._record_path.read_bytes(), type=Record)
+        except (OSError, msgspec.DecodeError):
+            return None
+
+    def _write(self, record: Record) -> None:
+        """Overwrite the record in place. Nobody is told of a count before it is on the disk."""
+        if self._record_path.exists():  # an empty disk remembers only while its launcher runs
+            with self._record_path.open("r+b", buffering=0) as file:
+                file.write(msgspec.json.encode(record).ljust(_RECORD_BYTES))
+                os.fdatasync(file.fileno())
+        self.record = record
+
+    def _files(self) -> tuple[int, ...] | None:
+        try:
+            anchor = self._anchor.stat()
+            return anchor.st_ino, anchor.st_ctime_ns, self._record_path.stat().st_ino
+        except FileNotFoundError:
+            return None

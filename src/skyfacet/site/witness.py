@@ -1,0 +1,187 @@
+"""How the launchers of a group of voters, etcd's or Ceph's, bear witness to each other's disks.
+
+Each tells its disk's count on a port of its own, under mutual TLS, and notes the others' counts on
+its own disk. None of this needs a quorum. `skyfacet.site.disks` says what the counts prove.
+"""
+
+import logging
+import socket
+import socketserver
+import threading
+import time
+from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from ssl import SSLContext
+
+import msgspec
+
+from skyfacet.certificates import Keys
+from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+
+log = logging.getLogger("launcher")
+
+COUNT_SECONDS = 1.0
+WITNESS_SECONDS = 1.0
+RETRY_SECONDS = 0.3
+
+ANNOUNCE_SECONDS = 3.0
+"""How long a launcher waits for the others to hear a count. A later one asks before it votes."""
+
+_COUNT_MARGIN = 1000  # a new disk counts from well above what any absent witness may have heard
+
+Address = tuple[str, int]
+
+
+class Testimony(msgspec.Struct, frozen=True):
+    """What a launcher tells the others."""
+
+    count: int | None  # None until its disk is proved, or an old disk could coach its own witness
+    heard: dict[int, int]
+
+
+def ask(address: Address, tls: SSLContext) -> Testimony | None:
+    """Return what a launcher says, or None if it does not answer."""
+    try:
+        with (
+            socket.create_connection(address, WITNESS_SECONDS) as plain,
+            tls.wrap_socket(plain, server_hostname=address[0]) as connection,
+        ):
+            return msgspec.json.decode(connection.recv(4096), type=Testimony)
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
+def is_complete(answers: Collection[Testimony], voters: int) -> bool:
+    """Whether one of these witnesses must have been there for the last thing that a voter did.
+
+    It did that with a majority. While only a minority of the disks are old or empty, that majority
+    has a current disk, but it could be anybody's. So all the others must answer, or else a majority
+    whose own disks are proved.
+    """
+    proved = sum(each.count is not None for each in answers)
+    return len(answers) == voters - 1 or proved > voters // 2
+
+
+class Witness:
+    """Proves one voter's disk, and exchanges counts with the others in background threads."""
+
+    def __init__(
+        self, role: str, index: int, addresses: Sequence[Address], keys: Keys, disk: Disk
+    ) -> None:
+        self.is_proved = False  # the server may run only while this holds
+        self._role, self._index, self._disk = role, index, disk
+        self._others = {i: address for i, address in enumerate(addresses) if i != index}
+        self._askers = ThreadPoolExecutor(2 * len(addresses))
+        self._as_client, self._as_server = keys.client_context(), keys.server_context()
+        self._last_said = ""
+        socketserver.ThreadingTCPServer.allow_reuse_address = True
+        socketserver.ThreadingTCPServer.daemon_threads = True
+        server = socketserver.ThreadingTCPServer(addresses[index], self._testify)  # type: ignore[arg-type]
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        threading.Thread(target=self._keep_count, daemon=True).start()
+
+    def may_found(self) -> bool:
+        """Wait until it is known whether this voter is new, and so may help to found a cluster."""
+        while not self._disk.has_data():
+            answers = self._ask_all()
+            if self._heard_of_me(answers) != UNCOUNTED:
+                break
+            if self._is_complete(answers):
+                return True
+            self.say(f"To found a cluster, it waits for `serve` on {self._silent(answers)}.")
+            time.sleep(RETRY_SECONDS)
+        return False
+
+    def verdict(self) -> Verdict:
+        """Judge the disk, and log what the voter waits for, if it must wait for witnesses."""
+        answers = self._ask_all()
+        is_vouched_for = self.is_proved or self._disk.take_voucher() or self._is_complete(answers)
+        verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_vouched_for)
+        if verdict is Verdict.OLD:
+            self.is_proved = False
+        elif verdict is Verdict.UNPROVEN:
+            self.say(
+                f"The disk is {verdict.value}, so it waits for `serve` on {self._silent(answers)}. "
+                "If that cannot be started, even with an empty disk, see `--trust-disk` in "
+                "docs/runbook.md."
+            )
+        elif not self.is_proved:
+            self._disk.count_up()
+            self.is_proved = True
+            self.announce()
+        return verdict
+
+    def trust_disk(self) -> None:
+        """Take it that the disk is current, without a proof."""
+        if self._disk.has_data():
+            self._vouch(1)
+
+    def adopt_new_disk(self) -> None:
+        """Count on a disk that has just been made, from beyond the reach of any earlier one."""
+        self._vouch(_COUNT_MARGIN)
+
+    def set_disk_aside(self) -> None:
+        self.is_proved = False
+        self._disk.set_aside()
+
+    def announce(self) -> None:
+        """Count up and let the others hear it, so that they can tell any earlier snapshot."""
+        if not self.is_proved:
+            return
+        count, deadline = self._disk.count_up(), time.monotonic() + ANNOUNCE_SECONDS
+        while time.monotonic() < deadline:
+            answers = self._ask_all().values()
+            if all(each.heard.get(self._index, UNCOUNTED) >= count for each in answers):
+                return
+            time.sleep(RETRY_SECONDS / 3)
+
+    def say(self, message: str) -> None:
+        """Log the voter's state, if that has changed."""
+        if message != self._last_said:
+            log.warning("%s: %s", self._role, message)
+        self._last_said = message
+
+    def _vouch(self, margin: int) -> None:
+        self._disk.adopt(max(self._disk.record.count, self._heard_of_me(self._ask_all())) + margin)
+        self.is_proved = True
+
+    def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
+        return is_complete(answers.values(), len(self._others) + 1)
+
+    def _heard_of_me(self, answers: Mapping[int, Testimony]) -> int:
+        heard = (each.heard.get(self._index, UNCOUNTED) for each in answers.values())
+        return max(heard, default=UNCOUNTED)
+
+    def _silent(self, answers: Mapping[int, Testimony]) -> str:
+        silent = (address for i, address in self._others.items() if i not in answers)
+        return " and ".join(f"{host} (port {port})" for host, port in silent)
+
+    def _ask_all(self) -> dict[int, Testimony]:
+        """Ask the others, and note their counts."""
+        said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
+        answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
+        self._disk.note({i: each.count for i, each in answers.items() if each.count is not None})
+        return answers
+
+    def _keep_count(self) -> None:
+        while True:
+            started, was_proved = time.monotonic(), self.is_proved
+            try:
+                heard = self._heard_of_me(self._ask_all())
+                if was_proved and self.is_proved and self._disk.is_behind([heard]):
+                    self.is_proved = False
+                    self._disk.condemn()
+                elif self.is_proved:
+                    self._disk.count_up()
+            except OSError as error:
+                log.warning("%s: The launcher's record cannot be written: %s", self._role, error)
+            time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
+
+    def _testify(self, plain: socket.socket, *_: object) -> None:
+        plain.settimeout(WITNESS_SECONDS)
+        with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
+            is_proved, record = self.is_proved, self._disk.record
+            testimony = Testimony(record.count if is_proved else None, record.heard)
+            connection.sendall(msgspec.json.encode(testimony))
+            connection.recv(1)  # closing first could reset the connection before it is read

@@ -1,0 +1,120 @@
+"""An old disk neither votes among Ceph's monitors nor answers as an OSD."""
+
+import os
+
+import psutil
+import pytest
+
+from skyfacet.site.disks import Disk
+from skyfacet.state.backends import open_store
+from skyfacet.store import Ref, find_damage, write
+from tests.support.ceph import Ceph
+from tests.support.servers import Server, wait_until
+
+
+def disk_of(server: Server) -> Disk:
+    return Disk(server.directory / "data", "kv_backend")
+
+
+def let_count(server: Server) -> None:
+    goal = disk_of(server).record.count + 3
+    wait_until(lambda: disk_of(server).record.count >= goal)
+
+
+def has_daemon(server: Server) -> bool:
+    return bool(psutil.Process(server.process.pid).children())
+
+
+def put_objects(ceph: Ceph) -> list[Ref]:
+    store, refs = open_store(ceph.url), list[Ref]()
+    for number in range(20):
+        wait_until(lambda: not refs.append(write(store, f"kept/{number}", os.urandom(9000))))  # noqa: B023
+    return refs
+
+
+def assert_all_kept(ceph: Ceph, refs: list[Ref]) -> None:
+    ceph.wait_until_whole()
+    wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
+
+
+def test_an_old_osd_cannot_help_a_lagging_one_to_forget(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        old, lagging, informed = ceph.osds
+        original = (old.directory / "data/fsid").read_text()
+        with old.snapshot_restored():
+            lagging.kill()
+            refs = put_objects(ceph)
+            let_count(old)
+            informed.kill()
+        old.start()
+        lagging.start()
+        wait_until(lambda: old.has_logged("The disk is old") or has_daemon(old))
+        wait_until(lambda: "up" in ceph.osd_states()[ceph.number_of(lagging)])
+        let_count(lagging)
+        assert not has_daemon(old) and not disk_of(old).predecessors()
+        informed.start()
+        wait_until(lambda: disk_of(old).predecessors())
+        assert_all_kept(ceph, refs)
+        wait_until(lambda: not disk_of(old).predecessors())
+        assert (old.directory / "data/fsid").read_text() != original
+        assert len(ceph.osd_states()) == 3
+
+
+def test_osds_that_were_all_copied_wait_until_an_operator_vouches_for_them(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        refs = put_objects(ceph)
+        for osd in ceph.osds:
+            osd.kill()
+            with osd.rolled_back():
+                pass
+        for osd in ceph.osds:
+            osd.start()
+        wait_until(lambda: all(osd.has_logged("or is a copy") for osd in ceph.osds))
+        let_count(ceph.monitors[0])
+        for osd in ceph.osds:
+            osd.kill()
+            assert not disk_of(osd).predecessors()
+            osd.start("--trust-disk")
+        assert_all_kept(ceph, refs)
+
+
+@pytest.mark.parametrize("disk", ["snapshot", "empty, with --bootstrap"])
+def test_an_old_monitor_cannot_help_a_lagging_one_to_forget(tmp_path, disk):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        old, lagging, informed = ceph.monitors
+        lagging.kill()
+        with old.snapshot_restored():
+            ceph.admin.monitor_command("config-key set", key="later", val="kept")
+            let_count(old)
+            informed.kill()
+        if disk == "snapshot":
+            old.start()
+        else:
+            old.wipe()
+            old.start("--bootstrap")
+        lagging.start()
+        for _ in range(2):
+            assert ceph.site.problems(ceph.keys) == ["Ceph's monitors have no quorum"]
+        assert not has_daemon(old)
+        informed.start()
+        ceph.wait_until_whole()
+        assert ceph.admin.monitor_command("config-key dump", key="later") == {"later": "kept"}
+        wait_until(lambda: not disk_of(old).predecessors())
+
+
+def test_disks_from_before_there_were_records_still_start(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        refs, servers = put_objects(ceph), ceph.monitors + ceph.osds
+        for osd in ceph.osds:
+            osd.stop()
+        for key in ceph.admin.monitor_command("config-key dump", key="skyfacet/count/"):
+            ceph.admin.monitor_command("config-key rm", key=key)
+        for server in servers:
+            server.kill()
+            for file in server.directory.glob("data/launcher.*"):
+                file.unlink()
+        for server in servers:
+            server.start()
+        wait_until(lambda: all(map(has_daemon, servers)))
+        assert_all_kept(ceph, refs)
+        assert not any(server.has_logged("is old") for server in ceph.osds)

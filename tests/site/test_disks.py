@@ -1,0 +1,98 @@
+"""The proof that a disk is current, without any server."""
+
+import json
+import shutil
+
+import pytest
+
+from skyfacet.site import witness
+from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+
+
+@pytest.fixture
+def disk(tmp_path) -> Disk:
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/kv_backend").write_text("rocksdb")
+    disk = Disk.of_ceph(tmp_path)
+    disk.adopt(100)
+    return disk
+
+
+def reopened(disk: Disk) -> Disk:
+    return Disk.of_ceph(disk.folder.parent)
+
+
+@pytest.mark.parametrize(
+    ("heard", "is_complete", "verdict"),
+    [
+        ([], False, Verdict.UNPROVEN),
+        ([100], False, Verdict.UNPROVEN),
+        ([101], False, Verdict.OLD),
+        ([], True, Verdict.CURRENT),
+        ([50, 100], True, Verdict.CURRENT),
+        ([100, 101], True, Verdict.OLD),
+    ],
+)
+def test_verdicts(disk, heard, is_complete, verdict):
+    assert disk.judge(heard, is_complete=is_complete) is verdict
+    is_remembered = reopened(disk).judge([], is_complete=True) is Verdict.OLD
+    assert is_remembered == (verdict is Verdict.OLD)
+
+
+@pytest.mark.parametrize(
+    ("proved", "waiting", "voters", "is_complete"),
+    [
+        (0, 0, 1, True),
+        (0, 0, 3, False),
+        (1, 0, 3, False),
+        (0, 2, 3, True),
+        (2, 0, 5, False),
+        (2, 1, 5, False),  # the third may be the second old disk
+        (3, 0, 5, True),
+        (0, 4, 5, True),
+    ],
+)
+def test_how_many_witnesses_are_enough(proved, waiting, voters, is_complete):
+    answers = [witness.Testimony(1, {})] * proved + [witness.Testimony(None, {})] * waiting
+    assert witness.is_complete(answers, voters) == is_complete
+
+
+def test_a_copy_is_old(disk):
+    shutil.copytree(disk.folder.rename(disk.folder.with_name("original")), disk.folder)
+    assert reopened(disk).judge([], is_complete=True) is Verdict.OLD
+
+
+def test_a_disk_that_is_rolled_back_under_its_launcher_is_old(disk):
+    record = disk.folder / "launcher.json"
+    snapshot = record.read_bytes()
+    disk.count_up()
+    record.write_bytes(snapshot)
+    disk.count_up()
+    assert reopened(disk).judge([], is_complete=True) is Verdict.OLD
+
+
+def test_a_snapshot_does_not_bring_back_a_used_voucher(disk):
+    assert not disk.take_voucher()
+    disk.leave_voucher()
+    snapshot = reopened(disk)
+    assert disk.take_voucher() and not snapshot.take_voucher()
+
+
+def test_an_old_disk_is_set_aside_whole(disk):
+    disk.set_aside()
+    [kept] = disk.predecessors()
+    assert not disk.has_data() and (kept / "kv_backend").read_text() == "rocksdb"
+
+
+def test_the_record_of_an_earlier_version_is_understood(disk):
+    record = disk.folder / "launcher.json"
+    earlier = {"files": disk.record.files, "mount": "boot/31/64768", "count": 7, "heard": {"1": 9}}
+    record.write_text(json.dumps(earlier | {"condemned": False}).ljust(512))
+    assert reopened(disk).judge([7], is_complete=True) is Verdict.CURRENT
+
+
+@pytest.mark.parametrize(("heard", "verdict"), [(UNCOUNTED, Verdict.CURRENT), (0, Verdict.OLD)])
+def test_a_disk_with_no_record_is_current_only_if_no_witness_has_heard_of_one(disk, heard, verdict):
+    for file in disk.folder.glob("launcher.*"):
+        file.unlink()
+    assert reopened(disk).judge([heard], is_complete=True) is verdict
