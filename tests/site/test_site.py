@@ -7,7 +7,7 @@ from cryptography import x509
 
 from skyfacet.cli.site import TEMPLATES, init, keys, status
 from skyfacet.errors import BadInputError
-from skyfacet.site import secrets_file
+from skyfacet.site import ceph_keys, secrets_file
 from skyfacet.site.description import Site
 
 EXAMPLE = TEMPLATES / "site.toml"
@@ -70,3 +70,21 @@ def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_del
     tls.key.chmod(0o644)
     with pytest.raises(BadInputError, match="Every user can read"):
         status(file)
+
+
+def test_the_keys_of_cephs_administrator_are_replaced_only_with_all_the_others(tmp_path):
+    init(tmp_path)
+    keys(file := tmp_path / "site.toml")
+    tls = Site.read(file).tls
+    admin = ceph_keys.admin_keyring(tls)
+    before, certificate = admin.read_text(), tls.certificate.read_bytes()
+    admin.unlink()
+    with pytest.raises(BadInputError, match="copy it from a storage machine"):
+        keys(file)
+    assert not admin.exists() and tls.certificate.read_bytes() == certificate
+    admin.write_text(before)
+    keys(file)
+    assert admin.read_text() == before
+    tls.ca.unlink()
+    keys(file)
+    assert admin.read_text() != before

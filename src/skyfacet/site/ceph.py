@@ -132,11 +132,8 @@ def monitor(
 def manager(directory: Path, host: str, settings: str, keys: KeysFolder) -> None:
     """Gather the figures on space and copies. It keeps nothing, and no data wait for it."""
     site, name = _enter(directory, host, settings, keys), bucket_name(host)
-    caps = ["mon", "allow profile mgr", "osd", "allow *"]
-    [made] = _admin(site, keys).monitor_command(
-        "auth get-or-create", entity=f"mgr.{name}", caps=caps
-    )
-    write_private(Path("keyring"), ceph_keys.section(f"mgr.{name}", made["key"]).encode())
+    grants = {"mon": "allow profile mgr", "osd": "allow *"}
+    _fetch_key(_admin(site, keys), f"mgr.{name}", Path("keyring"), **grants)
     Path("modules").mkdir(exist_ok=True)  # none of them is needed, and some open ports
     options = "--mgr-data=.", "--keyring=keyring", "--mgr-module-path=modules"
     os.execvp("ceph-mgr", _command("ceph-mgr", name, *options))
@@ -208,6 +205,8 @@ class MonitorLauncher:
         self.witness.adopt_new_disk()
 
     def _run(self) -> None:
+        # The site's keys may have been replaced, and `prepare` needs this one to replace the rest.
+        write_private(self._disk.folder / "keyring", ceph_keys.monitor_keyring(self._keys).encode())
         with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
             while daemon.poll() is None and self.witness.is_proved:
                 if self._disk.predecessors() and self._votes():
@@ -259,6 +258,8 @@ class OsdLauncher:
         """Run the OSD until it ends or this process is told to."""
         data, ended = self._disk.folder, threading.Event()
         self._count()
+        grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
+        _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
         _take_place(self._admin, self._number, self._host, self._site)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         options = f"--osd-data={data}", f"--keyring={data / 'keyring'}"
@@ -368,6 +369,13 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
     return site
 
 
+def _fetch_key(admin: Connection, entity: str, keyring: Path, **grants: str) -> None:
+    """Write down a daemon's key. The monitors make one if it has none, or it has been revoked."""
+    caps = [word for grant in grants.items() for word in grant]
+    [made] = admin.monitor_command("auth get-or-create", entity=entity, caps=caps)
+    write_private(keyring, ceph_keys.section(entity, made["key"]).encode())
+
+
 def _write_first_map(site: CephSite, keys: Keys) -> None:
     members = zip(site.monitors, site.monitor_addresses, strict=True)
     words = [("--addv", bucket_name(host), f"[{mon_host([at])}]") for host, at in members]
@@ -428,9 +436,13 @@ def _admin(site: CephSite, keys: Path) -> Connection:
     while True:
         try:
             return site.connect(Keys(keys), 10)
+        except PermissionError:
+            log.warning(
+                "Ceph refuses the site's keys. If they are new, run `skyfacet site prepare`."
+            )
         except OSError as error:
             print(f"Waiting for a quorum of Ceph's monitors: {error.strerror}", file=sys.stderr)
-            time.sleep(1)
+        time.sleep(1)
 
 
 def _publish(new: Path, final: Path) -> None:

@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import re
 import secrets
 import struct
 import uuid
@@ -33,6 +34,21 @@ def complete(keys: Keys) -> None:
         write_private(admin_keyring(keys), text.encode())
     if not node_keyring(keys).exists():
         write_private(node_keyring(keys), section(f"client.{USER}", new_secret()).encode())
+
+
+def monitor_keyring(keys: Keys) -> str:
+    """The part of the administrator's keyring by which the monitors know each other."""
+    return _section_of(keys, "mon.")
+
+
+def client_keyring(keys: Keys) -> str:
+    """The part of the administrator's keyring with which commands are sent."""
+    return _section_of(keys, "client.admin")
+
+
+def _section_of(keys: Keys, entity: str) -> str:
+    sections = re.split(r"(?m)^(?=\[)", admin_keyring(keys).read_text())
+    return "".join(each for each in sections if each.startswith(f"[{entity}]"))
 
 
 def new_secret() -> str:

@@ -13,7 +13,7 @@ import msgspec
 
 from skyfacet.certificates import Keys
 from skyfacet.errors import UnavailableError
-from skyfacet.site import ceph_keys
+from skyfacet.site import ceph_keys, ceph_rotation
 from skyfacet.site.etcd import Member
 from skyfacet.store import ceph
 from skyfacet.store.rados import Connection
@@ -92,7 +92,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def prepare(self, keys: Keys) -> None:
         """Make the two pools and the nodes' user. Running it again changes nothing."""
-        admin = _wait_for(lambda: self.connect(keys, 10), "Ceph's monitors have no quorum")
+        admin = _wait_for(lambda: self._take_charge(keys), "Ceph's monitors have no quorum")
         # Ceph refuses a pool with far more placement groups than the OSDs that it has can take.
         enough = max(self.width, math.ceil(len(self.osds) / 2))
         _wait_for(
@@ -139,6 +139,14 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def reconcile(self, keys: Keys) -> None:
         """Ceph keeps nothing in etcd."""
+
+    def _take_charge(self, keys: Keys) -> Connection:
+        """Connect as the administrator, first telling Ceph of the site's keys if they are new."""
+        try:
+            return self.connect(keys, 10)
+        except PermissionError:
+            ceph_rotation.replace_every_key(self.monitor_addresses, keys)
+            return self.connect(keys, 10)
 
     def _groups(self, per_osd: float) -> int:
         return 2 ** max(4, round(math.log2(per_osd * len(self.osds))))

@@ -20,7 +20,7 @@ from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import BadInputError
 from skyfacet.node.processes import python_module
 from skyfacet.node.tether import command_that_dies_with_parent
-from skyfacet.site import secrets_file
+from skyfacet.site import ceph_keys, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
 from skyfacet.site.seaweed_site import SeaweedSite
@@ -129,14 +129,22 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.tls.ca.exists() and not authority.exists():
             raise BadInputError(
                 f"{authority} is missing: bring it back, or remove {self.tls.ca} to make a new "
-                "authority, which every machine must then be given at once."
+                "authority, and follow SECURITY.md as if the old one had leaked."
             )
+        admin = ceph_keys.admin_keyring(self.tls)
+        if not self.tls.ca.exists():  # all is new, and whoever had the old folder had this too
+            admin.unlink(missing_ok=True)
+        elif self.ceph and not admin.exists():
+            raise BadInputError(
+                f"{admin} is missing: copy it from a storage machine, or replace all the keys as "
+                "SECURITY.md says."
+            )
+        if self.store:
+            self.store.make_keys(self.tls)
         hosts = {*self.members, *self.apis, *(self.store.hosts() if self.store else ())}
         issuer = Authority.load_or_create(authority)
         issuer.issue(self.tls.folder, {*hosts, "127.0.0.1"}, timedelta(days=days))
         secrets_file.complete(self.tls)
-        if self.store:
-            self.store.make_keys(self.tls)
 
     def serve(self, host: str, directory: Path, *, bootstrap: bool, trust_disk: bool) -> None:
         """Keep the servers of `host` running until this process is interrupted."""

@@ -1,0 +1,67 @@
+"""Taking a Ceph cluster back from whoever holds the site's old keys.
+
+Each monitor reads its own key, `mon.`, from the site's folder whenever it starts, so that key is
+replaced by a restart. With it, everything else is revoked: an administrator could read every other
+key, and add users. The daemons' launchers then fetch new keys. librados cannot log in as `mon.`
+through the calls that Skyfacet uses, so this goes through the command `ceph`.
+"""
+
+import errno
+import json
+import shutil
+import subprocess
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from skyfacet.certificates import Keys
+from skyfacet.errors import ConflictError, UnavailableError
+from skyfacet.site import ceph_keys
+from skyfacet.store.ceph import mon_host
+
+
+def replace_every_key(monitors: Sequence[str], keys: Keys) -> None:
+    """Revoke all that Ceph knows, and admit the new administrator. It is safe to run again."""
+
+    def ask(*words: str, given: str = "") -> Any:
+        return _as_monitor(monitors, keys, words, given)
+
+    def users() -> dict[str, str]:
+        return {each["entity"]: each["key"] for each in ask("auth", "ls").get("auth_dump", [])}
+
+    known, admin = users(), ceph_keys.client_keyring(keys)
+    if "client.admin" in known and known["client.admin"] in admin:
+        return  # the keys are not new, so the administrator was refused for another reason
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(lambda user: ask("auth", "rm", user), known))
+    # A session outlives its key, and could add a user again. Nobody can open a new one now.
+    for name in ask("quorum_status")["quorum_names"]:
+        for session in ask("tell", f"mon.{name}", "sessions"):
+            if session["authenticated"] and session["entity_name"] not in ("", "mon."):
+                raise ConflictError(
+                    f"{session['entity_name']} is still connected to Ceph with an old key, from "
+                    f"{session['socket_addr']['addr']}: restart `serve` on every machine, "
+                    "and run this again."
+                )
+    if added := users():
+        raise ConflictError(f"Somebody has just added {min(added)} to Ceph: run this again.")
+    ask("auth", "import", "--in-file=-", given=admin)
+
+
+def _as_monitor(monitors: Sequence[str], keys: Keys, words: Sequence[str], given: str) -> Any:
+    if not shutil.which("ceph"):
+        raise UnavailableError(
+            "Ceph refuses these keys: run this on one of the monitors' machines."
+        )
+    login = "--conf=/dev/null", "--name=mon.", f"--keyring={ceph_keys.admin_keyring(keys)}"
+    options = f"--mon-host={mon_host(monitors)}", "--connect-timeout=20", "--format=json"
+    command = ["ceph", *login, *options, *words]
+    done = subprocess.run(command, input=given, capture_output=True, text=True)
+    if done.returncode == errno.EACCES:
+        raise ConflictError(
+            "Ceph's monitors have other keys than this machine: give every machine the same, and "
+            "restart `serve` on them all."
+        )
+    if done.returncode:
+        raise OSError(done.returncode, done.stderr.strip())
+    return json.loads(done.stdout) if done.stdout.strip() else None

@@ -1,0 +1,61 @@
+"""SECURITY.md's steps for leaked keys leave a store that works, and that the thief cannot use."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from skyfacet.certificates import Keys
+from skyfacet.errors import ConflictError
+from skyfacet.site import ceph_keys
+from skyfacet.state.backends import open_store
+from skyfacet.store.ceph import mon_host
+from tests.support.ceph import Ceph
+from tests.support.servers import REPOSITORY, wait_until
+
+
+def can_log_in(ceph: Ceph, entity: str, keyring: Path) -> bool:
+    login = f"--name={entity}", f"--keyring={keyring}", "--conf=/dev/null"
+    command = ["ceph", *login, f"--mon-host={mon_host(ceph.site.monitor_addresses)}", "fsid"]
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0 or "permission denied" in done.stderr.lower(), done.stderr
+    return done.returncode == 0
+
+
+def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
+    steps = next(line for line in (REPOSITORY / "SECURITY.md").open() if "has leaked" in line)
+    assert "all of `keys/` |" in steps and "site prepare" in steps
+    with Ceph(tmp_path) as ceph:
+        open_store(ceph.url).put("private", bytes(9000))
+        stolen = Keys(shutil.copytree(ceph.keys.folder, tmp_path / "stolen"))
+        ceph.admin.monitor_command("auth add", entity="client.back-door", caps=["mon", "allow *"])
+        users = ceph.admin.monitor_command("auth ls")["auth_dump"]
+        loot = tmp_path / "loot"
+        taken = "".join(ceph_keys.section(each["entity"], each["key"]) for each in users)
+        loot.write_text(taken + ceph_keys.monitor_keyring(stolen))
+        assert can_log_in(ceph, "client.back-door", loot) and can_log_in(ceph, "mon.", loot)
+
+        for server in ceph.servers.values():
+            server.kill()
+        for keyring in ceph.keys.folder.glob("*.keyring"):
+            keyring.unlink()
+        ceph.site.make_keys(ceph.keys)
+        for server in ceph.servers.values():
+            server.start()
+        wait_until(lambda: can_log_in(ceph, "client.admin", loot))
+        lurker = ceph.site.connect(stolen, 10)
+        with pytest.raises(ConflictError, match="still connected"):
+            ceph.site.prepare(ceph.keys)
+        lurker.monitor_command("auth add", entity="client.back-door", caps=["mon", "allow *"])
+        ceph.monitors[0].kill()
+        ceph.monitors[0].start()
+        ceph.site.prepare(ceph.keys)
+
+        ceph.wait_until_whole()
+        renewed = Keys(shutil.copytree(ceph.keys.folder, tmp_path / "renewed"))  # a new session
+        wait_until(lambda: len(open_store(ceph.site.url(renewed)).get("private")) == 9000)
+        entities = ["mon.", *(each["entity"] for each in users)]
+        assert [each for each in entities if can_log_in(ceph, each, loot)] == []
+        known = ceph.site.connect(ceph.keys, 10).monitor_command("auth ls")["auth_dump"]
+        assert "client.back-door" not in {each["entity"] for each in known}
