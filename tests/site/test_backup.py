@@ -13,6 +13,7 @@ from astropy.io import fits
 
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup, seaweed
+from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
@@ -121,6 +122,22 @@ def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):
 
         restore_and_start(cluster, file)
         assert all(load.acknowledged.keys() <= found for found in receipts(cluster))
+
+
+def test_a_disk_that_is_known_to_be_old_is_backed_up_only_on_request(tmp_path):
+    file = tmp_path / "backup"
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        [server] = cluster.servers
+        with server.rolled_back():
+            open_catalog(cluster.url).commit({}, {"receipts/later": b""})
+        server.start()
+        wait_until(lambda: Disk.of_etcd(server.directory).record.condemned)
+        server.stop()
+        with pytest.raises(DamagedError, match="old disk"):
+            etcd_backup.back_up_disk(server.directory, cluster.keys, file)
+        assert not file.exists()
+        etcd_backup.back_up_disk(server.directory, cluster.keys, file, trust_disk=True)
+        assert file.exists()
 
 
 @pytest.mark.parametrize("store", ["ceph", "seaweed"])

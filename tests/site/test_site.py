@@ -6,9 +6,10 @@ import pytest
 from cryptography import x509
 
 from skyfacet.cli.site import TEMPLATES, init, keys, status
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.site import ceph_keys, secrets_file
-from skyfacet.site.description import Site
+from skyfacet.site.description import Server, Site
+from tests.support.servers import reserve_port
 
 EXAMPLE = TEMPLATES / "site.toml"
 
@@ -88,3 +89,24 @@ def test_the_keys_of_cephs_administrator_are_replaced_only_with_all_the_others(t
     tls.ca.unlink()
     keys(file)
     assert admin.read_text() != before
+
+
+def test_serve_starts_nothing_for_another_machine_or_for_a_second_time(tmp_path, monkeypatch):
+    here, elsewhere = "127.0.0.1", "192.0.2.1"
+    site, started = Site([here, elsewhere], etcd_port=reserve_port()), []
+
+    def serve(host: str, folder: str) -> None:
+        site.serve(host, tmp_path / folder, bootstrap=False, trust_disk=False)
+
+    def start_and_serve_again(server: Server, *_: str) -> None:
+        started.append(server.role)
+        if len(started) == 1:
+            with pytest.raises(ConflictError, match="already running"):
+                serve(here, "second")
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Server, "keep_running", start_and_serve_again)
+    with pytest.raises(BadInputError, match="not an address of this machine"):
+        serve(elsewhere, "other")
+    serve(here, "first")
+    assert started == ["etcd"] and [path.name for path in tmp_path.iterdir()] == ["first"]

@@ -114,13 +114,16 @@ def backup(
         Path | None,
         typer.Option(help="With no quorum: the DIRECTORY of a stopped `serve` on this machine."),
     ] = None,
+    trust_disk: Annotated[
+        bool, typer.Option(help="With --from-disk: read it even if it is known to be old.")
+    ] = False,
 ) -> None:
     """Save the catalog in FILE, while the site runs."""
     from skyfacet.site import etcd_backup
 
     found = _open(site)
     if from_disk:
-        etcd_backup.back_up_disk(from_disk / "etcd", found.tls, file)
+        etcd_backup.back_up_disk(from_disk / "etcd", found.tls, file, trust_disk=trust_disk)
     else:
         etcd_backup.back_up(found.etcd, file)
     print(f"Saved the catalog in {file}.")

@@ -3,7 +3,10 @@
 Every machine is given the same file, which templates/site.toml describes, and the same keys.
 """
 
+import errno
+import hashlib
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -17,7 +20,7 @@ from typing import Protocol
 import msgspec
 
 from skyfacet.certificates import Authority, Keys
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.node.processes import python_module
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, secrets_file
@@ -151,6 +154,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         launchers = self.launchers(host, directory.absolute())
         if not launchers:
             raise BadInputError(f"The site's file gives {host} no server to run.")
+        claim = self._claim(host)
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)
         servers = {role: Server(role, launcher) for role, launcher in launchers.items()}
@@ -169,6 +173,29 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for server in servers.values():
             if server.process:  # a Ceph manager has been seen to outlive its parent otherwise
                 server.process.kill()
+        claim.close()
+
+    def _claim(self, host: str) -> socket.socket:
+        """Make sure that this is `host`'s only `serve`, for as long as the socket stays open.
+
+        An OSD takes the place of its machine's earlier one before it listens on any port.
+        """
+        try:
+            socket.create_server((host, 0)).close()
+        except OSError:
+            raise BadInputError(
+                f"{host} is not an address of this machine: give this machine's name in the site."
+            ) from None
+        name = hashlib.sha256(f"{host} {self.members} {self.etcd_port}".encode()).hexdigest()
+        claim = socket.socket(socket.AF_UNIX)
+        try:
+            claim.bind(f"\0skyfacet-serve-{name}")  # no file, so it ends with this process
+        except OSError as error:
+            claim.close()
+            if error.errno != errno.EADDRINUSE:
+                raise
+            raise ConflictError(f"`serve` is already running for {host}: stop it first.") from None
+        return claim
 
 
 @dataclass

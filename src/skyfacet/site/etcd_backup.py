@@ -43,10 +43,16 @@ def back_up(members: Sequence[Member], file: Path) -> None:
     sync(file.parent)
 
 
-def back_up_disk(directory: Path, keys: Keys, file: Path) -> None:
+def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = False) -> None:
     """Save a snapshot of a stopped member's data folder, which is left as it is."""
-    if not Disk.of_etcd(directory).has_data():
+    disk = Disk.of_etcd(directory)
+    if not disk.has_data():
         raise DamagedError(f"{directory} holds no etcd log: give the folder that `serve` used.")
+    if disk.record.condemned and not trust_disk:
+        raise DamagedError(
+            f"{directory} was found to be an old disk or a copy, so it may lack acknowledged "
+            "commits: use another member's, or add --trust-disk if nothing newer is left."
+        )
     with TemporaryDirectory(dir=file.parent) as scratch:
         copy = Path(shutil.copytree(directory, Path(scratch, "etcd")))
         with _alone(copy, keys, "--force-new-cluster") as member:
