@@ -5,6 +5,7 @@ import os
 import psutil
 import pytest
 
+from skyfacet.site.ceph_site import bucket_name
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, find_damage, write
@@ -118,3 +119,14 @@ def test_disks_from_before_there_were_records_still_start(tmp_path):
         wait_until(lambda: all(map(has_daemon, servers)))
         assert_all_kept(ceph, refs)
         assert not any(server.has_logged("is old") for server in ceph.osds)
+
+
+def test_a_monitor_that_is_replaced_may_have_another_address(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        replaced, host = ceph.monitors[2], ceph.site.monitors[2]
+        replaced.wipe()
+        earlier = f"[v2:192.0.2.1:{ceph.site.port}]"  # as if its name had meant that until now
+        wait_until(lambda: "Only 2 of Ceph's monitors vote" in ceph.site.problems(ceph.keys))
+        ceph.admin.monitor_command("mon set-addrs", name=bucket_name(host), addrs=earlier)
+        replaced.start()
+        ceph.wait_until_whole()

@@ -156,3 +156,15 @@ def test_a_forgotten_bootstrap_flag_does_not_let_an_empty_disk_vote(cluster):
         server.wipe()
         server.start("--bootstrap")
     assert identity(cluster, 0) != original
+
+
+def test_an_empty_member_of_five_rejoins_while_another_is_away(tmp_path):
+    with EtcdCluster(tmp_path, size=5) as cluster, checked_load(cluster) as load:
+        *_, third, emptied, away = cluster.servers
+        away.kill()
+        emptied.wipe()
+        emptied.start()
+        wait_until(cluster.members[3].has_quorum)
+        with third.paused():  # so the new member must be voting
+            load.advance()
+        away.start()

@@ -161,7 +161,7 @@ class MonitorLauncher:
 
     def __init__(self, site: CephSite, host: str, keys: Keys) -> None:
         self._site, self._name, self._keys = site, bucket_name(host), keys
-        self._disk = Disk.of_ceph(Path.cwd())
+        self._host, self._disk = host, Disk.of_ceph(Path.cwd())
         addresses = [(each, site.witness_port) for each in site.monitors]
         self.witness = Witness("monitor", site.monitors.index(host), addresses, keys, self._disk)
 
@@ -183,6 +183,8 @@ class MonitorLauncher:
                 self.witness.trust_disk()
         elif admin := self._find_quorum():
             say("The disk is old or empty: this monitor copies the maps from the others.")
+            if self._correct_address(admin):
+                return  # the monitors answer that before they have changed their map
             # Never from the site's file, or two empty disks could found a new cluster.
             Path("map").write_bytes(admin.monitor_command("mon getmap"))
             self._make_disk()
@@ -191,6 +193,15 @@ class MonitorLauncher:
                 f"The disk is {verdict.value}, and the other monitors have no quorum, so this one "
                 "waits for them. If they are lost for good, see `--trust-disk` in docs/runbook.md."
             )
+
+    def _correct_address(self, admin: Connection) -> bool:
+        """Put this machine's address in the map, and return whether it had another there."""
+        here = f"{socket.gethostbyname(self._host)}:{self._site.port}"
+        for known in admin.monitor_command("mon dump")["mons"]:
+            if known["name"] == self._name and known["public_addrs"]["addrvec"][0]["addr"] != here:
+                admin.monitor_command("mon set-addrs", name=self._name, addrs=f"[v2:{here}]")
+                return True
+        return False
 
     def _make_disk(self) -> None:
         shutil.rmtree("new", ignore_errors=True)

@@ -37,6 +37,9 @@ log = logging.getLogger("etcd launcher")
 SETTINGS = [
     "--logger=zap",
     "--pre-vote",  # a member that returns from a pause or a partition does not depose the leader
+    # Or no learner can be added while any voter is away. A launcher removes only its own member,
+    # which is not running, and adds only a learner, so neither step can cost the quorum.
+    "--strict-reconfig-check=false",
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5m",
     "--snapshot-count=10000",
