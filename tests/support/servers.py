@@ -74,6 +74,20 @@ def wait_until(condition: Callable[[], object], seconds: float = 120) -> None:
         time.sleep(0.1)
 
 
+def put_back_in_place(copy: Path, folder: Path) -> None:
+    """Roll a folder back as a snapshot of its whole disk would, keeping the files' inodes."""
+
+    def files(root: Path) -> set[Path]:
+        found = (path for path in root.rglob("*") if path.is_file())
+        return {path.relative_to(root) for path in found if path.suffix != ".anchor"}
+
+    for name in files(folder) - files(copy):
+        (folder / name).unlink()
+    for name in files(copy):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["cp", copy / name, folder / name], check=True)
+
+
 @dataclass
 class Server:
     """One launcher and its children, with their disk. Its log is beside the disk."""
@@ -142,20 +156,12 @@ class Server:
     @contextmanager
     def snapshot_restored(self) -> Iterator[None]:
         """As `rolled_back`, but by a snapshot of the whole disk, which keeps the inodes."""
-
-        def files(root: Path) -> set[Path]:
-            found = (path for path in root.rglob("*") if path.is_file())
-            return {path.relative_to(root) for path in found if path.suffix != ".anchor"}
-
         with tempfile.TemporaryDirectory(dir=self.directory.parent) as backup:
             with self.paused():
                 subprocess.run(["cp", "-aT", self.directory, backup], check=True)
             yield
             self.kill()
-            for name in files(self.directory) - files(Path(backup)):
-                (self.directory / name).unlink()
-            for name in files(Path(backup)):
-                subprocess.run(["cp", Path(backup, name), self.directory / name], check=True)
+            put_back_in_place(Path(backup), self.directory)
 
     def has_logged(self, words: str) -> bool:
         return words in self.directory.with_suffix(".log").read_text(errors="replace")
