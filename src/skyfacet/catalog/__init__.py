@@ -89,6 +89,15 @@ def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:
         catalog.commit({}, {}, keys[start : start + MAX_KEYS])
 
 
+def is_nearly_full(catalog: Catalog) -> bool:
+    """Return whether the catalog has only the room left that is kept for admins and the cluster.
+
+    Catalogs with a quota have a method of this name, and the rest need none.
+    """
+    probe = getattr(catalog, "is_nearly_full", None)
+    return bool(probe and probe())
+
+
 def key_range(prefix: str) -> tuple[bytes, bytes]:
     """Return the byte range that holds exactly the keys that start with `prefix`.
 

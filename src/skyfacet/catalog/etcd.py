@@ -19,6 +19,7 @@ from typing import Any
 import httpx
 
 from skyfacet.catalog import Entry, check_commit, check_keys, key_range
+from skyfacet.catalog.etcd_space import NO_SPACE, EtcdSpace
 from skyfacet.errors import UnavailableError
 from skyfacet.failover import Failover
 
@@ -53,6 +54,7 @@ class EtcdCatalog:
             trust_env=False,
         )
         weakref.finalize(self, self._http.close).atexit = False
+        self._space = EtcdSpace(self._http, [self._url(member) for member in members])
 
     def get(self, key: str) -> Entry | None:
         found = self._read("range", {"key": self._key(key)}, GET_SECONDS).get("kvs")
@@ -95,6 +97,9 @@ class EtcdCatalog:
         reply = self._members.once(partial(self._post, "txn", transaction, WORK_SECONDS))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
+    def is_nearly_full(self) -> bool:
+        return self._members.once(lambda member: self._space.is_nearly_full(self._url(member)))
+
     def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
         start, end = key_range(self._namespace + prefix)
         request: Json = {"range_end": _base64_text(end), "limit": PAGE_KEYS, "keys_only": keys_only}
@@ -130,11 +135,14 @@ class EtcdCatalog:
 
     def _post(self, method: str, request: Json, timeout: float, member: str) -> Json:
         try:
-            url = f"{self._scheme}://{member}/v3/kv/{method}"
+            url = f"{self._url(member)}/v3/kv/{method}"
             response = self._http.post(url, json=request, timeout=timeout)
             reply: Json = response.json()
         except (httpx.HTTPError, ValueError) as error:
             raise _unavailable(member, f"{type(error).__name__} {error}".strip()) from error
+        if response.is_error and NO_SPACE in reply.get("message", ""):
+            self._space.reclaim_in_background(self._url(member))
+            raise UnavailableError("The catalog is full, and is making room: try again shortly.")
         if response.is_error:
             raise _unavailable(member, reply.get("message", response.reason_phrase))
         self._cluster_id = self._cluster_id or reply["header"]["cluster_id"]
@@ -144,6 +152,9 @@ class EtcdCatalog:
                 "started: restart the node."
             )
         return reply
+
+    def _url(self, member: str) -> str:
+        return f"{self._scheme}://{member}"
 
     def _key(self, key: str) -> str:
         return _base64_text((self._namespace + key).encode())

@@ -51,7 +51,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     context.holdings.require_room(caller, Usage(run.stored_bytes, records))
-    context.catalog.require_current()  # planning may have taken long
+    context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         return _require_same_request(_submit_regrouping(context, new, submission, caller), new)
     return _require_same_request(context.runs.submit(submission), new)

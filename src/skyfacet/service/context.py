@@ -7,6 +7,7 @@ from typing import Annotated, Any, TypeVar
 from fastapi import Depends, Request
 
 from skyfacet.catalog import Catalog
+from skyfacet.service.allowances import Allowances
 from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
@@ -50,7 +51,7 @@ class Context:
         """
         self._urls = urls
         self._children = ChildProcessPool(limits) if urls else None
-        self.catalog = catalog = FencedCatalog(catalog)
+        self.catalog = catalog = FencedCatalog(catalog, Allowances(catalog, limits.history_bytes))
         self.store = store
         self.limits = limits
         self.observations = Observations(catalog, store, self._replay)

@@ -30,11 +30,15 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
-from skyfacet.api.schemas import FencedError
-from skyfacet.catalog import ABSENT, Catalog, Entry
+from skyfacet.api.schemas import BusyError, FencedError
+from skyfacet.catalog import ABSENT, Catalog, Entry, is_nearly_full
 from skyfacet.errors import UnauthorisedError, UnavailableError
+from skyfacet.service.allowances import DATA_PER_BYTE, Allowances, cost_of
 from skyfacet.state.records import decode
 from skyfacet.state.users import CLUSTER, Credential, User, user_key
+
+FULL_SECONDS = 10.0
+"""The wait that is advised while the catalog is nearly full."""
 
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 
@@ -51,6 +55,12 @@ class Sender:
     has_left: Callable[[], bool]
     user_fence: int | None = None  # None unless the request is a command that has begun
     subject_fence: dict[str, int] = field(default_factory=dict)  # if the command carries one
+    uploaded: int = 0  # bytes
+    admitted: bool = False  # see `FencedCatalog.admit`
+
+    def unearned(self, cost: int) -> int:
+        """Return the part of a commit's cost that the request's upload does not pay for."""
+        return max(cost - self.uploaded // DATA_PER_BYTE, 0)
 
     def require_waiting(self) -> None:
         if self.has_left():
@@ -99,10 +109,14 @@ SENDER = ContextVar[Sender | None]("sender", default=None)
 
 
 class FencedCatalog:
-    """The catalog as routes see it, in which every commit is fenced against the current sender."""
+    """The catalog as routes see it, in which every commit is fenced against the current sender.
 
-    def __init__(self, catalog: Catalog) -> None:
+    It also charges each commit to the sender's allowance, unless they are an admin.
+    """
+
+    def __init__(self, catalog: Catalog, allowances: Allowances) -> None:
         self._catalog = catalog
+        self._allowances = allowances
 
     def get(self, key: str) -> Entry | None:
         return self._catalog.get(key)
@@ -121,9 +135,22 @@ class FencedCatalog:
     ) -> int | None:
         if (sender := SENDER.get()) is None:
             return self._catalog.commit(expect, put, delete)
+        user, delete = sender.credential.user, list(delete)
+        if user.admin or not (cost := cost_of(put)):
+            return self._commit_fenced(sender, expect, put, delete)
+        if not (delete or sender.admitted):  # anyone may cancel and delete
+            self._require_room()
+        cost = sender.unearned(cost)
+        self._allowances.spend(user.name, cost, overdraw=sender.admitted)
+        if (version := self._commit_fenced(sender, expect, put, delete)) is None:
+            self._allowances.spend(user.name, -cost)
+        return version
+
+    def _commit_fenced(
+        self, sender: Sender, expect: Mapping[str, int], put: Mapping[str, bytes], delete: list[str]
+    ) -> int | None:
         if not sender.expected.keys().isdisjoint(expect):  # the user changes their own record
             sender.refresh(self._catalog)
-        delete = list(delete)
         while True:
             if sender.user_fence is not None:
                 sender.require_waiting()
@@ -156,11 +183,25 @@ class FencedCatalog:
             sender.subject_fence = {_subject_fence_key(user, path): fence}
             sender.user_fence = self.commit({}, {_user_fence_key(user): b""})
 
-    def require_current(self) -> None:
-        """Raise now if a commit would, so that nothing is stored for one that cannot follow."""
-        if sender := SENDER.get():
+    def admit(self, cost: int = 1) -> None:
+        """Raise now if a commit of about `cost` bytes would. After this, none lacks room.
+
+        Call it before storing objects for a commit, or a user could leave orphans at will.
+        """
+        if (sender := SENDER.get()) is None:
+            return
+        if sender.user_fence is not None:
             sender.refresh(self._catalog)
-            sender.require_waiting()
+        sender.require_waiting()
+        if not (user := sender.credential.user).admin:
+            self._require_room()
+            self._allowances.spend(user.name, min(sender.unearned(cost), 1))
+        sender.admitted = True
+
+    def _require_room(self) -> None:
+        if is_nearly_full(self._catalog):
+            sentence = "The catalog is nearly full: delete old runs, or ask an admin to."
+            raise BusyError(sentence, FULL_SECONDS)
 
 
 def current_sender() -> Sender:

@@ -49,6 +49,7 @@ class Limits:
     plan_seconds: float = 3600.0  # for one plan or the like; the largest known takes 12 minutes
     plan_bytes: int = 16 * 1024 * MIB  # of memory, likewise
     catalog_bytes: int = 100 * MIB  # of records: 40 users then fill half of etcd's 8 GiB
+    history_bytes: int = 48 * MIB  # committed at once, and in ten minutes: 40 users fill the rest
     queued_runs: int = 200  # in the whole cluster, running ones included
     wait_seconds: float = 1.0  # for room, before a refusal
     stall_seconds: float = 15.0  # that a peer may take, on top of what `slowest_rate` allows

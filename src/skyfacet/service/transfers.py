@@ -54,7 +54,9 @@ async def upload(
         def check_and_keep() -> None:
             if filled != size or checksum(body) != expected:
                 raise GarbledError(f"The body does not match {CHECKSUM_HEADER}: send it again.")
-            current_sender().require_waiting()
+            sender = current_sender()
+            sender.require_waiting()
+            sender.uploaded = size
             keep(body)
 
         await budget.in_thread(check_and_keep)

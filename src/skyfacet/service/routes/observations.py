@@ -25,7 +25,6 @@ from skyfacet.data.contents import Contents
 from skyfacet.errors import NotFoundError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.service.fencing import current_sender
 from skyfacet.service.quotas import Usage, record_bytes
 from skyfacet.service.transfers import (
     BINARY_REQUEST,
@@ -36,6 +35,7 @@ from skyfacet.service.transfers import (
     upload,
 )
 from skyfacet.service.views import observation_info
+from skyfacet.state.chunk_table import ROW
 from skyfacet.state.observations import streamed_observation
 from skyfacet.state.records import Observation, SimulationSpec, encode
 from skyfacet.state.senders import RECORD_BYTES
@@ -44,6 +44,7 @@ from skyfacet.state.users import User
 from skyfacet.store import Bytes
 
 _REMEMBERED_WRITERS = 1000
+_ROW_BYTES = ROW.itemsize + 1000  # with the keys that a chunk's commit writes
 _OBSERVATION_BYTES = 500  # of a record, beyond what the request gives
 
 router = APIRouter(prefix="/observations", tags=["observations"])
@@ -93,6 +94,7 @@ def declare_files(
     It is safe to repeat.
     """
     context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
+    context.catalog.admit()
     declared = context.observations.declare(
         name, sender, new.fingerprint, new.description, id, caller, new.version
     )
@@ -118,6 +120,7 @@ def _require_room_if_new(context: Context, caller: User, name: str, wanted: Usag
         context.observations.get(name)
         return
     context.holdings.require_room(caller, wanted)
+    context.catalog.admit()
 
 
 def _remember_writer(context: Context, caller: User, name: str) -> None:
@@ -178,7 +181,7 @@ def _accept(
 ) -> None:
     if id is None:  # If the sender still waits after this read, it meant no later use of the name.
         id = context.observations.versioned(name, by=caller)[0].id
-        current_sender().require_waiting()
+    context.catalog.admit(len(indices) * _ROW_BYTES)
     context.observations.accept_several(name, indices, body, id, caller)
 
 
