@@ -195,6 +195,7 @@ class NodeInfo(ResponseBody):
     memory: int = Field(default=0, description="Of the machine, in bytes.")
     memory_available: int = 0
     load: float = Field(default=0.0, description="Of the machine, over the last minute.")
+    seen: float = Field(default=0.0, description="Unix time of its last report, by its own clock.")
 
 
 class DrainInfo(ResponseBody):

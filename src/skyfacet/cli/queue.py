@@ -1,9 +1,11 @@
 """Commands that pause, resume and prioritise runs, and that delete old work."""
 
+import math
 import sys
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
+from statistics import median_low
 from typing import Annotated
 
 import typer
@@ -14,6 +16,8 @@ from skyfacet.cli.service import connect
 from skyfacet.client import Client
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, ConflictError
+
+_REPORT_SECONDS = 60.0  # more than the age of any live node's report
 
 Target = tuple[str, Callable[[], None]]
 """Something to delete: its description, and the function that deletes it."""
@@ -59,7 +63,7 @@ def delete(
         raise BadInputError("Either name what to delete, or give --older-than.")
     with connect() as client:
         if older_than:
-            before = time.time() - quantities.age(older_than)
+            before = _earliest_clock(client) - quantities.age(older_than)
             targets = list(_old_targets(client, before, owner, with_observations))
         else:
             targets = list(_named_targets(client, runs or [], observation or [], model or []))
@@ -83,6 +87,12 @@ def _named_targets(
         yield f"observation {each.name}", partial(client.delete_observation, each)
     for model in models:
         yield f"model {model}", partial(client.delete_model, model)
+
+
+def _earliest_clock(client: Client) -> float:
+    """Return this machine's Unix time, or the nodes' if it is far ahead of half of them."""
+    clocks = [node.seen + _REPORT_SECONDS for node in client.nodes() if node.seen]
+    return min(time.time(), median_low(clocks or [math.inf]))
 
 
 def _old_targets(

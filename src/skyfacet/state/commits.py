@@ -30,12 +30,14 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
+from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
     Agenda,
     Checkpoint,
     LivePassProgress,
     QueueState,
     Run,
+    RunState,
     Step,
     decode,
     encode,
@@ -199,7 +201,7 @@ class FencedRun:
             run = replace(
                 run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
             )
-            return with_final_state(run, "complete")
+            return self._ended(run, "complete")
 
         self._commit(change, {} if is_last else {step_key(before.id, self._step): encode(finished)})
         if is_last:
@@ -215,7 +217,7 @@ class FencedRun:
         self._commit(lambda run: _with_warnings(run, [warning]))
 
     def fail(self, reason: str) -> None:
-        self._commit(lambda run: replace(with_final_state(run, "failed"), error=reason))
+        self._commit(lambda run: replace(self._ended(run, "failed"), error=reason))
 
     def publish(self, live: LivePassProgress) -> None:
         """Publish the pass's live progress, unless the run has ended.
@@ -227,6 +229,9 @@ class FencedRun:
             expect, tried = {"leader": self._fence, queued: entry.version}, entry
             if catalog.commit(expect, {f"live/{self.run.id}": encode(live)}) is not None:
                 return
+
+    def _ended(self, run: Run, state: RunState) -> Run:
+        return with_final_state(run, state, cluster_time(self._runs.catalog))
 
     def _commit(
         self,

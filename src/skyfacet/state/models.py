@@ -7,7 +7,6 @@ deleted only after that, so none is ever lost that a model names, or could come 
 
 import logging
 import math
-import time
 from collections.abc import Mapping, Sequence
 from functools import partial
 from typing import Literal
@@ -19,6 +18,7 @@ from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import ModelClaim, decode, decode_readable_entries, encode
 from skyfacet.state.users import CLUSTER, User
 from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, find_missing, write
@@ -140,7 +140,8 @@ class Models:
         key = f"claims/{model}"
         if (entry := self._catalog.get(key)) is None:
             free = dict.fromkeys([key, *_run_keys(model), f"models/{model}"], ABSENT)
-            self._catalog.commit(free, {key: encode(ModelClaim(by.name, time.time()))})
+            claim = ModelClaim(by.name, cluster_time(self._catalog))
+            self._catalog.commit(free, {key: encode(claim)})
             if (entry := self._catalog.get(key)) is None:
                 self._require_no_run(model)
         by.require(_claim_in(entry).owner, f"The model {model}")

@@ -4,8 +4,10 @@ Machines' clocks may disagree by any amount, so a report's age is counted in bea
 lease. The beat stops while the catalog is out of reach, so an outage makes no node look dead.
 """
 
+import time
 from collections.abc import Mapping
 from functools import partial
+from statistics import median_high
 
 from skyfacet.catalog import Catalog
 from skyfacet.state.records import (
@@ -53,6 +55,17 @@ def leader_of(catalog: Catalog) -> Leader | None:
 def live_nodes(catalog: Catalog) -> list[Node]:
     beat = lease_beat(catalog)
     return [node for node in all_nodes(catalog) if beat - node.beat <= LIVE_BEATS]
+
+
+def cluster_time(catalog: Catalog) -> float:
+    """Return the Unix time with which to date something that may be deleted for its age.
+
+    It is never earlier than half of the nodes' clocks, so one that is slow makes nothing look old.
+    """
+    nodes = live_nodes(catalog)
+    if len(nodes) < 2:  # The time is at least that of any node's last report.
+        nodes = all_nodes(catalog)
+    return max(time.time(), median_high([node.seen for node in nodes] or [0.0]))
 
 
 def all_rosters(catalog: Catalog) -> dict[str, Roster]:

@@ -12,7 +12,6 @@ holds a few pages' rows for each sender, however many chunks there are.
 import hashlib
 import re
 import threading
-import time
 import uuid
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
@@ -39,6 +38,7 @@ from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
+from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
     Observation,
     SimulationSpec,
@@ -380,6 +380,7 @@ class Observations:
             accepted, size = accepted + tally_of(rows["summary"]), size + _size_of(rows)
         table = chunk_table.write_table(self._store, observation.id, refs)
         if observation.state == "open":
+            observation = replace(observation, created=cluster_time(self._catalog))
             sealed = replace(
                 observation, state="sealed", table=table, accepted=accepted, chunk_bytes=size
             )
@@ -460,7 +461,7 @@ class Observations:
         delete_many(self._store, keys[-1:])
 
     def _create(self, wanted: Observation) -> Observation:
-        key, wanted = _key(wanted.name), replace(wanted, created=time.time())
+        key, wanted = _key(wanted.name), replace(wanted, created=cluster_time(self._catalog))
         while (entry := self._catalog.get(key)) is None:
             # A copy's id follows from its run's, so a late request could revive an abandoned one.
             expect = {key: ABSENT, _deleted_key(wanted.id): ABSENT}
@@ -654,7 +655,7 @@ class Observations:
             else:
                 pages.append(write_page(self._store, observation.id, page.number, page.rows))
         table = chunk_table.write_table(self._store, observation.id, pages)
-        observation = replace(observation, chunk_bytes=size)
+        observation = replace(observation, chunk_bytes=size, created=cluster_time(self._catalog))
         sealed = replace(observation, state="sealed", table=table, accepted=accepted)
         self._catalog.commit(expect, {_key(name): encode(sealed)})
 

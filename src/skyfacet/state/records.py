@@ -97,7 +97,7 @@ class Node:
     gridder_memory: int  # the cap on each gridder, bytes
     facet_memory: int  # the cap on the node's facet worker, bytes
     url: str | None  # of its HTTP API
-    seen: float  # Unix time of its last report; for display only
+    seen: float  # Unix time of its last report, by its own clock: see `nodes.cluster_time`
     epoch: int = 0  # of the engine that it has joined
     beat: int = 0  # of the lease, when it last reported
     workers: int = 0  # gridder and facet worker processes now running
@@ -152,7 +152,7 @@ class Observation:
     contents: Ref | None = None  # the encoded Contents, which may be too large for the catalog
     members: tuple["Observation", ...] = ()  # if it is a run's view of these: see `views`
     selection: Selection = EVERYTHING  # of a view, whose `table` says which chunks it touches
-    created: float | None = field(default=None, compare=False)  # Unix time
+    created: float | None = field(default=None, compare=False)  # Unix time; set again by sealing
     chunk_bytes: int = 0  # in the store, for a quota; set by sealing
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy

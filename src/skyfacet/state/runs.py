@@ -23,6 +23,7 @@ from skyfacet.errors import (
 from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
+from skyfacet.state.nodes import cluster_time
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     VISIBILITY_BYTES,
@@ -99,12 +100,12 @@ def write_document(store: Store, run_id: str, name: str, data: bytes) -> Ref:
     return write(store, document_ref(run_id, name, data).key, data)
 
 
-def with_final_state(run: Run, state: RunState) -> Run:
+def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
     """Return the record in a final state. It now counts for only what it has stored."""
     held = run.agenda.held_bytes
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
-    run = replace(run, state=state, finished=time.time(), stored_bytes=held)
+    run = replace(run, state=state, finished=now or time.time(), stored_bytes=held)
     return replace(run, checkpoints={}, paused=False)
 
 
@@ -295,7 +296,7 @@ class Runs:
                 return run
             if run.state not in ACTIVE:
                 raise ConflictError(f"Run {id} cannot be cancelled: its state is {run.state}.")
-            run = with_final_state(run, "cancelled")
+            run = with_final_state(run, "cancelled", cluster_time(self.catalog))
             put, delete = catalog_changes_for(run)
             if run.error == _UNREADABLE:  # a sweep would take all its results for orphans
                 del put[f"sweep/{id}"]
