@@ -10,6 +10,6 @@ Scripts: `audit/refused-delete-happens-later`, `audit/woken-node-undoes-later-co
 
 A command whose sender was told nothing, and never repeated it, may still happen in three cases. Its node froze just before the commit, and the user has since only read, from another process. Or the close was lost, and the user's later commands came from another process and were about other things. Or the close was lost, and the command carried no fence. A node cannot tell these from a command whose sender is still waiting.
 
-**Test.** `tests/service/test_fencing.py::test_a_node_that_froze_just_before_its_commit_does_nothing`, `test_a_refused_deletion_that_arrives_late_on_an_open_connection_does_nothing`, and the others in that file.
+**Test.** `tests/service/test_fencing.py::test_a_node_that_froze_just_before_its_commit_does_nothing`, `test_a_refused_deletion_that_arrives_late_on_an_open_connection_does_nothing`, and the others in that file. `tests/simulation/test_simulation.py::test_only_fences_keep_late_commands_from_taking_effect` delivers commands late under faults, and finds the bug when the fences are taken out, also if closed connections are still tested.
 
 **Cost.** Protocol: `POST /fences`, the header `Skyfacet-Fence` and the status 412, all optional for plain HTTP. The clients need nodes of this version. A command costs one more commit, or two and a round trip with a fence. A slow command starts again if its user sends another about the same thing meanwhile, and so does a seal that outlasts its client's timeout. Each user has up to 4,097 empty keys in the catalog. An upload without an id costs one more read.

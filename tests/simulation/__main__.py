@@ -17,6 +17,7 @@ SLOW_IMPORTS = "radler", "astropy.io.fits", "scipy.optimize", "scipy.signal", "s
 
 def main() -> int:
     from tests.faults.inside.bugs import BUGS
+    from tests.simulation.commands import DEFENCES
     from tests.simulation.episode import Episode, play
     from tests.simulation.faults import BY_KIND
 
@@ -33,6 +34,9 @@ def main() -> int:
     parser.add_argument(
         "--unconfirmed", metavar="KIND", help="plant a bug: do not read such objects back"
     )
+    parser.add_argument(
+        "--late-commands", choices=DEFENCES, help="deliver commands late, against this defence"
+    )
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
@@ -41,7 +45,7 @@ def main() -> int:
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
     settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind, flags.unconfirmed
     episodes = [
-        Episode(flags.seed, number, size, *settings)
+        Episode(flags.seed, number, size, *settings, late_commands=flags.late_commands)
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]

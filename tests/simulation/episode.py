@@ -18,6 +18,7 @@ from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
+from tests.simulation.commands import Commander, weaken
 from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
 from tests.simulation.users import User
@@ -41,6 +42,7 @@ class Episode:
     trace: bool = False
     by_kind: str = "requests"  # one of `BY_KIND`
     unconfirmed: str | None = None  # a kind of object that is not read back, as a planted bug
+    late_commands: str | None = None  # one of `DEFENCES`, to add an admin whose commands come late
 
 
 @dataclass(frozen=True)
@@ -64,6 +66,8 @@ def play(episode: Episode) -> Outcome:
         BUGS[episode.bug](SimulatedStore)
     if episode.unconfirmed:
         skip_reading_back(lambda key: kind_of_object(key) == episode.unconfirmed)
+    if episode.late_commands:
+        weaken(episode.late_commands)
     random, counts, failure = world.random, Counter[str](), None
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)
@@ -93,6 +97,8 @@ def _counting_slow_links(counts: Counter[str]) -> AbstractContextManager[object]
 def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:
     world, judge = cluster.world, Judge(cluster, counts)
     users = [User(f"user{i}", cluster, judge, counts) for i in range(world.random.randint(1, 3))]
+    if episode.late_commands:
+        users += [Commander(f"subject{i}", cluster, counts) for i in range(8)]
     for user in users:
         world.process(Machine("desk"), "user").spawn(user.work)
     faults, last_fault = Faults(cluster, judge, counts, episode.faults, episode.by_kind), world.now

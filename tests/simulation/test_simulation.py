@@ -85,3 +85,11 @@ def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) ->
     outcome = simulate("--faults", 250, "--by-kind", "writes", "--unconfirmed", kind)
     assert re.search(r"Promise \d is broken|The store has (lost|damaged)", outcome.stdout)
     assert outcome.returncode == 1
+
+
+@pytest.mark.parametrize("defence", ["fences", "closed-connections", "nothing"])
+def test_only_fences_keep_late_commands_from_taking_effect(defence: str) -> None:
+    outcome = simulate("--faults", 250, "--late-commands", defence)
+    assert "commands left on their way" in outcome.stdout, outcome.stdout + outcome.stderr
+    assert ("took effect after a later answer" in outcome.stdout) == (defence != "fences")
+    assert outcome.returncode == (defence != "fences"), outcome.stdout
