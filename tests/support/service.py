@@ -73,10 +73,10 @@ class Service:
         return peer
 
     def contents(self):
-        """All that is stored, but for the empty keys that fence commands, even refused ones."""
+        """All that is stored, but for fences and allowances, which even a refusal may rewrite."""
         folders = ("observations/", "chunks/", "models/", "runs/")
         entries = self.catalog.scan("").items()
-        records = {k: entry for k, entry in entries if entry.value or not k.startswith("fences/")}
+        records = {k: entry for k, entry in entries if not k.startswith(("fences/", "allowances/"))}
         return records, [sorted(self.store.keys(folder)) for folder in folders]
 
 
