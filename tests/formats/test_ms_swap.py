@@ -132,6 +132,17 @@ def test_a_set_that_another_process_opens_during_the_export_is_left_as_it_was(tm
     assert_model(path, [PLAIN], [1])
 
 
+def test_a_set_that_is_opened_in_the_middle_of_the_commit_is_left_as_it_was(tmp_path, monkeypatch):
+    path = build(tmp_path / "a.ms")
+    write_model_column(path, predictions(path))
+    holder, predicted, truncate = held_open(path), predictions(path, gain=2), os.ftruncate
+    monkeypatch.setattr(os, "ftruncate", lambda *given: (truncate(*given), holder.__enter__()))
+    with pytest.raises(BadInputError, match="open in another process"):
+        write_model_column(path, predicted)
+    holder.__exit__(None, None, None)
+    assert_model(path, [PLAIN], [1])
+
+
 def test_a_set_that_this_process_has_open_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     predicted = predictions(path)

@@ -229,10 +229,7 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     tables = [scratch / "table.dat", draft / "table.dat"]
     make_durable([*added, *tables])
     lock = _descriptors_in(folder)[_LOCK]
-    try:  # the first byte is casacore's lock, and whoever has the table open locks the second
-        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 2)
-    except (BlockingIOError, PermissionError):
-        raise _in_use_error(folder) from None
+    _lock_alone(folder, lock)
     try:
         (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in [*added, *removed]))
         make_durable([scratch / _MOVING, scratch, folder])
@@ -242,10 +239,23 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
         make_durable([folder])
         os.ftruncate(lock, _LOCK_HEADER_BYTES)
         os.fsync(lock)
+        _lock_alone(folder, lock)  # again, since a program may open a table without waiting
         tables[1].replace(folder / "table.dat")
     finally:
         make_durable([folder])
         _tidy(folder, old if tables[1].exists() else numbers)
+
+
+def _lock_alone(folder: Path, lock: int) -> None:
+    """Take casacore's write lock, or raise if another process has the table open.
+
+    That lock is the file's first byte. Whoever has the table open shares a lock on the second.
+    """
+    try:
+        fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB, 2)
+    except (BlockingIOError, PermissionError):
+        raise _in_use_error(folder) from None
+    fcntl.lockf(lock, fcntl.LOCK_SH, 1, 1)  # or a newcomer would go on without its mark
 
 
 @contextmanager
@@ -267,7 +277,7 @@ def _link_draft(main: Table, scratch: Path) -> Path:
         if (folder / name).exists():
             shutil.copyfile(folder / name, draft / name)
     for file in _files_of(folder, _manager_numbers(main)):
-        (draft / file.name).symlink_to(file)
+        (draft / file.name).symlink_to(Path("..", "..", file.name))
     lock = _descriptors_in(folder)[_LOCK]
     (draft / _LOCK).write_bytes(os.pread(lock, os.fstat(lock).st_size, 0))
     return draft
