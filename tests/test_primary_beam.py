@@ -1,24 +1,32 @@
 """Beam-corrected fluxes, spectral indices and catalogues, against the true sky."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 from astropy.io import fits
 from astropy.table import QTable
 from katbeam import JimBeam
 
+from skyfacet.api.schemas import RunObservation
 from skyfacet.client import Client
-from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.client.primary_beam import beam_named
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
+from skyfacet.data.spectra import MOMENTS, ImagedBand
 from skyfacet.errors import BadInputError
 from skyfacet.formats.beam_cube import read_beam_cube
+from skyfacet.formats.ms import write_simulation
 from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam
 from skyfacet.science.weighting import NATURAL
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
+from tests.support.measurement_sets import edit
 from tests.support.true_sky import TrueSky
 
 SKY = {"antennas": 40, "dumps": 12, "channels": 32, "size": 256, "density_ratio": 3, "flagged": 0}
 SKY |= {"sources": 0, "extended": 0, "diffuse": 0, "bright": 4, "dynamic_range": 1e4}
+CENTRE = 1.0, -0.5
 
 
 def test_corrected_fluxes_indices_and_the_catalogue_are_those_of_the_true_sky(tmp_path):
@@ -88,3 +96,130 @@ def test_the_beam_stays_with_the_pointing_when_the_image_is_centred_elsewhere():
     correction = BeamCorrection(AiryBeam(13.5), image, (1.0, -0.5), pointing, *arguments)
     power, _ = correction.of_region(0, 0, np.full((128, 128), np.nan))
     assert np.unravel_index(np.nanargmax(power), power.shape) == (74, 44)
+
+
+def test_a_shifted_flagged_set_is_corrected_with_a_flat_model(tmp_path):
+    options = {"antennas": 24, "dumps": 6, "channels": 16, "size": 128, "bandwidth": 0.6}
+    simulation = Simulation("standin", 1, **options)
+    write_simulation(simulation, tmp_path / "a.ms")
+    pixel, hertz = simulation.image.pixel, simulation.frequencies
+    airy = AiryBeam(SPEED_OF_LIGHT / hertz.mean() / (90 * pixel))
+    spectrum, places = (hertz / hertz.mean()) ** -0.7, [(0, 0), (0, 25), (-40, -20)]
+    with edit(tmp_path / "a.ms", "FIELD") as fields:
+        fields.putcell("REFERENCE_DIR", 0, np.add(fields.getcell("PHASE_DIR", 0), [0, 25 * pixel]))
+    with edit(tmp_path / "a.ms") as main:
+        uvw, data, flags = (main.getcol(name) for name in ("UVW", "DATA", "FLAG"))
+        data[:], flags[:, 10:] = 0, True
+        for l, m in pixel * np.array(places):
+            delays = uvw @ [l, m, np.sqrt(1 - l * l - m * m) - 1] / SPEED_OF_LIGHT
+            seen = spectrum * airy(l, m - 25 * pixel, hertz)
+            data += (seen * np.exp(2j * np.pi * np.outer(delays, hertz)))[..., None]
+        main.putcol("DATA", data)
+        main.putcol("FLAG", flags)
+    with local_cluster(tmp_path / "home", nodes=1):
+        Shell(tmp_path / "home", tmp_path).run(
+            f"invert a.ms --size 128 --scale {pixel}rad --niter 5000 --threshold 1mJy "
+            f"--spectral-terms 1 --primary-beam airy:{airy.diameter}m -o sky.fits"
+        )
+    image = fits.getdata(tmp_path / "sky-pb.fits")[0, 0]
+    found = [image[64 + north, 64 - east] for east, north in places]
+    assert found == pytest.approx([spectrum[:10].mean()] * 3, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    "channels", [[1.0], [0.9, 1.7], [1.3, 1.31, 1.35], [0.9, 1, 1.05, 1.4, 1.7]]
+)
+def test_a_few_frequencies_stand_for_a_band(channels):
+    hertz = 1e9 * np.array(channels)
+    moments = np.vander(hertz / 1.3e9 - 1, MOMENTS, increasing=True).mean(axis=0)
+    frequencies, shares = ImagedBand(0.9e9, 1.7e9, 1.0, tuple(moments)).quadrature()
+    airy, l, m = AiryBeam(13.5), np.array(0.012), np.array(0.0)
+    assert shares @ airy(l, m, frequencies) == pytest.approx(airy(l, m, hertz).mean(), rel=2e-3)
+
+
+def write_cube(path, hertz, aim=0.0, **keywords):
+    """Write a dish's beam on 128 pixels of 1.5e-4 radians. It points `aim` north of the middle."""
+    offsets = 1.5e-4 * (np.arange(128) - 64)
+    l, m = np.meshgrid(-offsets, offsets)
+    planes = np.array([AiryBeam(13.5)(l, m - aim, each) for each in hertz])
+    step, (east, north) = np.degrees(1.5e-4), np.degrees(CENTRE)
+    header = {"CTYPE1": "RA---SIN", "CRPIX1": 65, "CDELT1": -step, "CRVAL1": east}
+    header |= {"CTYPE2": "DEC--SIN", "CRPIX2": 65, "CDELT2": step, "CRVAL2": north}
+    header |= {"CTYPE3": "FREQ", "CRPIX3": 1, "CRVAL3": hertz[0], "CDELT3": np.ptp(hertz) or 1}
+    fits.writeto(path, planes, fits.Header(header | keywords), overwrite=True)
+    return read_beam_cube(path)
+
+
+def mean_power(beam, aim=CENTRE):
+    band = np.linspace(0.9e9, 1.7e9, 5), np.full(5, 0.2), 1.3e9
+    correction = BeamCorrection(beam, ImageGeometry(128, 1.5e-4), CENTRE, aim, *band)
+    power, _ = correction.of_region(0, 0, np.full((128, 128), np.nan))
+    at_points, _ = correction.of_points(*np.mgrid[:128, :128].reshape(2, -1), np.zeros(128**2))
+    assert (np.isnan(at_points) == np.isnan(power).ravel()).all()
+    return power
+
+
+@pytest.mark.parametrize(("hertz", "known"), [([1.3e9], 0.5), ([0.9e9, 1.7e9], 0.95)])
+def test_a_pixel_is_blank_or_right_where_a_cube_ends(tmp_path, hertz, known):
+    ratios = mean_power(write_cube(tmp_path / "beam.fits", hertz)) / mean_power(AiryBeam(13.5))
+    assert np.isfinite(ratios).mean() > known
+    assert np.nanmax(np.abs(ratios - 1)) < 0.005
+
+
+@pytest.mark.parametrize("peak", [0.0, 3e-3])
+def test_a_cube_follows_a_shifted_pointing_whether_or_not_its_peak_does(tmp_path, peak):
+    aim = CENTRE[0], CENTRE[1] + 3e-3
+    cube = write_cube(tmp_path / "beam.fits", [1.7e9], peak).about(aim, [CENTRE])
+    ratios = mean_power(cube, aim) / mean_power(AiryBeam(13.5), aim)
+    assert np.isfinite(ratios).mean() > 0.5 and np.nanmax(np.abs(ratios - 1)) < 0.005
+
+
+@pytest.mark.parametrize(
+    "keywords",
+    [
+        {"CROTA2": 30.0},
+        {"PC1_2": 0.1},
+        {"LONPOLE": 150.0},
+        {"CTYPE1": "DEC--SIN", "CTYPE2": "RA---SIN"},
+        {"CTYPE1": "GLON-SIN", "CTYPE2": "GLAT-SIN"},
+    ],
+)
+def test_a_cube_with_other_axes_is_refused(tmp_path, keywords):
+    with pytest.raises(BadInputError, match="regrid it"):
+        write_cube(tmp_path / "beam.fits", [1.3e9], **keywords)
+
+
+@pytest.mark.parametrize(("unit", "value"), [("kHz", 1.3e6), ("MHz", 1300), ("HZ", 1.3e9)])
+def test_a_cube_may_give_its_frequencies_in_any_unit(tmp_path, unit, value):
+    cube = write_cube(tmp_path / "beam.fits", [1.3e9], CUNIT3=unit, CRVAL3=value)
+    assert cube.frequencies == pytest.approx([1.3e9])
+
+
+def beam_name(text, *pointings):
+    described = {"name": "obs", "id": "id", "owner": "", "fingerprint": "", "dish": 13.5}
+    found = beam_named(None, [RunObservation(pointing=p, **described) for p in pointings], text)
+    return found and found[0]
+
+
+def test_meerkats_receiver_is_never_guessed():
+    def band(low, high):
+        return Pointing(*CENTRE, (low + high) * 5e5, (high - low) * 1e6, telescope="MeerKAT")
+
+    assert beam_name("auto", band(856, 1712), band(856, 1200)) == "meerkat:L"
+    assert beam_name("auto", band(544, 1088)) == "meerkat:UHF"
+    assert beam_name("auto", band(900, 950)) is beam_name("auto", band(544, 1712)) is None
+    assert beam_name("auto", band(544, 1088), band(856, 1712)) is None
+    assert beam_name("meerkat:l", band(900, 950)) == "meerkat:L"
+    for text, pointing in (("meerkat", band(900, 950)), ("meerkat:UHF", band(856, 1712))):
+        with pytest.raises(BadInputError, match="meerkat:L"):
+            beam_name(text, pointing)
+
+
+def test_no_beam_is_chosen_for_unlike_dishes_or_pointings():
+    plain = Pointing(*CENTRE, 1.3e9, 1e8)
+    dishes, pointings = replace(plain, mixed_dishes=True), replace(plain, mixed_pointings=True)
+    assert beam_name("auto", plain) == beam_name("airy:13.5m", dishes) == "airy:13.5m"
+    for mixed in ([dishes], [pointings], [plain, replace(plain, beam_centre=(1.0, -0.49))]):
+        assert beam_name("auto", *mixed) is None
+        with pytest.raises(BadInputError):
+            beam_name("airy", *mixed)

@@ -76,6 +76,15 @@ def check_the_same_samples(path, *choices):
         assert samples_of(new, stokes) == samples_of(old, stokes)
 
 
+def check_a_pointing_is_kept(folder):
+    assert not open_chunked_file(folder / "plain.ps.zarr").pointing.peculiarities
+    path = shutil.copytree(folder / "plain.ps.zarr", folder / "shifted.ps.zarr")
+    for centre in path.glob("*/*/FIELD_PHASE_CENTER_DIRECTION"):
+        aim = shutil.copytree(centre, centre.with_name("FIELD_REFERENCE_CENTER_DIRECTION"))
+        zarr.open_array(aim, mode="r+")[0] = 1.0, -0.5
+    assert open_chunked_file(path).pointing.aim == (1.0, -0.5)
+
+
 def check_one_partition(folder):
     whole = samples_of(open_chunked_file(folder / "plain.ps.zarr"), "I")
     part = samples_of(open_chunked_file(folder / "plain.ps.zarr/plain_1"), "I")
@@ -130,6 +139,7 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
     check_the_same_samples(tmp_path / "plain", "DATA", None, "IQUV")
     check_the_same_samples(tmp_path / "mosaic", "CORRECTED_DATA", "second", "QV")
     check_one_partition(tmp_path)
+    check_a_pointing_is_kept(tmp_path)
     check_a_resumed_ingest_gives_the_image(tmp_path, plain)
     with monkeypatch.context() as small:
         small.setattr(sorting, "STAGED_SAMPLES", 700)

@@ -3,11 +3,16 @@
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
-from skyfacet.operations import Residual
+from skyfacet.data.spectra import TaylorTerms
+from skyfacet.operations import Psf, Residual, Restore
+from skyfacet.operations.base import Input
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.records import SimulationSpec, decode, encode
+from skyfacet.store import write
 from skyfacet.workers.resident import ResidentFacet
 from tests.support.inline import WHOLE, InlineCluster
 
@@ -43,3 +48,23 @@ def test_a_checkpoint_from_before_tallies_held_the_noise_gives_no_partial_figure
 
     monkeypatch.setattr(ResidentFacet, "apply", first_unit_as_of_old)
     assert statistics(restarts=True) == {}
+
+
+def test_one_band_restores_a_spectrum_by_the_imaging_weights() -> None:
+    cluster = InlineCluster(replace(RECIPE, options=RECIPE.options | {"bandwidth": 0.6}), units=4)
+    top = float(np.quantile(cluster.simulation.frequencies, 0.6))
+    for place, chunk in enumerate(cluster.chunks):
+        weights = chunk.weights * (chunk.sampling.frequencies < top)
+        cluster.chunks[place] = replace(chunk, weights=weights)
+    terms, pixels = TaylorTerms(top, 3), np.zeros((128, 128))
+    pixels[70, 50] = 1
+    flat = cluster.model(pixels).read(cluster.store)
+    curved = replace(flat.image, tiles=flat.image.tiles * 4, terms=terms)  # 1 + x + x^2
+    model = Input(None, write(cluster.store, "curved", encode(replace(flat, image=curved))))
+    for place, chunk in enumerate(cluster.chunks):
+        cluster.chunks[place] = replace(chunk, visibilities=0 * np.nan_to_num(chunk.visibilities))
+
+    psf, residual = cluster.run(Psf()), cluster.run(Residual(model=model), restarts=True)
+    restore = Restore(cleaning=Cleaning(spectral_terms=1), residual=residual, psf=psf, model=model)
+    assert abs(cluster.pixels(residual)[70, 50]) > 0.5
+    assert cluster.pixels(cluster.run(restore))[70, 50] == pytest.approx(0, abs=1e-4)

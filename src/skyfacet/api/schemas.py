@@ -336,6 +336,9 @@ class ImageInfo(ResponseBody):
     has_index: bool = Field(
         default=False, description="Whether a map of spectral indices follows the sub-bands."
     )
+    band_weights: list[ImagedBand] = Field(
+        default=[], description="If it has no sub-bands, how its weights are spread in frequency."
+    )
 
 
 class ModelInfo(ResponseBody):
@@ -641,6 +644,7 @@ class GainsInfo(ResponseBody):
     chain: Chain | None = Field(default=None, description="If so, the last tile is the bandpass.")
     tiles: int
     direction: tuple[float, float] = Field(description="The phase centre: J2000, in radians.")
+    frame: Literal["FK5", "ICRS"] = Field(default="FK5", description="That of the phase centre.")
 
 
 class VerificationResult(ResponseBody):

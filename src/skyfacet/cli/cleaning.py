@@ -19,8 +19,8 @@ PrimaryBeam = Annotated[
     str,
     typer.Option(
         metavar="BEAM",
-        help="For IMAGE-pb.fits: meerkat, airy, airy:13.5m, a FITS cube or none. "
-        "By default it is chosen from the data.",
+        help="For IMAGE-pb.fits: meerkat, meerkat:L, meerkat:UHF, airy, airy:13.5m, a FITS cube or "
+        "none. By default it is chosen from the data.",
     ),
 ]
 

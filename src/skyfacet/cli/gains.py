@@ -59,7 +59,8 @@ def regions_in(
             raise BadInputError(f"Give --regions a DS9 file ({error}).") from None
     from skyfacet.formats.regions import read_regions
 
-    return read_regions(path, selection.centre or client.observation(name).pointing.direction)
+    pointing = client.observation(name).pointing
+    return read_regions(path, selection.centre or pointing.direction, pointing.frame)
 
 
 def check_outputs(table: Path | None, plot: Path | None) -> None:

@@ -11,8 +11,8 @@ from skyfacet.api.schemas import RunObservation
 from skyfacet.client.api import Api
 from skyfacet.client.results import RemoteImage
 from skyfacet.data import quantities
-from skyfacet.data.sky import separation
-from skyfacet.data.spectra import weight_shares
+from skyfacet.data.sky import SAME_POINTING, separation
+from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece
 from skyfacet.science.primary_beam import (
@@ -20,13 +20,12 @@ from skyfacet.science.primary_beam import (
     BeamCorrection,
     MeerkatBeam,
     PrimaryBeam,
+    SampledBeam,
     has_stations,
 )
 
 if TYPE_CHECKING:
     from astropy.table import QTable
-
-_SAME_POINTING = 1e-7  # radians, or 0.02 arcseconds
 
 
 def beam_named(
@@ -37,17 +36,23 @@ def beam_named(
     Args:
         api: The service.
         observations: Those that are imaged together. One beam must hold for them all.
-        text: `meerkat`, `airy:13.5m`, a FITS cube, or `none`. `airy` alone takes the diameter from
-            the data. `auto` is `meerkat` for that telescope, none for stations of dipoles, and
-            else `airy` if that is possible.
+        text: `meerkat`, `meerkat:L`, `meerkat:UHF`, `airy:13.5m`, a FITS cube, or `none`. `airy`
+            alone takes the diameter from the data. `auto` is `meerkat` for that telescope, none for
+            stations of dipoles, and else `airy`; but none if the data leave the beam in doubt.
     """
-    kind, _, diameter = text.lower().partition(":")
+    kind, _, detail = text.lower().partition(":")
     if kind == "none":
         return None
     first, *others = observations
-    for other in others:
-        if separation(first.pointing.direction, other.pointing.direction) > _SAME_POINTING:
-            return _no_common_beam(kind, first, other)
+    for each in observations:
+        if each.pointing.mixed_pointings:
+            return _in_doubt(
+                kind,
+                f"The antennas of {each.name} did not all point at one place on the sky, so no one "
+                "beam corrects its image: give --primary-beam none.",
+            )
+        if separation(first.pointing.aim, each.pointing.aim) > SAME_POINTING:
+            return _no_common_beam(kind, first, each)
     if kind not in ("auto", "meerkat", "airy"):
         if not Path(text).is_file():
             raise BadInputError(
@@ -56,20 +61,25 @@ def beam_named(
         from skyfacet.formats.beam_cube import read_beam_cube
 
         return text, read_beam_cube(text)
-    found, *rest = (_beam_of(api, each, kind, diameter) for each in observations)
+    found, *rest = (_beam_of(api, each, kind, detail) for each in observations)
     for other, own in zip(others, rest, strict=True):
-        if own != found:
+        if (own and own[0]) != (found and found[0]):
             return _no_common_beam(kind, first, other)
     return found
 
 
-def _no_common_beam(kind: str, one: RunObservation, other: RunObservation) -> Any:
+def _in_doubt(kind: str, refusal: str) -> Any:
     """Return None if the beam was left to Skyfacet to choose, and otherwise refuse it."""
     if kind != "auto":
-        raise BadInputError(
-            f"{one.name} and {other.name} have different pointings or dishes, so no one beam "
-            "corrects their image: give --primary-beam none, or image them apart."
-        )
+        raise BadInputError(refusal)
+
+
+def _no_common_beam(kind: str, one: RunObservation, other: RunObservation) -> Any:
+    return _in_doubt(
+        kind,
+        f"{one.name} and {other.name} have different pointings, dishes or receivers, so no one "
+        "beam corrects their image: give --primary-beam none, or image them apart.",
+    )
 
 
 def _dish(api: Api, observation: RunObservation) -> float:
@@ -83,14 +93,24 @@ def _dish(api: Api, observation: RunObservation) -> float:
 
 
 def _beam_of(
-    api: Api, observation: RunObservation, kind: str, diameter: str
+    api: Api, observation: RunObservation, kind: str, detail: str
 ) -> tuple[str, PrimaryBeam] | None:
     pointing, metres = observation.pointing, _dish(api, observation)
+    if pointing.mixed_dishes and kind != "meerkat" and not detail:
+        return _in_doubt(
+            kind,
+            f"The dishes of {observation.name} differ in size, so their beam is not known: give a "
+            "FITS cube of its mean, or one diameter as in --primary-beam airy:13.5m.",
+        )
     if kind == "meerkat" or (kind == "auto" and MeerkatBeam.suits(pointing)):
-        return "meerkat", MeerkatBeam(pointing.frequency)
+        try:
+            beam = MeerkatBeam(pointing.frequency, pointing.bandwidth, detail.upper())
+        except BadInputError as error:
+            return _in_doubt(kind, str(error))
+        return f"meerkat:{beam.receiver}", beam
     if kind == "auto" and has_stations(pointing, metres):
         return None
-    metres = quantities.length(diameter) if diameter else metres
+    metres = quantities.length(detail) if detail else metres
     if not metres > 0 and kind == "airy":
         raise BadInputError("Give the diameter of the dishes, as in --primary-beam airy:13.5m.")
     return (f"airy:{metres:g}m", AiryBeam(metres)) if metres else None
@@ -103,16 +123,22 @@ class BeamCorrected:
         self.image, self._name = RemoteImage(api, run), name
         info, alpha = self.image.info, self.image.further_planes().get("alpha")
         self.indices = RemoteImage(api, run, alpha) if alpha else None
-        bands, reference = [band for band in info.sub_bands if band.weight], info.pointing.frequency
-        terms = RemoteImage(api, run, "model").info.terms if bands else None
+        bands = weighted_bands(info.sub_bands or info.band_weights, info.pointing)
+        frequencies, shares = zip(*(band.quadrature() for band in bands), strict=True)
+        counts = list(map(len, shares))
+        terms = RemoteImage(api, run, "model").info.terms if info.sub_bands else None
+        observed = api.status(run).observations[0].pointing
+        if isinstance(beam, SampledBeam):
+            beam = beam.about(observed.aim, [observed.direction, info.pointing.direction])
         self._correction = BeamCorrection(
             beam,
             info.geometry,
             info.pointing.direction,
-            api.status(run).observations[0].pointing.direction,
-            np.array([band.frequency for band in bands] or [reference]),
-            weight_shares(bands) if bands else np.ones(1),
-            terms.reference if terms else reference,
+            observed.aim,
+            np.concatenate(frequencies),
+            np.concatenate(shares) * np.repeat(weight_shares(bands), counts),
+            terms.reference if terms else info.pointing.frequency,
+            np.repeat(range(len(bands)), counts).tolist() if info.sub_bands else [0] * sum(counts),
         )
 
     def label(self, indices: bool = False) -> ImageMetadata:

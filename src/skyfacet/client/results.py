@@ -212,7 +212,7 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
         return [path]
     image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)
     reach = 0.51 * image["size"] * image["pixel"] if image else min(1.2 * farthest, 0.7)
-    write_regions(regions, table, info.direction, reach, run)
+    write_regions(regions, table, info.direction, reach, run, info.frame)
     return [path, regions]
 
 

@@ -171,7 +171,7 @@ class Tally:
     off_grid: int = 0
     gridded_weight: Fraction = Fraction(0)  # of on-grid samples: what an image is divided by
     band_sums: tuple[float, ...] = ()
-    """If sub-bands are imaged: for each in turn, the sums over its on-grid samples of
+    """For each sub-band of an image, or each piece of its only band: sums over on-grid samples of
     W (f / middle - 1)^k, for k below `spectra.MOMENTS`. Like `noise`, they are not exact."""
     noise: NoiseSums | None = None  # if the pass measures it
 

@@ -71,6 +71,12 @@ class Contents:
         return next((window for window in self.windows if window.number == number), None)
 
 
+def dishes_differ(diameters: Iterable[float]) -> bool:
+    """Return whether these diameters give different beams. One of 0 is not known."""
+    known = [each for each in diameters if each]
+    return bool(known) and max(known) > 1.01 * min(known)
+
+
 def band_centre_and_width(channels: Iterable[tuple[float, float]]) -> tuple[float, float]:
     """Return the centre and width of the band that covers channels given as (centre, width)."""
     edges = [middle + side * width / 2 for middle, width in channels for side in (-1, 1)]

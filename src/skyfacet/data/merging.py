@@ -3,9 +3,9 @@
 import math
 from dataclasses import dataclass, replace
 
-from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width
+from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
 from skyfacet.data.coverage import Coverage, joined, shared_frequency
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import SAME_POINTING, Pointing, separation
 from skyfacet.errors import BadInputError
 
 _SAME_DIRECTION = 1e-12  # radians: a millionth of the smallest pixel that is likely
@@ -59,8 +59,16 @@ class FileSetDescription:
         middle, width = band_centre_and_width(
             (each.pointing.frequency, each.pointing.bandwidth) for each in (self, other)
         )
+        first, second = self.pointing, other.pointing
+        apart = separation(first.aim, second.aim) > SAME_POINTING
+        unlike = dishes_differ([ours.dish, theirs.dish])
         pointing = replace(
-            self.pointing, frequency=middle, bandwidth=width, start=contents.times[0]
+            first,
+            frequency=middle,
+            bandwidth=width,
+            start=contents.times[0],
+            mixed_pointings=first.mixed_pointings or second.mixed_pointings or apart,
+            mixed_dishes=first.mixed_dishes or second.mixed_dishes or unlike,
         )
         coverage = joined(self.coverage + renumbered.coverage)
         return FileSetDescription(pointing, contents, self.files + other.files, coverage), numbers

@@ -1,5 +1,6 @@
 """The image's pixels and where they lie on the sky."""
 
+import dataclasses
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -17,6 +18,9 @@ SMALLEST_PIXEL = 1e-15  # radians: far below any telescope's beam, and safe to s
 SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be somewhat wider
 _LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
+
+SAME_POINTING = 1e-6
+"""Antennas whose directions differ by fewer radians than this have the same primary beam."""
 
 Direction = tuple[float, float]
 """A right ascension and a declination, in radians."""
@@ -110,7 +114,7 @@ def field_too_wide(size: int) -> BadInputError:
 class Pointing:
     """The phase centre, band, start time, telescope, Stokes parameter and field of some data.
 
-    These are what an image's header needs.
+    These are what an image's header and its primary beam need.
     """
 
     right_ascension: float  # radians, J2000
@@ -121,6 +125,12 @@ class Pointing:
     telescope: str = ""
     stokes: Stokes = "I"
     field: str = ""  # its name
+    # A file's fingerprint is made from the repr, so these count in it only if they are unusual.
+    frame: Literal["FK5", "ICRS"] = dataclasses.field(default="FK5", repr=False)
+    beam_centre: Direction | None = dataclasses.field(default=None, repr=False)
+    """Where the antennas pointed, if that is not the phase centre of the data as they were read."""
+    mixed_pointings: bool = dataclasses.field(default=False, repr=False)
+    mixed_dishes: bool = dataclasses.field(default=False, repr=False)
 
     def __post_init__(self) -> None:
         figures = self.right_ascension, self.declination, self.frequency, self.bandwidth
@@ -129,6 +139,18 @@ class Pointing:
                 "The phase centre, frequency, bandwidth or start time is not a usable number: "
                 "repair the observation's metadata."
             )
+        check_direction(self.beam_centre)
+
+    @property
+    def aim(self) -> Direction:
+        """Where the antennas pointed, if this is an observation's own pointing."""
+        return self.beam_centre or self.direction
+
+    @property
+    def peculiarities(self) -> dict[str, object]:
+        """The fields that the repr leaves out, where they do not have their defaults."""
+        hidden = (each for each in dataclasses.fields(self) if not each.repr)
+        return {f.name: value for f in hidden if (value := getattr(self, f.name)) != f.default}
 
     @property
     def direction(self) -> Direction:

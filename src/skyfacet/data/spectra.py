@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import TYPE_CHECKING, Self
 
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, Pointing
 from skyfacet.errors import BadInputError
 
 if TYPE_CHECKING:
@@ -23,6 +23,9 @@ MAX_SUB_BANDS = 32
 
 MOMENTS = 6
 """How many moments of frequency describe a sub-band's weights, counting their sum as the first."""
+
+_WIDEST_PIECE = 1.25  # the ratio of its edges, so that its moments serve for any smooth function
+_NARROW = 0.005, 0.06  # rms widths, as shares of the frequency, for which 1 and 2 points will do
 
 
 @dataclass(frozen=True)
@@ -99,6 +102,41 @@ class ImagedBand:
     def frequency(self) -> float:
         """The mean frequency by the imaging weights, in Hz."""
         return self.middle * (1 + self.moments[1])
+
+    def quadrature(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return up to three frequencies in Hz, and shares, that stand for the band's weights.
+
+        This is Gauss's quadrature, by the method of Golub and Welsch: the mean of a smooth function
+        over them is its mean over the band.
+        """
+        import numpy as np
+
+        _, _, m2, m3, m4, m5 = TaylorTerms(self.frequency, MOMENTS).mean_powers([self])[0]
+        width = math.sqrt(max(m2, 0))
+        if width < _NARROW[0]:
+            return np.array([self.frequency]), np.ones(1)
+        m3, m4, m5 = m3 / width**3, m4 / width**4, m5 / width**5
+        middle, beside = [0.0, m3], [1.0]
+        if width >= _NARROW[1] and (spread := m4 - m3**2 - 1) > 1e-4:  # or there are two channels
+            middle.append((m5 - 2 * m3 * m4 + m3**3) / spread)
+            beside.append(math.sqrt(spread))
+        offsets, vectors = np.linalg.eigh(np.diag(middle) + np.diag(beside, -1))
+        return self.frequency * (1 + width * offsets), vectors[0] ** 2
+
+
+def piece_edges(pointing: Pointing) -> tuple[float, ...]:
+    """Return the edges in Hz of the pieces in which an image of one band describes its weights."""
+    middle = max(pointing.frequency, 1.0)
+    half = min(abs(pointing.bandwidth) / 2, 0.99 * middle)
+    ratio = (middle + half) / (middle - half)
+    count = max(math.ceil(math.log(ratio, _WIDEST_PIECE)), 1)
+    return tuple((middle - half) * ratio ** (k / count) for k in range(count + 1))
+
+
+def weighted_bands(bands: Sequence[ImagedBand], pointing: Pointing) -> list[ImagedBand]:
+    """Return the bands that have any weight, or else the whole band with even weights."""
+    weighted = [band for band in bands if band.weight]
+    return weighted or [ImagedBand.even(pointing.frequency, pointing.bandwidth)]
 
 
 def imaged_bands(edges: Sequence[float], sums: Sequence[float]) -> tuple[ImagedBand, ...]:

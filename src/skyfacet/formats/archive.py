@@ -29,7 +29,9 @@ class Field(NamedTuple):
     frame: str
     telescope: str
     antennas: tuple[str, ...]
-    diameters: tuple[float, ...]  # in metres, of as many as it gives
+    diameters: tuple[float, ...]  # in metres, of each antenna or of none
+    aims: tuple[tuple[tuple[float, float], str], ...] = ()
+    """Each direction, with its frame, in which the file says that the antennas pointed."""
 
 
 class ScatteredReads(NamedTuple):

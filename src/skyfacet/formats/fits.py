@@ -57,8 +57,8 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         "OBJECT": _printable(pointing.field),
         "DATE-OBS": start.isoformat(timespec="milliseconds"),
         "MJD-OBS": pointing.start / 86400,
-        "RADESYS": "FK5",
-        "EQUINOX": 2000.0,
+        "RADESYS": pointing.frame,
+        **({"EQUINOX": 2000.0} if pointing.frame == "FK5" else {}),
         "LONPOLE": 180.0,
         "SPECSYS": "TOPOCENT",
     }

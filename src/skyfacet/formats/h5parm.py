@@ -139,7 +139,12 @@ def regions_beside(h5parm: Path) -> Path:
 
 
 def write_regions(
-    path: str | Path, table: GainTable, centre: Direction, reach: float, run: str
+    path: str | Path,
+    table: GainTable,
+    centre: Direction,
+    reach: float,
+    run: str,
+    frame: str = "FK5",
 ) -> None:
     """Write DS9 regions that divide a field among the directions of a table's H5parm.
 
@@ -152,9 +157,10 @@ def write_regions(
         centre: The phase centre.
         reach: Half the width of the square field, in direction cosines.
         run: The id of the run that solved for the gains.
+        frame: That of the phase centre, FK5 or ICRS.
     """
     places = np.array([(0.0, 0.0), *((each.l, each.m) for each in table.directions)])
-    lines = ["# Region file format: DS9 version 4.1", "global color=green", "fk5"]
+    lines = ["# Region file format: DS9 version 4.1", "global color=green", frame.lower()]
     for (name, direction), place in zip(
         named_directions(table, centre).items(), places, strict=True
     ):

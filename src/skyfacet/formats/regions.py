@@ -9,14 +9,17 @@ from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import SkyCircle
 
 
-def read_regions(path: str | Path, centre: tuple[float, float]) -> tuple[SkyCircle, ...]:
+def read_regions(
+    path: str | Path, centre: tuple[float, float], system: str = "FK5"
+) -> tuple[SkyCircle, ...]:
     """Read a DS9 region file, as the circle that encloses each region.
 
     A region is named by its text, or else by its place in the file.
 
     Args:
         path: The file. Its coordinates must be on the sky, and not pixels.
-        centre: The image's right ascension and declination, J2000, in radians.
+        centre: The image's right ascension and declination, in radians.
+        system: Their frame, FK5 or ICRS.
     """
     from astropy.coordinates import SkyCoord  # these are slow to import
     from regions import Regions, SkyRegion
@@ -28,7 +31,7 @@ def read_regions(path: str | Path, centre: tuple[float, float]) -> tuple[SkyCirc
         raise BadInputError(f"Give a DS9 region file: {path} cannot be read ({error}).") from None
     if not (len(found) and all(isinstance(each, SkyRegion) for each in found)):
         raise BadInputError(f"Save at least one region in {path}, all in fk5 or icrs coordinates.")
-    frame = SkyCoord(*centre, unit="rad", frame="fk5").skyoffset_frame()
+    frame = SkyCoord(*centre, unit="rad", frame=system.lower()).skyoffset_frame()
     circles: dict[str, SkyCircle] = {}
     for number, region in enumerate(found, 1):
         points, radius = _outline(region, path)

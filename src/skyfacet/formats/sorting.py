@@ -103,6 +103,8 @@ class ChunkedFile:
         self.pointing, self.contents = survey.finish_checks()
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
+        if peculiarities := self.pointing.peculiarities:
+            survey.digest.update(repr(peculiarities).encode())
         self.fingerprint = f"ms-{survey.digest.hexdigest()}"
 
     def __getstate__(self) -> dict[str, Any]:

@@ -35,7 +35,7 @@ def source_table(
     ra, dec = _celestial_wcs(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
     width = sources["width"] * geometry.pixel
     columns = {
-        "position": SkyCoord(ra, dec, unit="deg", frame="fk5"),
+        "position": SkyCoord(ra, dec, unit="deg", frame=pointing.frame.lower()),
         "flux": sources["flux"] * units.Jy,
         "peak": sources["peak"] * (units.Jy / units.beam),
         "width": (width * units.rad).to(units.arcsec),

@@ -2,16 +2,17 @@
 
 import math
 from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.contents import MAX_DUMPS, Contents, band_centre_and_width
-from skyfacet.data.sky import Pointing, Stokes
+from skyfacet.data.contents import MAX_DUMPS, Contents, band_centre_and_width, dishes_differ
+from skyfacet.data.sky import SAME_POINTING, Direction, Pointing, Stokes, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
-from skyfacet.formats.archive import Rows, VisibilityReader
+from skyfacet.formats.archive import Field, Rows, VisibilityReader
 
 PROBE_SAMPLES = 2**19
 """How many of a file's samples go into its fingerprint. A resumed ingest compares all it sent."""
@@ -30,6 +31,10 @@ class FileSurvey:
         self.digest = xxhash.xxh3_128()
         self._unseen = list(stokes)
         self._dumps, self._too_many_dumps = np.empty(0), False
+        self._field = archive.field()
+        self._diameters = [each if 0 < each < math.inf else 0.0 for each in self._field.diameters]
+        # A table of antennas may list some that took no part, which matters only if they differ.
+        self._took_part = np.full(len(self._diameters), not dishes_differ(self._diameters))
 
     def add(self, setup: int, rows: Rows, lost: Rows) -> None:
         """Check a block of rows, and add them to the file's fingerprint.
@@ -45,6 +50,10 @@ class FileSurvey:
             )
         self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
         self._fingerprint_samples(setup, rows)
+        if not self._took_part.all():
+            labels = archive.labels(setup, rows)
+            antennas = labels["antennas"][~labels["excluded"]]
+            self._took_part |= np.isin(np.arange(len(self._diameters)), antennas)
 
     def add_times(self, times: NDArray[np.float64]) -> None:
         """Note the times of some rows, in seconds since MJD 0."""
@@ -57,7 +66,7 @@ class FileSurvey:
 
         The pointing is that of the first Stokes parameter.
         """
-        archive, field = self._archive, self._archive.field()
+        archive, field = self._archive, self._field
         if self._unseen:
             raise BadInputError(
                 f"Every sample of Stokes {self._unseen[0]} in {archive.column} of {archive.path} "
@@ -73,20 +82,26 @@ class FileSurvey:
         dumps = tuple(self._dumps.tolist())
         if not all(abs(time) < _LATEST for time in dumps):
             raise BadInputError(f"{archive.path} has times that are no dates: repair its TIME.")
+        diameters = list(compress(self._diameters, self._took_part))
         contents = Contents(
             windows=tuple(windows[number] for number in sorted(windows)),
             times=(dumps[0], dumps[-1]),
             dumps=() if self._too_many_dumps else dumps,
             antennas=field.antennas,
             field=field.name,
-            dish=min((each for each in field.diameters if 0 < each < math.inf), default=0.0),
+            dish=min(filter(None, diameters), default=0.0),
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
         )
         centre = frames.to_j2000(field.direction, field.frame).direction
+        aim = _aim_of(field, centre)
         pointing = Pointing(
-            *centre, *spectrum, dumps[0], field.telescope, self._stokes[0], field.name
+            *(*centre, *spectrum, dumps[0], field.telescope, self._stokes[0], field.name),
+            frame="ICRS" if field.frame.upper() == "ICRS" else "FK5",
+            beam_centre=None if aim == centre else aim,
+            mixed_pointings=aim is None,
+            mixed_dishes=dishes_differ(diameters),
         )
         return pointing, contents
 
@@ -116,3 +131,25 @@ class FileSurvey:
         labels, samples = self._archive.read(setup, rows[probed], self._stokes)
         for array in (labels, *(array for each in samples for array in each)):
             self.digest.update(array.data)
+
+
+def _aim_of(field: Field, centre: Direction) -> Direction | None:
+    """Return where the antennas pointed, in J2000, or None if that was not one place on the sky.
+
+    It is the phase `centre` unless the file says otherwise. Zeros are what a writer has left out.
+    """
+    aims = []
+    for (east, north), frame in field.aims:
+        if (
+            not (east or north)
+            or not math.isfinite(east + north)
+            or (east, north) == field.direction
+        ):
+            aims.append(centre)
+        elif frames.is_supported(frame) and abs(north) <= math.pi / 2:
+            aims.append(frames.to_j2000((math.remainder(east, math.tau), north), frame).direction)
+        else:
+            return None
+    if all(separation(each, centre) <= SAME_POINTING for each in aims):
+        return centre
+    return aims[0] if all(separation(each, aims[0]) <= SAME_POINTING for each in aims) else None

@@ -165,12 +165,17 @@ class UvFits(VisibilityReader):
         if (source := sources.get(self._source)) is None:
             degrees = [header[f"CRVAL{self._axes[name]}"] for name in ("RA", "DEC")]
             equinox = header.get("EQUINOX", header.get("EPOCH", 2000))
+            aim = header.get("OBSRA", 0), header.get("OBSDEC", 0)
         else:
             degrees, equinox = [source["RAEPO"], source["DECEPO"]], source["EPOCH"]
+            aim = (source["RAOBS"], source["DECOBS"]) if "RAOBS" in source.array.names else (0, 0)
         direction = math.radians(degrees[0]), math.radians(degrees[1])
         telescope, frame = str(header.get("TELESCOP", "")).strip(), _frame_name(equinox)
+        if frame == "J2000" and str(header.get("RADESYS", "")).strip().upper() == "ICRS":
+            frame = "ICRS"
         antennas = self._read_antennas(hdus)
-        self._field = Field(names[self._source], direction, frame, telescope, *antennas)
+        aims = (((math.radians(aim[0]), math.radians(aim[1])), frame),)
+        self._field = Field(names[self._source], direction, frame, telescope, *antennas, aims)
 
         ids = sorted(id for number, id in found if number == self._source)
         self._bands = [_Band(id, index) for id in ids for index in range(self._cell_shape[0])]
@@ -186,7 +191,7 @@ class UvFits(VisibilityReader):
     def _read_antennas(self, hdus: fits.HDUList) -> tuple[tuple[str, ...], tuple[float, ...]]:
         """Read the antennas' names and diameters. Each subarray has antennas of its own."""
         tables = [hdu for hdu in hdus if hdu.name == "AIPS AN"] or [hdus["AIPS AN"]]
-        names, diameters = {}, list[float]()
+        names, diameters = {}, dict[int, float]()
         for table in tables:
             subarray = int(table.header.get("EXTVER", 1))
             for name, number in zip(table.data["ANNAME"], table.data["NOSTA"], strict=True):
@@ -195,9 +200,11 @@ class UvFits(VisibilityReader):
                 suffix = f"/{subarray}" if tables[1:] else ""
                 names[subarray * _SUBARRAY + int(number)] = text + suffix
             if "DIAMETER" in table.columns.names:
-                diameters += table.data["DIAMETER"].tolist()
+                keys = (subarray * _SUBARRAY + int(number) for number in table.data["NOSTA"])
+                diameters.update(zip(keys, table.data["DIAMETER"].tolist(), strict=True))
         self._antenna_numbers = np.array(sorted(names))
-        return tuple(names[number] for number in sorted(names)), tuple(diameters)
+        sizes = tuple(diameters.get(number, 0.0) for number in sorted(names))
+        return tuple(names[number] for number in sorted(names)), sizes
 
     def _channels(
         self, hdus: fits.HDUList, band: _Band, source: Any

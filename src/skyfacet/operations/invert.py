@@ -1,5 +1,6 @@
 """Invert: the dirty image of weighted visibilities, or of a point source, which is the PSF."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, ClassVar
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import Beam
-from skyfacet.data.spectra import imaged_bands, weight_shares
+from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import (
     Accumulator,
@@ -31,6 +32,7 @@ from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetAccumulator, Subgrid
 from skyfacet.transform.facets import by_image_plane
+from skyfacet.transform.sub_bands import band_sums_of
 
 Tiles = tuple[Ref | None, ...]
 """One facet's tile of each plane of an image."""
@@ -78,11 +80,24 @@ class Invert(Reduce):
         return Subtraction(job.layout.image, gain_table(self.gains, store), self.outliers)
 
     def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
-        """Return a function that gives a chunk its imaging weights, and keeps its tally."""
-        if self.weighting == NATURAL:
-            return lambda chunk: chunk
-        factors = open_weighting_factors(self.weighting, self.density, job, store)
-        return lambda own: replace(own, weights=factors.imaging_weights(own), whole=own.tally)
+        """Return a function that gives a chunk its imaging weights, and keeps its counts.
+
+        Its tally gains the spread of those weights in frequency, unless sub-bands will record that.
+        """
+        edges, factors = piece_edges(job.observation.pointing), None
+        if self.weighting != NATURAL:
+            factors = open_weighting_factors(self.weighting, self.density, job, store)
+
+        def weigh(chunk: Chunk) -> Chunk:
+            tally = chunk.tally
+            if factors:
+                chunk = replace(chunk, weights=factors.imaging_weights(chunk))
+            if not self.band_edges:
+                sums = band_sums_of(chunk, edges, job.layout.image.pixel)
+                tally = replace(tally, band_sums=tuple(sums.ravel().tolist()))
+            return replace(chunk, whole=tally)
+
+        return weigh
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return ImageSums(facet, sums, self)
@@ -93,10 +108,13 @@ class Invert(Reduce):
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""
         image = gathered.image(*zip(*tiles, strict=True))
+        tally = gathered.counted[0]
+        bands = imaged_bands(self.band_edges or piece_edges(image.pointing), tally.band_sums)
         if self.band_edges:
-            bands = imaged_bands(self.band_edges, gathered.counted[0].band_sums)
             image = replace(image, sub_bands=bands)
-        blank = not gathered.counted[0].gridded_weight
+        elif math.isclose(sum(each.weight for each in bands), tally.gridded_weight, rel_tol=1e-3):
+            image = replace(image, band_weights=bands)  # which an older checkpoint lacks
+        blank = not tally.gridded_weight
         return image if blank else replace(image, beam=self._beam(image, gathered.store))
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:

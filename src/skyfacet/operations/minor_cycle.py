@@ -133,6 +133,7 @@ class MinorCycle(ResidualOperation):
             "beam": None,
             "unit": "Jy/pixel",
             "sub_bands": (),
+            "band_weights": (),
             "terms": spectra.terms if spectra and spectra.terms.count > 1 else None,
         }
         return Result(self.manifest_of(gathered, tiles, **labels), statistics)

@@ -8,7 +8,7 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 
 from skyfacet.data.sky import Beam
-from skyfacet.data.spectra import ImagedBand, TaylorTerms
+from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
@@ -158,7 +158,7 @@ class ResidualOperation(PerFacet):
         if count == 1 and not weighted:
             return CleaningInputs(residual, model and model.term(0), mask, beam)
         pointing = residual.pointing
-        bands = [*weighted.values()] or [ImagedBand.even(pointing.frequency, pointing.bandwidth)]
+        bands = [*weighted.values()] or weighted_bands(residual.band_weights, pointing)
         spectra = BandModel(TaylorTerms(pointing.frequency, count), bands, wanted)
         return CleaningInputs(residual, model, mask, beam, spectra, tuple(weighted))
 

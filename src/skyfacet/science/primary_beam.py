@@ -15,16 +15,18 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 from scipy.interpolate import RectBivariateSpline, RegularGridInterpolator
+from scipy.ndimage import distance_transform_edt, map_coordinates
 from scipy.special import j1
 
-from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
+from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry, Pointing, separation
 from skyfacet.errors import BadInputError
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
 
 Floats = NDArray[np.float64]
 
 PrimaryBeam = Callable[[Floats, Floats, float], Floats]
-"""The power in Stokes I, 1 at the centre, towards (l, m) from the pointing at a frequency in Hz."""
+"""The power in Stokes I, 1 at the centre, towards (l, m) from the pointing at a frequency in Hz.
+It is NaN where it is not known."""
 
 FAINTEST_BEAM = 0.05
 """A corrected image is blank (NaN) where the beam's mean over the band is below this."""
@@ -35,7 +37,9 @@ USUAL_INDEX = -0.7
 _INDEX_RANGE = -2.5, 1.5
 _GRID = 257  # points across the image at which the beam is evaluated
 _ROTATIONS = 8
-_MEERKAT_MODELS = {"MKAT-AA-UHF-JIM-2020": (0.52e9, 1.1e9), "MKAT-AA-L-JIM-2020": (0.85e9, 1.72e9)}
+_MEERKAT_BANDS = {"UHF": (0.52e9, 1.1e9), "L": (0.85e9, 1.72e9)}
+_MOSTLY = 0.85  # of a band must be a receiver's, since a few wide channels may overhang its ends
+_EDGE = 1e-3  # of a pixel, by which rounding may put a point beyond a grid
 _SMALLEST_DISH = 2  # wavelengths
 _STATION_ARRAYS = re.compile("mwa|lofar|lwa|aartfaac|nenufar|paper|eda2|aavs|ska.*low|21cma", re.I)
 
@@ -63,29 +67,38 @@ class AiryBeam:
 class MeerkatBeam:
     """katbeam's model of a MeerKAT dish, averaged over its turning on the sky."""
 
-    def __init__(self, frequency: float) -> None:
-        """Choose the receiver whose band has its middle nearest to `frequency`, in Hz."""
+    def __init__(self, frequency: float, bandwidth: float = 0.0, receiver: str = "") -> None:
+        """Take the middle and width of the data's band, in Hz, and L or UHF if it may be either."""
         from katbeam import JimBeam
 
-        name = min(_MEERKAT_MODELS, key=lambda n: abs(np.mean(_MEERKAT_MODELS[n]) - frequency))
-        low, high = _MEERKAT_MODELS[name]
-        if not low <= frequency <= high:
+        possible = self.receivers(frequency, bandwidth)
+        if not possible:
             raise BadInputError(
-                "MeerKAT's beam is known only for its UHF and L bands: use the beam airy:13.5m, "
-                "or give a FITS cube."
+                "MeerKAT's beam is known only for one of its UHF and L bands at a time: use the "
+                "beam airy:13.5m, or give a FITS cube."
             )
-        self._name, self._model = name, JimBeam(name)
+        if receiver not in possible and (receiver or possible[1:]):
+            choices = " or ".join(f"meerkat:{each}" for each in possible)
+            raise BadInputError(f"Say which receiver observed this band: give the beam {choices}.")
+        self.receiver = receiver or possible[0]
+        self._model = JimBeam(f"MKAT-AA-{self.receiver}-JIM-2020")
 
-    def __eq__(self, other: object) -> bool:
-        return isinstance(other, MeerkatBeam) and self._name == other._name
-
-    def __hash__(self) -> int:
-        return hash(self._name)
+    @staticmethod
+    def receivers(frequency: float, bandwidth: float) -> list[str]:
+        """Return the receivers that may have observed a band. They overlap from 856 to 1088 MHz."""
+        width = max(abs(bandwidth), 1.0)
+        low, high = frequency - width / 2, frequency + width / 2
+        outside = {
+            name: (max(first - low, 0) + max(high - last, 0)) / width
+            for name, (first, last) in _MEERKAT_BANDS.items()
+        }
+        least = min(*outside.values(), 1 - _MOSTLY)
+        return [name for name, share in outside.items() if share <= least]
 
     @staticmethod
     def suits(pointing: Pointing) -> bool:
         """Return whether an observation is MeerKAT's, in a band that katbeam describes."""
-        known = any(low <= pointing.frequency <= high for low, high in _MEERKAT_MODELS.values())
+        known = any(low <= pointing.frequency <= high for low, high in _MEERKAT_BANDS.values())
         return known and "meerkat" in pointing.telescope.lower()
 
     def __call__(self, l: Floats, m: Floats, frequency: float) -> Floats:
@@ -96,7 +109,7 @@ class MeerkatBeam:
 
 @dataclass(frozen=True)
 class SampledBeam:
-    """A beam that is given on a grid, at one or more frequencies. It is 0 beyond the grid.
+    """A beam that is given on a grid, at one or more frequencies. It is unknown beyond the grid.
 
     A plane serves for other frequencies by being shrunk in proportion, as a beam is.
     """
@@ -105,15 +118,40 @@ class SampledBeam:
     frequencies: Floats  # Hz, ascending
     ls: Floats  # radians east of the pointing, in either order
     ms: Floats  # radians north of it
+    reference: Direction | None = None  # where l = m = 0 lies on the sky, if the grid says
 
     def __call__(self, l: Floats, m: Floats, frequency: float) -> Floats:
         place = np.interp(frequency, self.frequencies, np.arange(len(self.frequencies)))
-        total = np.zeros(np.broadcast_shapes(l.shape, m.shape))
+        total, shares = np.zeros((2, *np.broadcast_shapes(l.shape, m.shape)))
         for plane in {int(np.floor(place)), int(np.ceil(place))}:
-            grid, scale = (self.ms, self.ls), frequency / self.frequencies[plane]
-            at = RegularGridInterpolator(grid, self.powers[plane], "linear", False, 0.0)
-            total += (1 - abs(place - plane)) * at((m * scale, l * scale))
-        return total
+            scale = frequency / self.frequencies[plane]
+            at = RegularGridInterpolator((self.ms, self.ls), self.powers[plane], "linear", False)
+            power = at((_onto(self.ms, m * scale), _onto(self.ls, l * scale)))
+            share = (1 - abs(place - plane)) * np.isfinite(power)  # the other plane may reach
+            total, shares = total + share * np.nan_to_num(power), shares + share
+        return np.divide(total, shares, out=np.full_like(total, np.nan), where=shares > 0)
+
+    def about(self, pointing: Direction, centres: Sequence[Direction]) -> "SampledBeam":
+        """Return the beam with its coordinates counted from the pointing.
+
+        They already are, unless it is an imager's picture of a field that is centred elsewhere: its
+        reference pixel is one of the `centres` of the data or the image, and is not its peak.
+        """
+        step = max(abs(each[1] - each[0]) for each in (self.ls, self.ms))
+        if not self.reference or min(separation(self.reference, each) for each in centres) > step:
+            return self
+        last = np.nan_to_num(self.powers[-1])
+        row, column = np.unravel_index(last.argmax(), last.shape)
+        if np.hypot(self.ls[column], self.ms[row]) < 1.5 * step:
+            return self
+        l, m, _ = _sky_axes(*self.reference) @ _sky_axes(*pointing)[2]
+        return SampledBeam(self.powers, self.frequencies, self.ls - l, self.ms - m)
+
+
+def _onto(axis: Floats, values: Floats) -> Floats:
+    """Move onto the ends of an axis the values that only rounding has put beyond them."""
+    near = np.clip(values, axis.min(), axis.max())
+    return np.where(np.abs(near - values) < _EDGE * abs(axis[1] - axis[0]), near, values)
 
 
 class BeamCorrection:
@@ -128,6 +166,7 @@ class BeamCorrection:
         frequencies: Floats,
         shares: Floats,
         reference: float,
+        bands: Sequence[int] | None = None,
     ) -> None:
         """
         Args:
@@ -135,17 +174,25 @@ class BeamCorrection:
             image: The pixels.
             centre: The image's right ascension and declination, in radians.
             pointing: Those at which the antennas point.
-            frequencies: [band], the mean of each of the image's sub-bands, in Hz.
-            shares: [band], their shares of the imaging weights.
+            frequencies: [point], in Hz, which stand for the image's band.
+            shares: [point], their shares of the imaging weights.
             reference: The frequency in Hz at which spectral indices are given.
+            bands: [point], the sub-band that each stands for. By default each is one by itself.
         """
         self._frequencies, self._shares, self._reference = frequencies, shares, reference
+        numbers = np.arange(len(shares)) if bands is None else np.asarray(bands)
+        self._in_bands = (np.unique(numbers)[:, None] == numbers) * shares  # [band, point]
         places = np.linspace(0, image.size - 1, min(_GRID, image.size))
         offsets = (places - image.size / 2) * image.pixel
         l, m = np.meshgrid(-offsets, offsets)
         turn = _sky_axes(*pointing) @ _sky_axes(*centre).T
         l, m, _ = np.tensordot(turn, [l, m, np.sqrt(1 - l**2 - m**2)], 1)
         powers = np.array([beam(l, m, each) for each in frequencies])
+        unknown = ~np.isfinite(powers).all(axis=0)
+        self._unknown, self._step = unknown.astype(np.float32), places[1]
+        if unknown.any():  # a spline needs values everywhere, but what it makes of these is blank
+            nearest = distance_transform_edt(unknown, return_distances=False, return_indices=True)
+            powers = np.zeros_like(powers) if unknown.all() else powers[:, *nearest]
         weights = self._band_weights(np.array([USUAL_INDEX]))[:, 0]
         self._bands = [RectBivariateSpline(places, places, each) for each in powers]
         self._usual = RectBivariateSpline(places, places, np.tensordot(weights, powers, 1))
@@ -162,6 +209,8 @@ class BeamCorrection:
         height, width = indices.shape
         power = self._usual(y + np.arange(height), x + np.arange(width)).astype(np.float32)
         power[power < FAINTEST_BEAM] = np.nan
+        if self._unknown.any():
+            power[self._is_unknown(*np.mgrid[y : y + height, x : x + width])] = np.nan
         true, known = np.full_like(power, np.nan), np.nonzero(np.isfinite(indices + power))
         power[known], true[known] = self.of_points(y + known[0], x + known[1], indices[known])
         return power, true
@@ -172,20 +221,25 @@ class BeamCorrection:
         """Return the same as `of_region`, for single places. All arrays are [point]."""
         powers = np.array([band.ev(y, x) for band in self._bands]).clip(1e-6)
         true = np.full(len(y), np.nan)
-        if len(powers) > 1 and len(y):
+        if len(self._in_bands) > 1 and len(y):
             # The beam's share of an index is what the same fit finds for a usual source behind it.
-            ratios = self._frequencies[:, None] / self._reference
-            arguments = self._frequencies, self._shares, self._reference, 0.0
-            true = (
-                indices - spectral_indices(powers * ratios**USUAL_INDEX, *arguments) + USUAL_INDEX
-            )
+            shares = self._in_bands.sum(axis=1)
+            means = self._in_bands / shares[:, None]
+            usual = (self._frequencies[:, None] / self._reference) ** USUAL_INDEX
+            arguments = means @ self._frequencies, shares, self._reference, 0.0
+            true = indices - spectral_indices(means @ (powers * usual), *arguments) + USUAL_INDEX
         assumed = np.nan_to_num(true, nan=USUAL_INDEX).clip(*_INDEX_RANGE)
         power = (self._band_weights(assumed) * powers).sum(axis=0)
-        blank = np.where(self._usual.ev(y, x) < FAINTEST_BEAM, np.nan, 1)
+        blank = np.where((self._usual.ev(y, x) < FAINTEST_BEAM) | self._is_unknown(y, x), np.nan, 1)
         return power * blank, true * blank
 
+    def _is_unknown(self, y: NDArray[np.number], x: NDArray[np.number]) -> NDArray[np.bool_]:
+        """Return whether each place is next to a point at which the beam is not known."""
+        places = y / self._step, x / self._step
+        return map_coordinates(self._unknown, places, order=1, mode="nearest") > 0
+
     def _band_weights(self, indices: Floats) -> Floats:
-        """Return each sub-band's share of the flux of sources with these indices, [band, point]."""
+        """Return each frequency's share of the flux of sources, as [frequency, source]."""
         weights = self._shares[:, None] * (self._frequencies[:, None] / self._reference) ** indices
         return weights / weights.sum(axis=0)
 

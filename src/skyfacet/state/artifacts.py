@@ -43,6 +43,8 @@ class StoredImage:
     sub_bands: tuple[ImagedBand, ...] = ()
     terms: TaylorTerms | None = None
     has_index: bool = False  # the last plane is the spectral index, and NaN where there is none
+    band_weights: tuple[ImagedBand, ...] = ()
+    """If it has no sub-bands, how its imaging weights are spread over the pieces of its band."""
 
     @property
     def planes(self) -> int:

@@ -93,12 +93,9 @@ class SubBandUnit:
             unit.begin_invert()
         for chunk, cuts in zip(chunks, self._cuts, strict=True):
             tally += chunk.tally
-            weights = _channel_weights(chunk, self._pixel)
+            sums += band_sums_of(chunk, self._edges, self._pixel)
             for band, channels in cuts:
                 self._units[band].add(_piece_of_chunk(chunk, channels))
-                middle = (self._edges[band] + self._edges[band + 1]) / 2
-                offsets = chunk.sampling.frequencies[channels] / middle - 1
-                sums[band] += weights[channels] @ np.vander(offsets, MOMENTS, increasing=True)
         images = [image for unit in self._units.values() for image in unit.finish_invert()]
 
         gridded, off_grid = Fraction(0), 0
@@ -111,6 +108,22 @@ class SubBandUnit:
         band_sums = tuple(sums.ravel().tolist())
         self.tally = replace(tally, off_grid=off_grid, gridded_weight=gridded, band_sums=band_sums)
         return images
+
+
+def band_sums_of(chunk: Chunk, edges: Sequence[float], pixel: float) -> NDArray[np.float64]:
+    """Return a chunk's share of a tally's `band_sums`, as [band, moment].
+
+    Args:
+        chunk: The samples, with their imaging weights.
+        edges: Of the bands, in Hz, ascending.
+        pixel: The image's scale in radians, which says what is on the grid.
+    """
+    frequencies, sums = chunk.sampling.frequencies, np.zeros((len(edges) - 1, MOMENTS))
+    bands = band_of(edges, frequencies)
+    offsets = frequencies / (np.add(edges[:-1], edges[1:]) / 2)[bands] - 1
+    terms = _channel_weights(chunk, pixel)[:, None] * np.vander(offsets, MOMENTS, increasing=True)
+    np.add.at(sums, bands, terms)
+    return sums
 
 
 def _channels_by_band(

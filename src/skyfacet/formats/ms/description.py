@@ -1,11 +1,14 @@
 """Reading a Measurement Set's subtables: spectral windows, correlations, fields and antennas."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 import numpy as np
 import xxhash
 
 from skyfacet.data.contents import Window
+from skyfacet.data.sky import Direction
+from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.frames import J2000, to_j2000
@@ -49,17 +52,19 @@ def identity(main: Table) -> str:
 
 def field_names(main: Table, numbers: Iterable[int]) -> dict[int, str]:
     with open_subtable(main, "FIELD") as fields:
-        return {number: fields.getcell("NAME", number) for number in numbers}
+        return {number: _text(fields, "NAME", number) for number in numbers}
 
 
 def read_field(main: Table, number: int) -> Field:
     with open_subtable(main, "FIELD") as fields:
-        right_ascension, declination = fields.getcell("PHASE_DIR", number).ravel()[:2].tolist()
-        name, frame = fields.getcell("NAME", number), _direction_frame(fields, number)
-    direction = right_ascension, declination
-    return Field(
-        name, direction, frame, _telescope(main), _antenna_names(main), _dish_diameters(main)
-    )
+        name, (direction, frame) = _text(fields, "NAME", number), _phase_centre(fields, number)
+        if _moves(fields, number):
+            raise BadInputError(f"The phase centre of {main.name()} moves: give one that is fixed.")
+        # A shift of the phase centre leaves the pointing in one of these, or in both.
+        others = [_direction(fields, each, number) for each in ("REFERENCE_DIR", "DELAY_DIR")]
+    aims = tuple(each for each in others if each and any(each[0]) and each[0] != direction)[:1]
+    antennas = _antenna_names(main), _dish_diameters(main)
+    return Field(name, direction, frame, _telescope(main), *antennas, aims)
 
 
 def uvw_frame(main: Table, number: int) -> J2000:
@@ -68,8 +73,7 @@ def uvw_frame(main: Table, number: int) -> J2000:
     They are in the frame of its phase centre, unless their column says that it is J2000 already.
     """
     with open_subtable(main, "FIELD") as fields:
-        right_ascension, declination = fields.getcell("PHASE_DIR", number).ravel()[:2].tolist()
-        converted = to_j2000((right_ascension, declination), _direction_frame(fields, number))
+        converted = to_j2000(*_phase_centre(fields, number))
     stated = main.getcolkeywords("UVW").get("MEASINFO", {}).get("Ref")
     return J2000(converted.direction) if stated in ("J2000", "ICRS") else converted
 
@@ -87,22 +91,52 @@ def _antenna_names(main: Table) -> tuple[str, ...]:
     if "ANTENNA" in main.keywordnames():
         with open_subtable(main, "ANTENNA") as antennas:
             if antennas.nrows():
-                return tuple(antennas.getcol("NAME"))
+                return tuple(_text(antennas, "NAME", row) for row in range(antennas.nrows()))
     ends = ("ANTENNA1", "ANTENNA2")
     last = max(read_column(main, end, span).max() for span in segments(main) for end in ends)
     return tuple(map(str, range(last + 1)))
 
 
-def _direction_frame(fields: Table, field: int) -> str:
-    measure = fields.getcolkeywords("PHASE_DIR").get("MEASINFO", {})
+def _phase_centre(fields: Table, field: int) -> tuple[Direction, str]:
+    east, north = fields.getcell("PHASE_DIR", field).ravel()[:2].tolist()
+    return (east, north), _direction_frame(fields, "PHASE_DIR", field)
+
+
+def _direction(fields: Table, column: str, field: int) -> tuple[Direction, str] | None:
+    """Return a direction of a field, and its frame, or None if the set leaves it out."""
+    if column not in fields.colnames() or not fields.iscelldefined(column, field):
+        return None
+    angles = fields.getcell(column, field).ravel()[:2].tolist()
+    return ((angles[0], angles[1]), _direction_frame(fields, column, field)) if angles[1:] else None
+
+
+def _moves(fields: Table, field: int) -> bool:
+    """Return whether a phase centre is an offset from an ephemeris, or a polynomial in time."""
+    follows = "EPHEMERIS_ID" in fields.colnames() and fields.getcell("EPHEMERIS_ID", field) >= 0
+    if follows:  # some writers leave 0 in the column, and attach no ephemeris
+        pattern = f"EPHEM{fields.getcell('EPHEMERIS_ID', field)}_*"
+        follows = any(Path(fields.name()).glob(pattern)) or not any(_phase_centre(fields, field)[0])
+    return follows or bool(fields.getcell("PHASE_DIR", field).ravel()[2:].any())
+
+
+def _text(table: Table, column: str, row: int) -> str:
+    """Read a string, as Latin-1 if it is not UTF-8."""
+    try:
+        return table.getcell(column, row)
+    except UnicodeDecodeError as error:
+        return error.object.decode("latin-1")
+
+
+def _direction_frame(fields: Table, column: str, field: int) -> str:
+    measure = fields.getcolkeywords(column).get("MEASINFO", {})
     if "TabRefCodes" not in measure:
         return measure.get("Ref", "J2000")
     frames = dict(zip(measure["TabRefCodes"], measure["TabRefTypes"], strict=True))
-    return frames[fields.getcell(measure["VarRefCol"], field)]
+    return frames.get(fields.getcell(measure["VarRefCol"], field), "unknown")
 
 
 def _telescope(main: Table) -> str:
     if "OBSERVATION" not in main.keywordnames():
         return ""
     with open_subtable(main, "OBSERVATION") as observations:
-        return observations.getcell("TELESCOPE_NAME", 0) if observations.nrows() else ""
+        return _text(observations, "TELESCOPE_NAME", 0) if observations.nrows() else ""

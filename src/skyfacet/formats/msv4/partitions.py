@@ -79,10 +79,13 @@ class Partition:
             raise BadInputError(f"{self.path} does not count time in seconds from 1970 or MJD 0.")
         return self.values("time") + _EPOCHS[attributes["format"]]
 
-    def diameters(self) -> list[float]:
-        """Return the dishes' diameters, or an empty list if the file leaves them out."""
+    def diameters(self) -> dict[str, float]:
+        """Return the dishes' diameters by their names, unless the file leaves them out."""
         name = "antenna_xds/ANTENNA_DISH_DIAMETER"
-        return self.values(name).tolist() if (self.path / name).exists() else []
+        if not (self.path / name).exists():
+            return {}
+        antennas = self.values("antenna_xds/antenna_name").tolist()
+        return dict(zip(antennas, self.values(name).tolist(), strict=True))
 
     def window_name(self) -> str:
         return self.attributes("frequency")["spectral_window_name"]
@@ -94,13 +97,21 @@ class Partition:
 
     def phase_centre(self, field: str) -> tuple[tuple[float, float], str]:
         """Return a field's phase centre (right ascension, declination) and its coordinate frame."""
-        group = self.variables["field_and_source"]
-        directions = f"{group}/FIELD_PHASE_CENTER_DIRECTION"
-        if self.attributes(group)["type"] != "field_and_source":
+        if self.attributes(self.variables["field_and_source"])["type"] != "field_and_source":
             raise BadInputError(f"The phase centre of {self.path} moves: give one that is fixed.")
+        return self._direction(field, "FIELD_PHASE_CENTER_DIRECTION")
+
+    def aim(self, field: str) -> tuple[tuple[float, float], str]:
+        """Return where the antennas pointed, and the frame. Most sets give only a phase centre."""
+        name = "FIELD_REFERENCE_CENTER_DIRECTION"
+        given = (self.path / self.variables["field_and_source"] / name).exists()
+        return self._direction(field, name) if given else self.phase_centre(field)
+
+    def _direction(self, field: str, name: str) -> tuple[tuple[float, float], str]:
+        group = self.variables["field_and_source"]
         index = self.values(f"{group}/field_name").tolist().index(field)
-        right_ascension, declination = self.values(directions)[index].tolist()
-        return (right_ascension, declination), self.attributes(directions)["frame"]
+        right_ascension, declination = self.values(f"{group}/{name}")[index].tolist()
+        return (right_ascension, declination), self.attributes(f"{group}/{name}")["frame"]
 
     def check_shapes(self) -> None:
         axes = "time", "baseline_id", "frequency", "polarization"

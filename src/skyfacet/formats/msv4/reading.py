@@ -75,13 +75,15 @@ class ProcessingSet(VisibilityReader):
             partitions = [self._partitions[key] for key in self.setups]
             centres = {each.phase_centre(self._field) for each in partitions}
             telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
-            diameters = tuple(size for each in partitions for size in each.diameters())
+            sizes = {name: size for each in partitions for name, size in each.diameters().items()}
+            aims = tuple(each.aim(self._field) for each in partitions)
         if len(centres) > 1:
             raise BadInputError(
                 f"Field {self._field} has several phase centres in {self.path}: "
                 "ingest its partitions one by one."
             )
-        return Field(self._field_name, *centres.pop(), telescope, self._antennas, diameters)
+        diameters = tuple(sizes.get(name, 0.0) for name in self._antennas)
+        return Field(self._field_name, *centres.pop(), telescope, self._antennas, diameters, aims)
 
     def segments(self, setup: int) -> list[range]:
         first, dumps, baselines = self._grids[setup]

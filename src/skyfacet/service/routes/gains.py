@@ -36,6 +36,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
         chain=gains.chain,
         tiles=len(gains.tiles),
         direction=run.observation.pointing.direction,
+        frame=run.observation.pointing.frame,
     )
 
 

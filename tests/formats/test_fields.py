@@ -1,0 +1,123 @@
+"""What ingest learns of a field: where its antennas pointed, its dishes, its frame and its name."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from astropy.wcs import WCS
+from casacore.tables import makescacoldesc, maketabdesc
+
+from skyfacet.data.merging import FileSetDescription, SourceFile
+from skyfacet.data.sky import Beam, ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.formats.fits import image_header
+from skyfacet.formats.output import UNLABELLED
+from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.formats.sources import source_table
+from tests.formats.test_uvfits import write_by_hand
+from tests.support.measurement_sets import build, edit
+
+CENTRE, AIM = (1.0, -0.5), (1.002, -0.501)
+
+
+@pytest.fixture
+def path(tmp_path):
+    return build(tmp_path / "a.ms", rows=40)
+
+
+def put(path, **directions):
+    with edit(path, "FIELD") as fields:
+        for column, direction in directions.items():
+            fields.putcell(column, 0, np.atleast_2d(direction))
+
+
+@pytest.mark.parametrize(
+    ("reference", "delay", "aim"),
+    [
+        (AIM, CENTRE, AIM),
+        (CENTRE, AIM, AIM),
+        (CENTRE, CENTRE, CENTRE),
+        ((0.0, 0.0), CENTRE, CENTRE),
+    ],
+)
+def test_a_shifted_set_keeps_its_pointing(path, reference, delay, aim):
+    before = open_chunked_file(path).fingerprint
+    put(path, REFERENCE_DIR=reference, DELAY_DIR=delay)
+    source = open_chunked_file(path)
+    assert (source.pointing.direction, source.pointing.aim) == (CENTRE, aim)
+    assert (source.fingerprint == before) == (aim == CENTRE)
+
+
+def test_a_pointing_that_is_fixed_to_the_ground_is_no_one_place(path):
+    put(path, REFERENCE_DIR=(0.0, 1.5))
+    with edit(path, "FIELD") as fields:
+        fields.putcolkeyword("REFERENCE_DIR", "MEASINFO", {"type": "direction", "Ref": "AZEL"})
+    assert open_chunked_file(path).pointing.mixed_pointings
+
+
+def test_shifted_uvfits_keeps_its_pointing(tmp_path):
+    write_by_hand(tmp_path / "a.uvfits")
+    assert open_chunked_file(tmp_path / "a.uvfits").pointing.beam_centre is None
+    with fits.open(tmp_path / "a.uvfits", "update") as hdus:
+        hdus[0].header.update(OBSRA=80.1, OBSDEC=30.2)
+    aim = open_chunked_file(tmp_path / "a.uvfits").pointing.aim
+    assert aim == pytest.approx(np.radians([80.1, 30.2]))
+
+
+def test_files_with_other_pointings_or_dishes_make_a_mixed_observation(path):
+    source = open_chunked_file(path)
+
+    def file(name, aim=None, dish=12.0):
+        pointing = replace(source.pointing, beam_centre=aim)
+        contents = replace(source.contents, dish=dish)
+        return FileSetDescription(pointing, contents, (SourceFile(name, name, 1),))
+
+    assert not file("a").merged(file("b"))[0].pointing.peculiarities
+    assert file("a").merged(file("b", AIM))[0].merged(file("c"))[0].pointing.mixed_pointings
+    assert file("a").merged(file("b", dish=7.0))[0].pointing.mixed_dishes
+
+
+@pytest.mark.parametrize(("small", "dish", "mixed"), [(9, 12, False), (3, 7, True)])
+def test_only_dishes_with_data_count(path, small, dish, mixed):
+    with edit(path, "ANTENNA") as antennas:
+        antennas.addrows(10)
+        antennas.putcol("NAME", list("abcdefghij"))
+        antennas.putcol("DISH_DIAMETER", np.where(np.arange(10) == small, 7.0, 12.0))
+    source = open_chunked_file(path)
+    assert (source.contents.dish, source.pointing.mixed_dishes) == (dish, mixed)
+
+
+@pytest.mark.parametrize(("stated", "frame"), [("ICRS", "icrs"), ("J2000", "fk5")])
+def test_icrs_data_give_images_and_catalogues_in_icrs(path, stated, frame):
+    with edit(path, "FIELD") as fields:
+        fields.putcolkeyword("PHASE_DIR", "MEASINFO", {"type": "direction", "Ref": stated})
+    pointing, image = open_chunked_file(path).pointing, ImageGeometry(64, 1e-6)
+    header = image_header(image, pointing, "float32", UNLABELLED)
+    assert WCS(header, fix=False).celestial.pixel_to_world(32, 32).frame.name == frame
+    names = "x", "y", "flux", "peak", "width", "spectral_index"
+    sources = np.ones(1, [(name, float) for name in names])
+    table = source_table(sources, image, pointing, Beam(3e-6, 3e-6, 0))
+    assert table["position"].frame.name == frame
+
+
+@pytest.mark.parametrize("by", ["ephemeris", "polynomial"])
+def test_a_phase_centre_that_moves_is_refused(path, by):
+    with edit(path, "FIELD") as fields:
+        fields.addcols(maketabdesc(makescacoldesc("EPHEMERIS_ID", 0)))
+        fields.putcell("EPHEMERIS_ID", 0, -1)
+    open_chunked_file(path)
+    if by == "polynomial":
+        put(path, PHASE_DIR=[CENTRE, (1e-7, 0)])
+    else:
+        (path / "FIELD" / "EPHEM0_Comet_57868.tab").mkdir()
+        with edit(path, "FIELD") as fields:
+            fields.putcell("EPHEMERIS_ID", 0, 0)
+    with pytest.raises(BadInputError, match="moves"):
+        open_chunked_file(path)
+
+
+def test_names_that_are_not_utf8_are_read_as_latin1(path):
+    for file in (path / "FIELD").glob("table.f*"):
+        file.write_bytes(file.read_bytes().replace(b"patch0", b"p\xe2tch0"))
+    assert open_chunked_file(path).contents.field == "p\xe2tch0"
