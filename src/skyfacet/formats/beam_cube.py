@@ -58,7 +58,8 @@ def read_beam_cube(path: str | Path) -> SampledBeam:
     origin = np.zeros(2) if celestial else axes.values[:2]
     ls, ms = (np.radians(origin[k] + offsets(k, planes.shape[2 - k])) for k in (0, 1))
     frequencies = (axes.values[along] + offsets(along, len(planes))) * hertz
-    if frequencies.min() < 1e6 or min(np.ptp(ls), np.ptp(ms)) <= 0:
+    unspaced = len(planes) > 1 and abs(steps[along] * hertz) <= 1  # the header gives no step
+    if frequencies.min() < 1e6 or unspaced or min(np.ptp(ls), np.ptp(ms)) <= 0:
         raise BadInputError(f"Give {path} frequencies in Hz, and more than one pixel each way.")
     order, (east, north) = np.argsort(frequencies), np.radians(axes.values[:2]).tolist()
     powers = np.where(np.isfinite(planes), planes, np.nan)[order]

@@ -112,7 +112,7 @@ class Invert(Reduce):
         bands = imaged_bands(self.band_edges or piece_edges(image.pointing), tally.band_sums)
         if self.band_edges:
             image = replace(image, sub_bands=bands)
-        elif math.isclose(sum(each.weight for each in bands), tally.gridded_weight, rel_tol=1e-3):
+        elif math.isclose(sum(each.weight for each in bands), tally.gridded_weight, rel_tol=0.01):
             image = replace(image, band_weights=bands)  # which an older checkpoint lacks
         blank = not tally.gridded_weight
         return image if blank else replace(image, beam=self._beam(image, gathered.store))
