@@ -28,7 +28,7 @@ def test_a_simulation_reads_back_as_itself(tmp_path, flagged):
     made = [simulation.chunk(index) for index in range(simulation.chunk_count)]
     np.testing.assert_array_equal(in_row_order(read, (198, 70)), in_row_order(made, (198, 70)))
     ours, theirs = astuple(source.pointing), astuple(simulation.pointing)
-    assert ours[:-3] == pytest.approx(theirs[:-3], rel=1e-12) and ours[-3:] == theirs[-3:]
+    assert ours[:5] == pytest.approx(theirs[:5], rel=1e-12) and ours[5:] == theirs[5:]
     assert source.contents == replace(simulation.contents, dish=13.5)
     assert labels_by_row(read) == labels_by_row(made)
     check_model_target(tmp_path / "a.ms", [chunk.sampling for chunk in made])

@@ -31,7 +31,8 @@ def make_sets(folder):
     with edit(folder / "whole.ms", "FIELD") as fields:
         fields.copyrows(fields, nrow=1)
         fields.putcell("NAME", 1, "second")
-        fields.putcell("PHASE_DIR", 1, np.array([[1.0, -0.5]]))
+        for column in ("PHASE_DIR", "DELAY_DIR", "REFERENCE_DIR"):
+            fields.putcell(column, 1, np.array([[1.0, -0.5]]))
     with edit(folder / "whole.ms") as main:
         times, second = main.getcol("TIME"), main.getcol("ANTENNA2")
         main.putcol("FIELD_ID", np.unique(times, return_inverse=True)[1] % 3 % 2)
