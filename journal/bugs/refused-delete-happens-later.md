@@ -1,14 +1,14 @@
 # A frozen node woke, and carried out requests that had been refused or reversed
 
-Scripts: `audit/refused-delete-happens-later`, `audit/woken-node-undoes-later-commands`. State: fixed.
+Scripts: `audit/refused-delete-happens-later`, `audit/woken-node-undoes-later-commands`. State: partly fixed.
 
 **How it showed.** A deletion timed out at a frozen node and was refused at another. When the first node woke, it deleted a complete run and a sealed observation. In the same way, a resumed run was paused again and a demoted user became an admin again.
 
 **Cause.** A request had no lifetime. Its commit expected nothing about its sender.
 
-**Fix.** The routes see the catalog only through `FencedCatalog`, in `service/fencing.py`. Every command first rewrites a key of its user, even if it is then refused. Each of its commits expects that key, and checks after reading it that the connection is still open. That protects any HTTP client, also from a node that freezes just before its commit. In case the close is lost, the clients and the page also take a fence before they send, which the next command about the same thing makes void, whichever process sends it. A client that gave up on a command fences it off before its next request of any kind. Uploads take no fence, and one without an id is tied to its ingest before its connection is checked.
+**Fix.** The routes see the catalog only through `FencedCatalog`, in `service/fencing.py`. Every command first rewrites a key of its user, even if it is then refused. Each of its commits expects that key, and checks after reading it that the connection is still open. That protects any HTTP client, also from a node that freezes just before its commit. In case the close is lost, the clients and the page also take a fence before they send, which the next command about the same thing makes void, whichever process sends it. A client that gave up on a command fences it off before its next request of any kind, and when it closes, as after Ctrl-C. Uploads take no fence, and one without an id is tied to its ingest before its connection is checked.
 
-A command whose sender was told nothing, and never repeated it, may still happen in three cases. Its node froze just before the commit, and the user has since only read, from another process. Or the close was lost, and the user's later commands came from another process and were about other things. Or the close was lost, and the command carried no fence. A node cannot tell these from a command whose sender is still waiting.
+Both scripts' cases are fixed. A command may still happen late in three cases, if its sender was killed, could reach no node, or speaks plain HTTP. Its node froze just before the commit, and the user has since only read, from another process. Or the close was lost, and the user's later commands came from another process and were about other things. Or the close was lost, and the command carried no fence. A node cannot tell the last two from a command whose sender is still waiting. `test_the_command_of_a_killed_process_cannot_follow_anothers_read` shows the first, and is expected to fail.
 
 **Test.** `tests/service/test_fencing.py::test_a_node_that_froze_just_before_its_commit_does_nothing`, `test_a_refused_deletion_that_arrives_late_on_an_open_connection_does_nothing`, and the others in that file. `tests/simulation/test_simulation.py::test_only_fences_keep_late_commands_from_taking_effect` delivers commands late under faults, and finds the bug when the fences are taken out, also if closed connections are still tested.
 

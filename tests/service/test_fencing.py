@@ -68,14 +68,15 @@ def freezing_node(service, prefix, reading=False):
 class LosingWire(httpx.HTTPTransport):
     """A network that holds back the first request to a path, and never tells of its close."""
 
-    def __init__(self, ending):
+    def __init__(self, ending, error=None):
         super().__init__()
         self._ending, self._held = ending, None
+        self._error = error or httpx.ReadTimeout("held back")
 
     def handle_request(self, request):
         if self._held is None and request.method != "GET" and self._ending in request.url.path:
             self._held = request
-            raise httpx.ReadTimeout("held back")
+            raise self._error
         return super().handle_request(request)
 
     def deliver(self):
@@ -157,6 +158,22 @@ def test_a_command_that_was_given_up_cannot_follow(service, run, later):
             client.pause(run)
         assert not (client.status if "read" in later else service.client.resume)(run).paused
     assert wire.deliver() == 412
+    assert not service.client.status(run).paused
+
+
+def test_a_client_that_is_interrupted_fences_its_command_off_as_it_closes(service, run):
+    wire = LosingWire("/pause", KeyboardInterrupt())
+    with pytest.raises(KeyboardInterrupt), Client(service.url, TOKEN, transport=wire) as client:
+        client.pause(run)
+    assert wire.deliver() == 412
+
+
+@pytest.mark.xfail(strict=True, reason="A read writes nothing, so it fences nothing off.")
+def test_the_command_of_a_killed_process_cannot_follow_anothers_read(service, run):
+    with freezing_node(service, "runs/") as (node, frozen):
+        with send(node, f"POST /runs/{run}/pause"):
+            assert frozen.wait(SECONDS)
+        service.client.status(run)
     assert not service.client.status(run).paused
 
 

@@ -68,6 +68,7 @@ class RetryPolicy:
 QUICK = RetryPolicy(timeout=3, patience=1)
 LABORIOUS = RetryPolicy(timeout=10, patience=4)
 BULK = RetryPolicy(timeout=10, patience=120, spread=True)
+_PARTING = RetryPolicy(timeout=1, patience=0.1)
 
 
 class _Route(NamedTuple):
@@ -108,6 +109,10 @@ class Connection:
         self._turns = itertools.count(random.randrange(2**16))
 
     def close(self) -> None:
+        if self._unanswered:  # as after Ctrl-C. The user's next process would not know of them.
+            with suppress(SkyfacetError):
+                self.request("GET", "/health", _PARTING)
+            self._unanswered.clear()
         for client in list(self._clients.values()):
             client.close()
 
