@@ -1,6 +1,7 @@
 """Errors named for the user's problem. Each message is one sentence that says what to do."""
 
 from importlib.util import find_spec
+from typing import Any
 
 
 class SkyfacetError(Exception):
@@ -31,6 +32,9 @@ class ForbiddenError(SkyfacetError):
 
 class DamagedError(SkyfacetError):
     """A stored object does not match its checksum. The message names the object."""
+
+    ref: Any = None
+    """The object's reference, if it was read whole, so that another node can try it."""
 
 
 class MissingObjectError(DamagedError):

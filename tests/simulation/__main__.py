@@ -20,6 +20,7 @@ def main() -> int:
     from tests.simulation.commands import DEFENCES
     from tests.simulation.episode import Episode, play
     from tests.simulation.faults import BY_KIND
+    from tests.simulation.sickness import BUGS_OF_BLAME, SICKNESSES
 
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
@@ -27,7 +28,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=1, help="cores; the digest is the same for any")
     parser.add_argument("--nodes", type=int, help="in each episode; by default from 2 to 5")
     parser.add_argument("--cores", type=int, help="gridders on each node; by default 1 or 2")
-    parser.add_argument("--bug", choices=BUGS, help="plant this bug, which must be caught")
+    parser.add_argument(
+        "--bug", choices=[*BUGS, *BUGS_OF_BLAME], help="plant this bug, which must be caught"
+    )
     parser.add_argument(
         "--by-kind", choices=BY_KIND, default="requests", help="what else goes wrong, by its kind"
     )
@@ -37,6 +40,13 @@ def main() -> int:
     parser.add_argument(
         "--late-commands", choices=DEFENCES, help="deliver commands late, against this defence"
     )
+    parser.add_argument(
+        "--sick",
+        nargs="?",
+        const="any",
+        choices=["any", *SICKNESSES],
+        help="unequal nodes, some with this or any fault that never heals",
+    )
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
@@ -45,7 +55,9 @@ def main() -> int:
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
     settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind, flags.unconfirmed
     episodes = [
-        Episode(flags.seed, number, size, *settings, late_commands=flags.late_commands)
+        Episode(
+            flags.seed, number, size, *settings, late_commands=flags.late_commands, sick=flags.sick
+        )
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]

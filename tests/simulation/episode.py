@@ -21,6 +21,7 @@ from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
 from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
+from tests.simulation.sickness import BUGS_OF_BLAME, Sickness, make_unequal
 from tests.simulation.users import User
 
 STALL_SECONDS = 1500.0
@@ -43,6 +44,7 @@ class Episode:
     by_kind: str = "requests"  # one of `BY_KIND`
     unconfirmed: str | None = None  # a kind of object that is not read back, as a planted bug
     late_commands: str | None = None  # one of `DEFENCES`, to add an admin whose commands come late
+    sick: str | None = None  # one of `SICKNESSES`, or "any"; the nodes are then unequal too
 
 
 @dataclass(frozen=True)
@@ -62,7 +64,9 @@ def play(episode: Episode) -> Outcome:
     logging.disable(logging.NOTSET if episode.trace else logging.CRITICAL)
     if not episode.trace:
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # radler prints from native code
-    if episode.bug:
+    if episode.bug in BUGS_OF_BLAME:
+        BUGS_OF_BLAME[episode.bug]()
+    elif episode.bug:
         BUGS[episode.bug](SimulatedStore)
     if episode.unconfirmed:
         skip_reading_back(lambda key: kind_of_object(key) == episode.unconfirmed)
@@ -72,7 +76,11 @@ def play(episode: Episode) -> Outcome:
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)
     cluster = Cluster(world, nodes, cores, random.choice([0.1, 0.5, 1.5]))
+    if episode.sick:
+        make_unequal(cluster)
     with cluster.running(), _counting_slow_links(counts):
+        if episode.sick:
+            Sickness(cluster).strike_at_random(episode.sick, counts)
         try:
             _use(cluster, episode, counts)
         except Exception:

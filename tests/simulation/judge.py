@@ -5,6 +5,7 @@ It reads only what is synced, which is what a power cut would leave. Users check
 
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import fields, is_dataclass
 
 import numpy as np
@@ -134,6 +135,7 @@ class Judge:
         if before:
             require(not before.finished, 2, f"Run {id} changed after it had ended.")
             require(run.progress >= before.progress, 5, f"The progress of run {id} fell.")
+            self._require_sound_copies_kept(before, run)
             self._counts["steps completed"] += run.steps_done - before.steps_done
             for step in run.steps[before.steps_done : run.steps_done]:
                 for name in (
@@ -155,6 +157,18 @@ class Judge:
         else:
             self._saved[id] = run.overall_progress(self._share_saved(run))
         self.require_saved(id, run.progress)
+
+    def _require_sound_copies_kept(self, before: Run, run: Run) -> None:
+        """Within a step, a sound copy of a checkpoint gives way only to a later checkpoint."""
+        if run.finished or run.steps_done > before.steps_done:
+            return
+        for facet, old in before.checkpoints.items():
+            new = run.checkpoints.get(facet)
+            if new is None or set(new.copies) < set(old.copies):
+                for ref in set(old.copies) - set(new.copies if new else ()):
+                    with suppress(DamagedError):
+                        read(self.runs.store, ref)
+                        raise ViolationError(5, f"{ref.key} is sound, but was discarded.")
 
     def _objects_of(self, run: Run) -> Iterator[tuple[Ref, int]]:
         """List what the run needs, each with the promise that its loss would break."""

@@ -93,3 +93,27 @@ def test_only_fences_keep_late_commands_from_taking_effect(defence: str) -> None
     assert "commands left on their way" in outcome.stdout, outcome.stdout + outcome.stderr
     assert ("took effect after a later answer" in outcome.stdout) == (defence != "fences")
     assert outcome.returncode == (defence != "fences"), outcome.stdout
+
+
+@pytest.mark.parametrize("by_kind", ["nothing", "requests"])
+def test_faults_that_never_heal_break_no_promise(by_kind: str) -> None:
+    outcome = simulate("--faults", 1000, "--by-kind", by_kind, "--sick")
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "sick nodes" in outcome.stdout and "runs complete" in outcome.stdout
+
+
+@pytest.mark.parametrize(
+    ("bug", "sickness", "evidence"),
+    [
+        ("one-node-convicts", "misreads", "is failed"),
+        ("one-node-convicts", "has a full temporary folder", "is failed"),
+        ("one-node-discards", "misreads", "is sound, but was discarded"),
+        ("writes-are-not-probed", "cannot write", "never end"),
+        ("worker-errors-escape", "has workers that raise", "MemoryError"),
+    ],
+)
+def test_a_bug_of_blame_is_caught(bug: str, sickness: str, evidence: str) -> None:
+    """The simulation stops at the first violation, which is usually in an early episode."""
+    outcome = simulate("--faults", 10_000, "--by-kind", "nothing", "--bug", bug, "--sick", sickness)
+    assert re.search(evidence, outcome.stdout), outcome.stdout
+    assert outcome.returncode == 1

@@ -188,6 +188,9 @@ class NodeInfo(ResponseBody):
     state: NodeState = "active"
     alive: bool = Field(default=True, description="Whether it has reported lately.")
     reaches_store: bool = True
+    set_aside: str | None = Field(
+        default=None, description="Why it gets only work that no other node can take, if it does."
+    )
     workers: int = Field(default=0, description="Gridders and facet workers now running.")
     memory_kills: int = Field(default=0, description="Workers killed for passing their cap.")
     gridder_resident: int = Field(default=0, description="Bytes held by its largest gridder.")

@@ -34,12 +34,15 @@ def nodes(json: Json = False) -> None:
                 display.size_text(node.gridder_memory),
                 display.size_text(node.facet_memory),
                 node.url or "",
-                node.state,
+                "set aside" if node.set_aside and node.state == "active" else node.state,
                 "leader" if node.leader else "",
             ]
             for node in found
         ),
     )
+    for node in found:
+        if node.set_aside:
+            print(f"{node.name} is set aside. {node.set_aside}")
 
 
 def runs(

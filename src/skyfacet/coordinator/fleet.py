@@ -2,6 +2,7 @@
 
 There is one rule. A worker whose call fails in transit, or is not answered in time, is retired
 and replaced. So the coordinator never has to wonder what a worker that it still uses has heard.
+So is a worker that raises an error in a call that has nothing to do with any run's data.
 A retired worker is struck off its node's roster in the catalog, and its supervisor kills it.
 """
 
@@ -11,7 +12,7 @@ import math
 import time
 from bisect import bisect_left, insort
 from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterable, Mapping
+from collections.abc import Callable, Container, Coroutine, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count, islice
@@ -62,6 +63,7 @@ LONGEST_REST = 4.0
 LATE_SECONDS = 1.0
 """Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
 
+OLD_REPORT_SECONDS = 30.0
 PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
 
@@ -145,6 +147,9 @@ class WorkerFleet:
         self._unheard: set[str] | None = None  # inherited workers, once the raylets are known
         self._adoption_ends = math.inf
         self._unadopted: list[str] = []
+        self._store_is_out, self._last_tick = False, clock.now()
+        self.reports_read = clock.now()
+        """When the nodes' reports were last read. Old ones may hide an outage of the store."""
         self._stranding, self._silence = StoreCutOffDetector(), AdaptivePingTimeout()
         self._runtime, self.fence, self._clock, self._spawn = runtime, fence, clock, spawn
         self._on_loss, self._on_overflow = on_loss, on_overflow
@@ -212,13 +217,14 @@ class WorkerFleet:
         behind_slow_links = (each for each in self.facet_workers if each.node in self.links.slow)
         return self.speeds.sluggish.union(behind_slow_links if self.links.slow else ())
 
-    def is_gridder_excluded(self, gridder: Worker) -> bool:
+    def is_gridder_excluded(self, gridder: Worker, sick: Container[str] = ()) -> bool:
         """Return whether a gridder should get no units: its link is slow, and others can do its
-        work.
+        work that are not on `sick` nodes.
         """
         slow = self.links.slow
         return gridder.node in slow and any(
-            each.node not in slow and each.memory >= gridder.memory for each in self.gridders
+            each.node not in slow and each.node not in sick and each.memory >= gridder.memory
+            for each in self.gridders
         )
 
     def sync_with_live_nodes(self, raylets: Mapping[str, str], nodes: Iterable[Node]) -> None:
@@ -232,6 +238,7 @@ class WorkerFleet:
                 self._retire(killed, "it passed its memory cap")
                 self._on_overflow(killed)
         reaches_store = {name: node.reaches_store for name, node in working.items()}
+        self._store_is_out = 2 * sum(reaches_store.values()) < len(reaches_store)
         stranded = self._stranding.update(reaches_store, self._clock.now())
         alive = {id: name for id, name in raylets.items() if name not in stranded}
         for raylet in sorted(self._raylets.keys() - alive.keys()):
@@ -289,6 +296,23 @@ class WorkerFleet:
         finally:
             del member.calls[outcome]
 
+    async def command(
+        self,
+        worker: Worker,
+        seconds: float,
+        method: Method[P, T],
+        *args: P.args,
+        **kwargs: P.kwargs,
+    ) -> T:
+        """Call a method that never fails on a sound worker, and retire the worker if it does."""
+        try:
+            return await self.call(worker, seconds, method, *args, **kwargs)
+        except WorkerLostError:
+            raise
+        except Exception as error:
+            self._retire(worker, f"its {method.__name__} raised {error!r}")
+            raise WorkerLostError from error
+
     def broadcast_to_facet_workers(
         self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
     ) -> None:
@@ -303,7 +327,7 @@ class WorkerFleet:
         self, worker: Worker, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
     ) -> None:
         with suppress(WorkerLostError):
-            await self.call(worker, START_SECONDS, method, *args, **kwargs)
+            await self.command(worker, START_SECONDS, method, *args, **kwargs)
 
     def _answered(
         self, worker: Worker, reply: asyncio.Future[Any], outcome: asyncio.Future[Any]
@@ -334,7 +358,11 @@ class WorkerFleet:
             raise DeposedError
         now = self._clock.now()
         self._silence.tick(now)
+        elapsed, self._last_tick = now - self._last_tick, now
+        in_outage = self._store_is_out or now > self.reports_read + OLD_REPORT_SECONDS
         for worker, member in list(self._members.items()):
+            if in_outage:  # a call that waits for a hung mount is not its worker's fault
+                member.calls.update({call: due + elapsed for call, due in member.calls.items()})
             if member.calls and now > min(member.calls.values()):
                 self._retire(worker, "it did not answer in time")
             elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
@@ -377,7 +405,7 @@ class WorkerFleet:
             raise WorkerLostError
         sent = self._clock.now()
         member.pinged = sent if member.pinged is None else member.pinged
-        await self.call(worker, CEILING, WorkerActor.ping)
+        await self.command(worker, CEILING, WorkerActor.ping)
         member.pinged, now = None, self._clock.now()
         self._silence.record(worker.node, now - sent, now)
 
@@ -500,12 +528,12 @@ class WorkerFleet:
     async def _make_first_call(self, role: Role, worker: Worker, seconds: float) -> None:
         """Make the first call to a worker, which also makes it refuse every earlier coordinator."""
         epoch, lost = self._epoch, self._unadopted
-        pid, holdings = await self.call(worker, seconds, WorkerActor.introduce, epoch, lost)
+        pid, holdings = await self.command(worker, seconds, WorkerActor.introduce, epoch, lost)
         while holdings and not self.adopting:
             for holding in holdings:
-                await self.call(worker, CEILING, WorkerActor.end, holding.job)
+                await self.command(worker, CEILING, WorkerActor.end, holding.job)
             # This lets it take part afresh in any of those jobs that has been adopted.
-            _, holdings = await self.call(worker, CEILING, WorkerActor.introduce, epoch, lost)
+            _, holdings = await self.command(worker, CEILING, WorkerActor.introduce, epoch, lost)
         if worker not in self._members:
             raise WorkerLostError
         self.inheritance.add(worker, holdings)
@@ -553,7 +581,7 @@ class WorkerFleet:
                 period = PROBE_SECONDS * max(1.0, len(self._members) / GRIDDER_PINGS_PER_SECOND)
                 soon = turn == 0 or self.speeds.needs_retiming(worker)
                 await asyncio.sleep(DOUBT_SECONDS if soon else period)
-                seconds = await self.call(worker, CEILING, FacetWorker.time_test_calculation)
+                seconds = await self.command(worker, CEILING, FacetWorker.time_test_calculation)
                 if worker in self._members:
                     self.speeds.record(worker, seconds)
 
@@ -574,11 +602,11 @@ class WorkerFleet:
             peers = self._link_peers(host, turn)
             with suppress(WorkerLostError):
                 if is_slow and peers:
-                    [seconds] = await link_watch.time_exchanges(self.call, peers[0], host)
+                    [seconds] = await link_watch.time_exchanges(self.command, peers[0], host)
                     self.links.clear_if_recovered(node, seconds, self._clock.now())
-                elif len(peers) >= 2 and await link_watch.probe_is_slow(self.call, host, peers):
+                elif len(peers) >= 2 and await link_watch.probe_is_slow(self.command, host, peers):
                     workers = [host, *self._gridders_on(node)]
-                    found = await link_watch.examine(self.call, workers, peers)
+                    found = await link_watch.examine(self.command, workers, peers)
                     now = self._clock.now()
                     if host in self._members and self.links.judge(node, found, nodes, now):
                         for worker in (host, *self._gridders_on(node)):

@@ -24,15 +24,29 @@ from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
-from skyfacet.errors import MissingObjectError, NotFoundError, SkyfacetError, UnavailableError
+from skyfacet.coordinator.store_watch import PROBE_SECONDS, StoreWatch
+from skyfacet.errors import (
+    DamagedError,
+    MissingObjectError,
+    NotFoundError,
+    SkyfacetError,
+    UnavailableError,
+)
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.runtime import Runtime
+from skyfacet.scheduler.blame import NodeBlame
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.messages import Released, Worker, describe_error
 from skyfacet.scheduler.overflows import MemoryOverflowTracker
-from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, leader_worker_to_spare
+from skyfacet.scheduler.placement import (
+    FacetMemoryDemand,
+    Homes,
+    avoiding,
+    fits_alone,
+    leader_worker_to_spare,
+)
 from skyfacet.scheduler.run_quarantine import RunProgressAtCrash, RunQuarantine
-from skyfacet.scheduler.schedule import FailRunOrder
+from skyfacet.scheduler.schedule import FailRunOrder, Schedule
 from skyfacet.scheduler.sharing import ClusterSharingPolicy
 from skyfacet.state.commits import (
     DeposedError,
@@ -43,8 +57,8 @@ from skyfacet.state.commits import (
     publish_standing,
 )
 from skyfacet.state.drains import all_drains
-from skyfacet.state.nodes import all_rosters, leader_of, live_nodes, write_rosters
-from skyfacet.state.records import LivePassProgress, QueueState, Run
+from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, write_rosters
+from skyfacet.state.records import LivePassProgress, Node, QueueState, Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
 from skyfacet.store import exists
@@ -78,6 +92,10 @@ MISSING_RETRY_SECONDS = 600.0
 IO_THREADS = 64
 
 
+class _UnconfirmedDamageError(Exception):
+    """The coordinator has found an object damaged, but no other node has."""
+
+
 @dataclass
 class _QueuedRunState:
     """The coordinator's state for one queued run, during one of its steps."""
@@ -88,6 +106,7 @@ class _QueuedRunState:
     admitted: asyncio.Future[Homes] = field(default_factory=asyncio.Future)
     active: Pass[Any, Any] | None = None
     active_since: float = 0.0
+    streamed: float = 0.0  # when its pass was last seen at work
     reserved: FacetMemoryDemand | None = (
         None  # kept from others between two steps, until `wants` is known
     )
@@ -109,6 +128,11 @@ class _QueuedRunState:
             return 0.0
         schedule = self.active.schedule
         return self.active.progress if schedule.facets.away else schedule.fraction_processed
+
+
+def _needs_any_gridder(schedule: Schedule, largest_sound: float) -> bool:
+    """Return whether a run is too large for the sound gridders, or needs more nodes for a trial."""
+    return bool(schedule.quarantine.trials.nodes) or schedule.plan.gridder_bytes > largest_sound
 
 
 async def _run_with_restarts(chore: Callable[[], Coroutine[Any, Any, None]]) -> None:
@@ -142,6 +166,12 @@ class Coordinator:
         self._queue: dict[str, _QueuedRunState] = {}
         self._passes: list[Pass[Any, Any]] = []
         self._released: dict[Worker, Released] = {}
+        self._blame = NodeBlame()
+        self._set_aside: dict[str, str] = {}  # as of the latest tick
+        self._largest_sound_gridder = 0  # bytes
+        self._store_watch = StoreWatch(
+            runs.store, node, self._fleet, self._blame, self._clock, self._spawn
+        )
         self._context = PassContext(
             runs.store,
             self._fleet,
@@ -149,6 +179,8 @@ class Coordinator:
             self._dispatch_units,
             self._dispatch_to_all_gridders,
             self._released,
+            self._blame,
+            self._store_watch,
         )
 
     async def run(self) -> None:
@@ -156,9 +188,9 @@ class Coordinator:
         coordinator.
         """
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
-        self._sharing = ClusterSharingPolicy(
-            await retry_until_available(self._runs.standing), self._clock.now()
-        )
+        standing = await retry_until_available(self._runs.standing)
+        self._sharing = ClusterSharingPolicy(standing, self._clock.now())
+        self._blame.inherit(standing.set_aside, self._clock.now())
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
@@ -182,17 +214,25 @@ class Coordinator:
         leader = await retry_until_available(leader_of, catalog)
         rosters = await retry_until_available(all_rosters, catalog)
         self._fleet.adopt_earlier_workers(rosters, leader)
+        self._note_nodes(await retry_until_available(all_nodes, catalog))  # the silent may return
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
         while True:
+            self._note_nodes(nodes)
             self._fleet.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), nodes)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
                 await asyncio.to_thread(check_fence, catalog, self._fence)
                 nodes = await asyncio.to_thread(live_nodes, catalog)
+                self._fleet.reports_read = self._clock.now()
                 self._drainer.heed(await asyncio.to_thread(all_drains, catalog), nodes)
                 if not any(entry.is_starting_or_ending for entry in self._queue.values()):
                     await self._drainer.report([each.schedule for each in self._passes])
+
+    def _note_nodes(self, nodes: list[Node]) -> None:
+        working = {each.node for each in self._drainer.staying(self._fleet.gridders)}
+        working &= {each.node for each in self._fleet.facet_workers}
+        self._blame.update(nodes, working, self._clock.now())
 
     async def _keep_rosters(self) -> None:
         while True:
@@ -209,8 +249,7 @@ class Coordinator:
             for id in self._queue.keys() - set(waiting):
                 self._queue.pop(id).task.cancel()
                 self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
-                self._overflows.forget(id)
-                self._quarantine.forget(id)
+                self._forget_failures(id)
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
@@ -230,6 +269,7 @@ class Coordinator:
             hosts = {host for each in self._passes for host in each.schedule.facets.counts()}
             self._fleet.attention.update(self._fleet.facet_workers, hosts)
             self._fleet.tick()
+            self._heed_blame()
             self._share()
             self._admit()
             self._move_facets()
@@ -242,12 +282,15 @@ class Coordinator:
             await asyncio.sleep(TICK_SECONDS)
 
     async def _keep_standing(self) -> None:
-        catalog, told, due = self._runs.catalog, QueueState(), 0.0
+        catalog, due = self._runs.catalog, 0.0
+        told = QueueState(set_aside=self._blame.set_aside)
         while True:
             users = await retry_until_available(Users(catalog).all)
             self._sharing.shares.entitled = {user.name: user.share for user in users}
             standing, now = self._sharing.standing(self._admitted()), self._clock.now()
-            if standing.waiting != told.waiting or (now >= due and standing != told):
+            standing = replace(standing, set_aside=self._blame.set_aside)
+            has_news = standing.waiting != told.waiting or standing.set_aside != told.set_aside
+            if has_news or (now >= due and standing != told):
                 await retry_until_available(publish_standing, catalog, self._fence, standing)
                 told, due = standing, now + USE_SECONDS
             await asyncio.sleep(1.0)
@@ -292,23 +335,44 @@ class Coordinator:
                 await self._succeed_or_fail(fenced, entry)
             except StepEndedError:
                 pass
+            except _UnconfirmedDamageError:
+                entry.reserved, delay = None, partial(asyncio.sleep, PROBE_SECONDS)
             except MissingObjectError as error:
                 self._fleet.inheritance.end_jobs_of_run(id)
                 entry.reserved, delay = None, partial(self._await_missing_input, fenced, error.key)
             if not fenced.run.finished:
-                self._overflows.forget(id)
-                self._quarantine.forget(id)
+                self._forget_failures(id)
                 self._enqueue(id, entry.reserved, delay)
+
+    def _forget_failures(self, id: str) -> None:
+        for record in (self._overflows, self._quarantine, self._blame):
+            record.forget(id)
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
         try:
-            await self._carry_out(fenced, entry)
-        except (DeposedError, RunEndedError, StepEndedError, MissingObjectError):
+            await self._carry_out_doubting_damage(fenced, entry)
+        except (
+            _UnconfirmedDamageError,
+            DeposedError,
+            RunEndedError,
+            StepEndedError,
+            MissingObjectError,
+        ):
             raise
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
             await retry_until_available(fenced.fail, describe_error(error))
+
+    async def _carry_out_doubting_damage(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
+        """Carry out a step, and believe damage that this node finds only if another does too."""
+        try:
+            await self._carry_out(fenced, entry)
+        except DamagedError as error:
+            entry.active = None
+            if error.ref and not await self._store_watch.confirm_damage(error.ref, self._node):
+                raise _UnconfirmedDamageError from error
+            raise
 
     async def _carry_out(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
         demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)
@@ -327,7 +391,7 @@ class Coordinator:
                 entry.reserved = entry.wants
             job = inherited.id if inherited else new_job_id(fenced.run)
             entry.active = active = await new_pass(self._context, self._runs, fenced, job)
-            entry.active_since = self._clock.now()
+            entry.active_since = entry.streamed = self._clock.now()
         finally:
             entry.wants = None
             if inherited and not entry.active and not self._fleet.deposed:
@@ -360,7 +424,7 @@ class Coordinator:
         The plan is read again on admission, because a long queue's plans would fill memory.
         """
         plan = self._runs.plan(run)
-        facets = range(plan.layout.facet_count)
+        facets = self._quarantine.facet_order(run.id, plan.layout.facet_count)
         demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes
 
@@ -411,11 +475,13 @@ class Coordinator:
 
     def _demands(self, now: float) -> dict[str, FacetMemoryDemand]:
         demands, sluggish = {}, self._fleet.sluggish
-        usable = self._drainer.staying(self._fleet.facet_workers) - sluggish
+        workers = self._drainer.staying(self._fleet.facet_workers)
+        usable = {each for each in workers - sluggish if each.node not in self._set_aside}
         for id, entry in self._queue.items():
             if demand := entry.demand(now):
                 alone = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
                 alone = alone or self._quarantine.is_suspect(id, entry.reach)
+                demand = avoiding(demand, workers, self._suspected_hosts(id))
                 shunned = {
                     *demand.shunned,
                     *sluggish,
@@ -425,13 +491,40 @@ class Coordinator:
                 demands[id] = replace(demand, shunned=shunned, alone=alone)
         return demands
 
+    def _suspected_hosts(self, id: str) -> list[set[str]]:
+        """Return sets of nodes that a run's facets should avoid, in order of preference."""
+        active, aside = self._queue[id].active, self._set_aside.keys()
+        own = [
+            *(active.schedule.suspected_hosts() if active else ()),
+            *self._quarantine.suspected_hosts(id),
+            self._overflows.suspected_hosts(id),
+        ]
+        own = [nodes for nodes in own if nodes]
+        if not own:
+            return [set(aside)]
+        return [set(aside).union(*own), *(nodes | aside for nodes in own), *own]
+
+    def _heed_blame(self) -> None:
+        self._set_aside = self._blame.set_aside
+        sound = self._sound(self._fleet.gridders) if self._set_aside else ()
+        self._largest_sound_gridder = max((each.memory for each in sound), default=0)
+        now, entries = self._clock.now(), self._queue.values()
+        for entry in entries:
+            if entry.active and entry.active.streaming:
+                entry.streamed = now
+        if any(each.active and now > each.streamed + OVERDUE_SECONDS for each in entries):
+            self._store_watch.suspect(self._node)  # it may be unable to write a result
+
+    def _sound(self, workers: set[Worker]) -> set[Worker]:
+        return {each for each in self._drainer.staying(workers) if each.node not in self._set_aside}
+
     def _admitted(self) -> set[str]:
         return {id for id, entry in self._queue.items() if entry.admitted.done()}
 
     def _share(self) -> None:
         passes = {id: entry.active for id, entry in self._queue.items() if entry.active}
         schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
-        gridders = self._drainer.staying(self._fleet.gridders)
+        gridders = self._sound(self._fleet.gridders) or self._drainer.staying(self._fleet.gridders)
         for id in self._sharing.tick(schedules, gridders, self._clock.now()):
             self._suspend(id, "to pause it or to make way")
 
@@ -479,18 +572,28 @@ class Coordinator:
         demands = {id: each for id, each in self._demands(now).items() if each.held}
         for each in self._passes:
             others = [demand for id, demand in demands.items() if id != each.job.run]
+            barred = set(demands[each.job.run].barred) if each.job.run in demands else set()
             with each.contain_errors():
                 self._drainer.vacate(each.schedule, now)
+                self._evict_unsavable_facets(each.schedule, barred)
                 moved = each.schedule.move_facets_off_slow_worker(
-                    others, workers, len(fleet.gridders), now, sluggish
+                    others, workers - barred, len(fleet.gridders), now, sluggish
                 )
                 for host, reason in moved.items():
                     about = {"run": each.job.run}
                     log.warning("Moving the facets of %s: %s", host.name, reason, extra=about)
                 if not fleet.is_facet_worker_starting:
-                    usable = workers - sluggish
+                    usable = workers - sluggish - barred
                     usable -= leader_worker_to_spare(each.schedule.demand(now), usable, self._node)
                     each.schedule.rebalance(others, usable, now)
+
+    def _evict_unsavable_facets(self, schedule: Schedule, barred: set[Worker]) -> None:
+        """Take facets off nodes that cannot use the store, if they can or must go elsewhere."""
+        sick = self._blame.cannot_use_store
+        for host, facets in list(schedule.facets.by_host().items()) if sick else ():
+            if host.node in sick and (host in barred or host.node in self._drainer.leaving):
+                for incarnation in list(facets):
+                    schedule.evict_facet(incarnation)
 
     def _dispatch_to_all_gridders(self) -> None:
         """Hand out units to all gridders in rounds, so each gets a first before any
@@ -505,10 +608,14 @@ class Coordinator:
             pass
 
     def _dispatch_one_unit(self, gridder: Worker) -> bool:
-        if gridder.node in self._drainer.leaving or self._fleet.is_gridder_excluded(gridder):
+        if gridder.node in self._drainer.leaving:
             return False
         passes = {each.schedule: each for each in self._passes if each.streaming}
         barred = self._sharing.backfill.runs_barred_from(gridder)
+        is_slow = self._fleet.is_gridder_excluded(gridder, self._set_aside)
+        if is_slow or gridder.node in self._set_aside:
+            spare = math.inf if is_slow else self._largest_sound_gridder
+            barred = [*barred, *(each for each in passes if not _needs_any_gridder(each, spare))]
         choice = choose_run_and_unit(
             gridder, passes, len(self._fleet.gridders), self._clock.now(), barred
         )
@@ -525,11 +632,11 @@ class Coordinator:
         for each in self._passes:
             with each.contain_errors():
                 if not on_trial:
-                    each.schedule.quarantine.on_unrelated_worker_death()
+                    each.schedule.on_unrelated_worker_death()
                 each.schedule.worker_lost(worker, self._clock.now())
                 each.start_scheduled_calls()
         for id, active in suspects.items():
-            if self._quarantine.is_guilty(id):
+            if self._quarantine.is_guilty(id, active.schedule.facet_witnesses(self._clock.now())):
                 reason = "Its facet workers die every time that it runs: see the nodes' logs."
                 active.schedule.actions.append(FailRunOrder(reason))
             else:
@@ -549,14 +656,16 @@ class Coordinator:
                     RunProgressAtCrash(entry.reach, now - entry.active_since),
                     entry.active,
                 )
-        return {id: passes[id] for id in self._quarantine.record(tenants, now)}
+        return {id: passes[id] for id in self._quarantine.record(tenants, now, worker.node)}
 
     def _on_memory_overflow(self, worker: Worker) -> None:
         active = {id: entry.active for id, entry in self._queue.items() if entry.active}
         tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
         for id in tenants:
             self._quarantine.forget(id)  # this death has its explanation
-        if guilty := self._overflows.record({id: each.progress for id, each in tenants.items()}):
+        progress = {id: each.progress for id, each in tenants.items()}
+        guilty = self._overflows.record(progress, worker.node)
+        if guilty and not self._may_fit_elsewhere(guilty, tenants[guilty].schedule):
             reason = (
                 f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
                 "raise --facet-memory, or ask for more facets."
@@ -564,3 +673,10 @@ class Coordinator:
             tenants[guilty].schedule.actions.append(FailRunOrder(reason))
         for id in list(tenants)[1:]:
             self._suspend(id, "to try it alone")
+
+    def _may_fit_elsewhere(self, id: str, schedule: Schedule) -> bool:
+        """Return whether a run that passes its cap has done so on few nodes, and can avoid them."""
+        now, nodes = self._clock.now(), self._overflows.suspected_hosts(id)
+        demand, workers = schedule.demand(now), self._drainer.staying(self._fleet.facet_workers)
+        others = {each for each in workers if each.node not in nodes}
+        return not schedule.facet_witnesses(now).agree(nodes) and fits_alone(demand, others)

@@ -45,6 +45,7 @@ from skyfacet.state.records import (
     decode_readable_entries,
     encode,
 )
+from skyfacet.state.runs import Runs
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -231,8 +232,10 @@ class Membership:
         report(self._catalog, node)
         self._reported = (condition, now)
         if (term := self.term) and term.leading:
-            live = live_nodes(self._catalog)
-            self._outdone = should_give_way(node, term.leader.epoch, live, condition.failing)
+            sick = Runs(self._catalog, self._store).standing().set_aside
+            live = [each for each in live_nodes(self._catalog) if each.name not in sick]
+            failing = condition.failing or node.name in sick
+            self._outdone = should_give_way(node, term.leader.epoch, live, failing)
             # A state on which no coordinator has run yet may be why none can, so it is not copied.
             proven = condition.holds_epoch == term.leader.epoch
             drained = all_drains(self._catalog)

@@ -10,8 +10,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skyfacet.errors import BadInputError
-from skyfacet.killable import DeadlineError, ForkServer, StoppedError, call_with_scratch
+from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.killable import (
+    ChildDiedError,
+    DeadlineError,
+    ForkServer,
+    StoppedError,
+    call_with_scratch,
+)
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.survey import (
     CleaningInputs,
@@ -154,6 +160,8 @@ class MinorCycle(ResidualOperation):
                 return child.call(work, MAX_BOX_SECONDS, facet.wanted)
         except DeadlineError:
             raise _too_slow() from None
+        except UnavailableError as error:  # of this node, so waiting for the store would not help
+            raise ChildDiedError(str(error)) from error
 
     def _clean_joined_box(
         self,

@@ -209,7 +209,7 @@ class InvertSchedule(Schedule):
         self.backlog[host] -= 1
         self.pace.record(host, size=offer.contribution_bytes * len(delivery.applied))
         for incarnation, reason in delivery.broken.items():
-            self.on_facet_error(incarnation, reason)
+            self.on_facet_error(incarnation, reason, now)
         for incarnation in filter(self.facets.is_serving, delivery.applied):
             self._note(offer.unit, incarnation)
         gridding = self._griddings.get(offer.unit)
@@ -322,7 +322,6 @@ class InvertSchedule(Schedule):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
         self._note_durable(incarnation.facet, ledger)
-        del self._facet_failures[incarnation.facet]  # it has got further, so they were passing
         return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
     def on_checkpoint_save_ended(self, incarnation: FacetIncarnation, now: float) -> None:

@@ -31,6 +31,7 @@ class FacetMemoryDemand:
     homeless: Sequence[int]  # facets that need a place, in order
     held: Mapping[Worker, int]  # how many of its facets each worker has already
     shunned: Collection[Worker] = ()  # found slow or cut off
+    barred: Collection[Worker] = ()  # it fails on these, and would rather wait than use them
     alone: bool = False  # it is suspected of using more memory than it states
     small: bool = False
     owner: str = ""
@@ -62,6 +63,30 @@ def leader_worker_to_spare(
     return set()
 
 
+def fits_alone(demand: FacetMemoryDemand, workers: Iterable[Worker]) -> bool:
+    """Return whether all of a run's facets would fit on these workers, if no other run did."""
+    free = (max(0, each.memory - PROCESS_BYTES - demand.overhead_bytes) for each in workers)
+    places = sum(each // max(1, demand.facet_bytes) for each in free)
+    return places >= len(demand.homeless) + sum(demand.held.values())
+
+
+def avoiding(
+    demand: FacetMemoryDemand,
+    workers: Collection[Worker],
+    suspects: Sequence[Collection[str]],
+) -> FacetMemoryDemand:
+    """Return the demand with the first of these sets of nodes barred that the run can do without.
+
+    If it needs some of each, the last set that has any nodes is only shunned.
+    """
+    avoided = set[Worker]()
+    for nodes in filter(None, suspects):
+        avoided = {worker for worker in workers if worker.node in nodes}
+        if fits_alone(demand, (worker for worker in workers if worker not in avoided)):
+            return replace(demand, barred=avoided)
+    return replace(demand, shunned={*demand.shunned, *avoided}) if avoided else demand
+
+
 def assign_facets_to_workers(
     demand: FacetMemoryDemand, others: Iterable[FacetMemoryDemand], workers: Collection[Worker]
 ) -> Homes | None:
@@ -84,7 +109,7 @@ def assign_facets_to_workers(
         crowding = with_one_more(worker) / sizes[worker]
         return worker in demand.shunned, crowding, -free[worker], worker
 
-    emptiest = list(map(rank, workers))
+    emptiest = [rank(worker) for worker in workers if worker not in demand.barred]
     heapq.heapify(emptiest)
     unplaced = len(demand.homeless)
     while unplaced and emptiest:

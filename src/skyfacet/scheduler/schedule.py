@@ -15,13 +15,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.scheduler.blame import NodeBlame, Witnesses, Work
 from skyfacet.scheduler.fair_share import RunShare
 from skyfacet.scheduler.locality import UnitQueuesByNode
 from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
 from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
 from skyfacet.scheduler.residency import FacetLocations
 from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
-from skyfacet.scheduler.unit_quarantine import UnitQuarantine
+from skyfacet.scheduler.unit_quarantine import STRIKES, Trials, UnitQuarantine
 
 OVERDUE = 3.0
 """A unit is given to a second gridder once it has taken this many times what was expected."""
@@ -30,7 +32,9 @@ EARLY_SECONDS = 2.0
 """With a remote store, a unit may be queued at most so many planned seconds sooner. That hides its
 first reads, while a long unit that is queued behind another would only lengthen the tail."""
 
-FACET_FAILURES = 4
+LONGEST_FACET_TRIAL = 30.0
+"""The most seconds of a facet's trial that lengthen its next rest, in which it holds its memory."""
+
 SHUN_SECONDS = 120.0  # doubled each time
 HOSTS_PER_MOVE = 4
 """Several facets may be on the move at once, but only one for each so many hosts."""
@@ -91,6 +95,8 @@ class Schedule(ABC):
         self.actions: deque[object] = deque()
         self.facets = FacetLocations(plan.layout.facet_count)
         self.quarantine = UnitQuarantine()
+        self.blame, self.work = NodeBlame(), Work("", "", "", 0)
+        """The cluster's record of its nodes' failures, and this pass's name there."""
         self.cuts = BrokenConnections()
         self.pace = LaggingWorkerDetector(
             4 + plan.facet_bytes / 1e8, now
@@ -133,7 +139,10 @@ class Schedule(ABC):
         self._shunned: dict[Worker, float] = {}
         self._offences: Counter[Worker] = Counter()
         self._rebalance_due = now + REBALANCE_SECONDS
-        self._facet_failures: Counter[int] = Counter()
+        self._facet_trials: dict[int, Trials] = {}  # of facets whose latest stay has failed
+        self._facet_deaths: Counter[int] = Counter()
+        self._exchanged: set[str] = set()  # nodes that have given up a failing facet for another
+        self._unit_witnesses: tuple[float, Witnesses] = -math.inf, Witnesses()  # and as of when
 
     @property
     def unit_bytes(self) -> int:
@@ -238,7 +247,7 @@ class Schedule(ABC):
             return None
         if (accused := self.quarantine.accused) is not None:
             if self._needs_computing(accused):
-                due = accused not in self._by_unit and self.quarantine.may_try(gridder.node, now)
+                due = accused not in self._by_unit and self._may_try(accused, gridder.node, now)
                 return accused if due else None
             self.quarantine.clear_suspicion(accused)
         while self._pending and not self._is_open(self._pending[0][1]):
@@ -262,6 +271,11 @@ class Schedule(ABC):
         rest = self._pending_cost + self.remote_store * under_way
         in_time = self._seconds_until_finished(unit, gridder) * gridders <= rest
         return unit if idle or in_time or not gridders else None
+
+    def _may_try(self, accused: int, node: str, now: float) -> bool:
+        if now > self._unit_witnesses[0] + 0.1:  # every gridder asks
+            self._unit_witnesses = now, self._witnesses_of_unit(accused, now)
+        return now >= self.quarantine.trials.due(node, self._unit_witnesses[1])
 
     def _seconds_until_finished(self, unit: int, gridder: Worker) -> float:
         """Return the estimated seconds until a gridder would finish this unit, after its present
@@ -320,10 +334,21 @@ class Schedule(ABC):
         if attempt.id not in self.running:
             return
         self.on_attempt_abandoned(attempt)
-        if not (attempt.trial and attempt.unit == self.quarantine.accused):
-            self.quarantine.count_failure(attempt.unit)
-        elif self.quarantine.trial_failed(attempt.gridder.node, died, now - attempt.since, now):
-            self.actions.append(FailRunOrder(f"Unit {attempt.unit} fails every time. {reason}"))
+        unit, node = attempt.unit, attempt.gridder.node
+        self.blame.record_failure(node, self._work("unit", unit), reason, died, now)
+        if not (attempt.trial and unit == self.quarantine.accused):
+            self.quarantine.count_failure(unit, node, now)
+            return
+        self.quarantine.trials.record(node, died, now - attempt.since, now)
+        if self.quarantine.trials.is_guilty(self._witnesses_of_unit(unit, now)):
+            self.actions.append(FailRunOrder(f"Unit {unit} fails every time. {reason}"))
+
+    def _work(self, part: str, number: int) -> Work:
+        return self.work._replace(kind=(self.work.kind, part), number=number)
+
+    def _witnesses_of_unit(self, unit: int, now: float) -> Witnesses:
+        work = self._work("unit", unit)
+        return self.blame.witnesses(now, gridder_bytes=self.plan.gridder_bytes, work=work)
 
     def _record_success(self, attempt: UnitAttempt, spent: UnitCoreTime, now: float) -> bool:
         """Record a successful attempt, and return whether its result is the one that counts.
@@ -333,6 +358,7 @@ class Schedule(ABC):
         if not self._end(attempt):
             return False
         self.quarantine.clear_suspicion(attempt.unit)
+        self.blame.record_success(attempt.gridder.node, self._work("unit", attempt.unit), now)
         if not attempt.adopted:  # or most of its time was spent before this pass began
             self._cost_done += attempt.cost
             self._seconds_taken += now - attempt.since
@@ -409,8 +435,29 @@ class Schedule(ABC):
         )
 
     def place(self, homes: Homes) -> None:
-        for host, facets in homes.items():
-            self.actions.extend(LoadFacetOrder(self.facets.place(facet, host)) for facet in facets)
+        hosts = {facet: host for host, facets in homes.items() for facet in facets}
+        for facet in sorted(self._facet_trials.keys() & hosts.keys()):
+            self._exchange_if_failed_there(facet, hosts)
+        for facet, host in hosts.items():
+            self.actions.append(LoadFacetOrder(self.facets.place(facet, host)))
+
+    def _exchange_if_failed_there(self, facet: int, hosts: dict[int, Worker]) -> None:
+        """Let a facet change places with another, if the only room for it is where it has failed.
+
+        Otherwise no second node could confirm its failure. A node does this once until some facet
+        succeeds on it, or a sick node would take every facet in turn, and waste its work.
+        """
+        host, failed = hosts[facet], self._facet_trials[facet].suspected_nodes
+        if host.node not in failed or host.node in self._exchanged:
+            return
+        everywhere = hosts | {other: each.host for other, each in self.facets.current.items()}
+        for other, place in everywhere.items():
+            if place.node not in failed and other not in self._facet_trials:
+                if other not in hosts:
+                    self.evict_facet(self.facets.current[other])
+                hosts[facet], hosts[other] = place, host
+                self._exchanged.add(host.node)
+                return
 
     def move_facets_off_slow_worker(
         self,
@@ -481,17 +528,73 @@ class Schedule(ABC):
             self.facets.lose(incarnation.facet)
             self.actions.append(DropFacetOrder(incarnation))
 
-    def on_facet_error(self, incarnation: FacetIncarnation, reason: str) -> None:
+    # Facets that fail
+
+    def on_facet_error(
+        self,
+        incarnation: FacetIncarnation,
+        reason: str,
+        now: float,
+        died_after: float | None = None,
+        counts: bool = True,
+    ) -> None:
         """Discard a facet whose worker raised an exception, and fail the run if that keeps
-        happening.
+        happening, on enough nodes.
+
+        Args:
+            incarnation: Of the facet.
+            reason: A sentence for the user.
+            now: The time.
+            died_after: The seconds that it had worked, if a process that worked on it has died.
+            counts: False if the node is known to be at fault.
         """
-        if self.facets.is_current(incarnation):
-            self.evict_facet(incarnation)
-            self._facet_failures[incarnation.facet] += 1
-            if self._facet_failures[incarnation.facet] >= FACET_FAILURES:
-                self.actions.append(
-                    FailRunOrder(f"Facet {incarnation.facet} fails every time. {reason}")
-                )
+        if not self.facets.is_current(incarnation):
+            return
+        self.evict_facet(incarnation)
+        facet, node, died = incarnation.facet, incarnation.host.node, died_after is not None
+        self.blame.record_failure(node, self._work("facet", facet), reason, died, now)
+        self._facet_deaths[facet] += died
+        counts &= not died or self._facet_deaths[facet] > STRIKES
+        trials = self._facet_trials.setdefault(facet, Trials())
+        trials.record(node, died, min(died_after or 0.0, LONGEST_FACET_TRIAL), now, counts)
+        if trials.is_guilty(self.facet_witnesses(now, facet)):
+            self.actions.append(FailRunOrder(f"Facet {facet} fails every time. {reason}"))
+
+    def on_facet_succeeded(self, incarnation: FacetIncarnation, now: float) -> None:
+        """Note that a facet has saved or finished its work, so its failures were not its own."""
+        facet, node = incarnation.facet, incarnation.host.node
+        self._facet_trials.pop(facet, None)
+        del self._facet_deaths[facet]
+        self._exchanged.discard(node)
+        self.blame.record_success(node, self._work("facet", facet), now)
+
+    def facet_witnesses(self, now: float, facet: int | None = None) -> Witnesses:
+        size = PROCESS_BYTES + self.plan.overhead_bytes + self.plan.facet_bytes
+        work = None if facet is None else self._work("facet", facet)
+        return self.blame.witnesses(now, facet_bytes=size, work=work)
+
+    def facet_rest(self, incarnation: FacetIncarnation, now: float) -> float:
+        """Return the seconds to wait before loading a facet, which are 0 unless it has failed."""
+        if (trials := self._facet_trials.get(incarnation.facet)) is None:
+            return 0.0
+        return max(0.0, trials.rests_until(incarnation.host.node) - now)
+
+    def suspected_hosts(self) -> list[set[str]]:
+        """Return sets of nodes that facets should avoid, from the widest to the most necessary.
+
+        The last is for the facet that is nearest to a verdict, which needs to try other nodes.
+        """
+        trials = self._facet_trials
+        if not trials:
+            return []
+        first = trials[max(trials, key=lambda f: (f in self.facets.homeless, len(trials[f].nodes)))]
+        everywhere = set[str]().union(*(each.suspected_nodes for each in trials.values()))
+        return [everywhere, first.suspected_nodes, first.nodes]
+
+    def on_unrelated_worker_death(self) -> None:
+        self.quarantine.on_unrelated_worker_death()
+        for trials in self._facet_trials.values():
+            trials.on_unrelated_worker_death()
 
     def worker_lost(self, worker: Worker, now: float) -> None:
         for attempt in list(self.attempts_on(worker)):
@@ -500,6 +603,8 @@ class Schedule(ABC):
             self.on_attempt_abandoned(attempt)
         for incarnation in self.facets.on(worker):
             self.lost_hosts.add(worker)
+            work, reason = self._work("facet", incarnation.facet), "Its facet worker dies."
+            self.blame.record_failure(worker.node, work, reason, True, now)
             self.evict_facet(incarnation)
         self.cuts.forget(worker)
         self.pace.restart(now)  # waiting for the lost worker made others look slow

@@ -48,13 +48,14 @@ def list_nodes(context: Shared, silent: bool = False) -> list[NodeInfo]:
     Any of their URLs serves this API.
     """
     roll = drains.ClusterSnapshot(context.catalog)
-    alive = {node.name for node in roll.live}
+    alive, set_aside = {node.name for node in roll.live}, context.runs.standing().set_aside
     return [
         NodeInfo(
             **vars(node),
             leader=roll.leads(node.name),
             state=roll.state(node.name),
             alive=node.name in alive,
+            set_aside=set_aside.get(node.name),
         )
         for node in (all_nodes(context.catalog) if silent else roll.live)
     ]

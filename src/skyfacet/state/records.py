@@ -367,6 +367,7 @@ class QueueState:
 
     use: dict[str, float] = field(default_factory=dict)  # by owner: core-seconds, which fade
     waiting: tuple[str, ...] = ()  # runs, in the order that they would start
+    set_aside: dict[str, str] = field(default_factory=dict)  # sick nodes, each with the reason
 
 
 @dataclass(frozen=True)

@@ -187,8 +187,12 @@ def delete_many(store: Store, keys: Iterable[str]) -> None:
 
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
     """Read `ref.size` bytes of an object from `start` on, and check them against its checksum."""
-    data = _get(store, ref.key, ref.size, start)
-    _require(checksum(data), ref)
+    try:
+        data = _get(store, ref.key, ref.size, start)
+        _require(checksum(data), ref)
+    except DamagedError as error:
+        error.ref = None if start else ref
+        raise
     return data
 
 

@@ -20,7 +20,8 @@ from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
-from skyfacet.store import Store
+from skyfacet.state.probes import is_damaged, probe_store
+from skyfacet.store import Ref, Store
 
 log = logging.getLogger(__name__)
 
@@ -105,6 +106,15 @@ class WorkerActor(ABC, Generic[State]):
     @served_by_thread_pool("link")
     def echo(self, payload: bytes) -> bytes:
         return payload
+
+    @served_by_thread_pool("link")
+    def probe_store(self, node: str) -> str:
+        """Write to the store and read it back. Return what went wrong, or an empty string."""
+        return probe_store(self._store, node)
+
+    def is_damaged(self, ref: Ref) -> bool | None:
+        """Return whether an object is lost or damaged, or None if the store does not answer."""
+        return is_damaged(self._store, ref)
 
     @served_by_thread_pool("control")
     def end(self, job: str) -> int:

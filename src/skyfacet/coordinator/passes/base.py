@@ -11,6 +11,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import PassProgressReport
+from skyfacet.coordinator.store_watch import StoreWatch
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
     BadInputError,
@@ -19,8 +20,10 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
+from skyfacet.killable import ChildDiedError
 from skyfacet.operations.base import Job, Operation, PassResults
 from skyfacet.runtime import Method
+from skyfacet.scheduler.blame import NodeBlame, Work
 from skyfacet.scheduler.locality import ChunkCacheLocations
 from skyfacet.scheduler.messages import (
     FacetIncarnation,
@@ -69,6 +72,10 @@ class FacetError(Exception):
     """A facet worker raised an unexpected exception, which is attached as this error's cause."""
 
 
+class MisreadError(FacetError):
+    """A facet worker found damage in an object that another node reads correctly."""
+
+
 async def _retry_once_on_damage(step: Callable[[], Awaitable[T]]) -> T:
     """Run a step again if it finds damage, since an object may only have been spoilt in transit."""
     with suppress(DamagedError):
@@ -98,6 +105,8 @@ class PassContext:
     released: dict[Worker, Released]
     """The results that each gridder may free. It is told with its next unit, when it needs the
     room."""
+    blame: NodeBlame
+    store_watch: StoreWatch
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
 
 
@@ -112,6 +121,9 @@ class Pass(ABC, Generic[S, O]):
         self._store, self._fenced = context.store, fenced
         self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing = asyncio.Lock()
+        self._store_watch = context.store_watch
+        schedule.blame = context.blame
+        schedule.work = Work(job.run, fenced.run.step.name, type(job.operation).__name__, 0)
         schedule.remote_store = context.store.remote
         schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = PassProgressReport(schedule, self._now())
@@ -227,6 +239,8 @@ class Pass(ABC, Generic[S, O]):
                     self._free_later(attempt)
                 self._feed(attempt.gridder)
             case LoadFacetOrder(incarnation):
+                if rest := self.schedule.facet_rest(incarnation, self._now()):
+                    await asyncio.sleep(rest)
                 await self._retry_facet_call(incarnation, self._move_in)
                 if not self.schedule.facets.is_current(incarnation):  # its drop came too early
                     await self._perform_order(DropFacetOrder(incarnation))
@@ -257,6 +271,7 @@ class Pass(ABC, Generic[S, O]):
             await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError:
+            self._store_watch.suspect(attempt.gridder.node)
             self.schedule.pause(self._now())
             self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
@@ -272,16 +287,20 @@ class Pass(ABC, Generic[S, O]):
     ) -> None:
         """Load, save or finish a facet, repeating the call while the store is unavailable."""
         while self.schedule.facets.is_current(incarnation):
+            began = self._now()
             try:
                 return await step(incarnation)
             except UnavailableError:
+                self._store_watch.suspect(incarnation.host.node)
                 self.schedule.pause(self._now())
                 await asyncio.sleep(STORE_PAUSE)
             except (WorkerLostError, WorkAbandonedError):
                 self.schedule.evict_facet(incarnation)
             except FacetError as error:
                 self._log.warning("%s failed: %s", incarnation, error)
-                self.schedule.on_facet_error(incarnation, str(error))
+                now, died = self._now(), isinstance(error.__cause__, ChildDiedError)
+                lasted, counts = now - began if died else None, not isinstance(error, MisreadError)
+                self.schedule.on_facet_error(incarnation, str(error), now, lasted, counts)
         return None
 
     async def _call_gridder(
@@ -340,7 +359,7 @@ class Pass(ABC, Generic[S, O]):
         self, worker: Worker, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
     ) -> T | None:
         with suppress(WorkerLostError):
-            return await self._fleet.call(worker, CONTROL_SECONDS, method, *args, **kwargs)
+            return await self._fleet.command(worker, CONTROL_SECONDS, method, *args, **kwargs)
         return None
 
     async def _end_job(self) -> dict[Worker, int]:

@@ -81,6 +81,7 @@ class MapPass(ReceiptPass[Map]):
         await self._call_facet_worker(
             incarnation, FacetWorker.load, self.job, incarnation, self._model
         )
+        self.schedule.on_facet_succeeded(incarnation, self._now())  # it has no more to do
         self.schedule.on_facet_loaded(incarnation)
 
     def _gather_results(self) -> PassResults:

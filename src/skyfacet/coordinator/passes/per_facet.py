@@ -43,7 +43,9 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         begun = await self._call_facet_worker(
             incarnation, FacetWorker.carry_out, job.id, incarnation, orders
         )
-        schedule.on_facet_finished(incarnation, await self._poll_facet_result(incarnation, begun))
+        part = await self._poll_facet_result(incarnation, begun)
+        schedule.on_facet_succeeded(incarnation, self._now())
+        schedule.on_facet_finished(incarnation, part)
 
     async def _poll_facet_result(
         self, incarnation: FacetIncarnation, answer: FinishedResult | None

@@ -11,11 +11,12 @@ from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.base import (
     CONTROL_SECONDS,
     FacetError,
+    MisreadError,
     Pass,
     PassContext,
     retry_until_available,
 )
-from skyfacet.errors import DamagedError
+from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.operations.base import Job, PassResults, Reduce
 from skyfacet.planning import Plan
 from skyfacet.planning.units import UNHURRIED_GRIDDERS
@@ -130,7 +131,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
                 unanswered |= offers
                 arguments = self.job.id, self._fleet.fence, offers, period / 2
-                call = self._fleet.call(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
+                call = self._fleet.command(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 answers = await call
                 unreachable = (each for each in answers.values() if each and each.unreachable)
                 for gridder in sorted({each.offer.gridder for each in unreachable}):
@@ -159,24 +160,36 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        facets = self.job.layout.facet_count
+        facets, unconfirmed = self.job.layout.facet_count, None
         for copy in checkpoint.copies if checkpoint else ():
             try:
                 return await self._restore_facet(incarnation, copy)
             except FacetError as error:
                 if not isinstance(error.__cause__, DamagedError):
                     raise
+                damaged = await self._store_watch.confirm_damage(copy, incarnation.host.node)
+                if damaged is False:
+                    raise MisreadError(f"It misreads {copy.key}, which is sound.") from None
+                if damaged is None:
+                    unconfirmed = error
+                    continue
             async with self._committing:
                 await retry_until_available(
                     self._fenced.discard_copy, incarnation.facet, copy, facets
                 )
+        if unconfirmed:  # saved work is not given up on one node's word
+            raise UnavailableError(f"No other node can confirm this yet: {unconfirmed}")
         return await self._restore_facet(incarnation, None)
 
     async def _restore_facet(self, incarnation: FacetIncarnation, checkpoint: Ref | None) -> None:
         ledger = await self._call_facet_worker(
             incarnation, FacetWorker.restore, self.job, incarnation, checkpoint
         )
-        self.schedule.on_facet_loaded(incarnation, ledger)
+        saved = self._fenced.run.checkpoints.get(incarnation.facet)
+        if checkpoint and saved and checkpoint in saved.copies and ledger.sum() < saved.units:
+            self.schedule.evict_facet(incarnation)  # adopted, but another copy has got further
+        else:
+            self.schedule.on_facet_loaded(incarnation, ledger)
 
     async def _save_checkpoint(self, incarnation: FacetIncarnation) -> None:
         """Save a facet's checkpoint: write its copies, commit them, and then delete those they
@@ -188,6 +201,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         garbage: Sequence[Ref] = copies
         async with self._committing:
             if checkpoint := self.schedule.checkpoint_to_commit(incarnation, copies, ledger):
+                self.schedule.on_facet_succeeded(incarnation, self._now())
                 facet, facets = incarnation.facet, self.job.layout.facet_count
                 garbage = await retry_until_available(
                     self._fenced.name_checkpoint, facet, checkpoint, facets
@@ -199,6 +213,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         tile, tally = await self._call_facet_worker(
             incarnation, FacetWorker.finish, self.job.id, incarnation
         )
+        self.schedule.on_facet_succeeded(incarnation, self._now())
         self.schedule.on_facet_finished(incarnation, tile, tally)
 
     def _gather_results(self) -> PassResults:

@@ -128,6 +128,7 @@ function node(each) {
   const conditions = [
     [!each.alive, "silent", "failed"],
     [!each.reaches_store, "no store", "failed"],
+    [each.set_aside, "set aside", "failed"],
     [each.state !== "active", each.state, "paused"],
     [each.cores && each.workers <= each.cores, "workers missing", "paused"],
     [true, "healthy", "complete"],

@@ -1,0 +1,20 @@
+# One sick node failed runs that the others could have finished
+
+Scripts: `cluster/one-bad-node-convicts-a-unit`, `cluster/one-full-disk-fails-cleaning`, `cluster/one-short-node-fails-every-run`. State: fixed.
+
+**How it showed.** One node misread, had a full temporary folder, or killed its facet worker. Every try was on that node, and the run was failed as one that "fails every time".
+
+**Cause.** Failures were counted by unit, by facet and by run, but never by node. A sick node fails at once, so it was always the idlest or the emptiest, and got the next try too.
+
+**Fix.** `scheduler/blame.py` keeps one record of failures by node, and the trials of units, facets and runs all ask it whether enough nodes agree.
+Work that has failed avoids its node. Only work that then succeeds elsewhere counts against a node, so a faulty run gets none set aside.
+`skyfacet nodes` names a node that is set aside, with its error. [The architecture](../../docs/architecture.md#sick-nodes) gives the rules.
+
+Two things still rest on one node's word: a round of minor cycles that passes its deadline, and an error other than damage in the coordinator's own part of a step.
+
+**Test.** In `tests/simulation/test_sick_nodes.py`: `test_a_sick_node_fails_no_run_and_is_set_aside`, `test_a_sick_node_convicts_nothing_while_the_only_other_is_away`
+and `test_a_faulty_run_fails_and_gets_no_node_set_aside`. The rules have `tests/scheduler/test_blame.py`.
+`python -m tests.simulation --sick` adds unequal nodes and faults that never heal, and `tests/simulation/test_simulation.py::test_a_bug_of_blame_is_caught` puts the old bugs back.
+
+**Cost.** A faulty run fails later, and up to ten minutes later if the only other node is down. A node that is set aside is idle for two minutes to an hour after it has been mended, unless it is restarted.
+The catalog's `standing` and each item of `GET /nodes` gain `set_aside`, which is empty by default.

@@ -1,0 +1,16 @@
+# One node that misread got sound checkpoints discarded
+
+Scripts: `cluster/one-bad-read-discards-checkpoints`. State: fixed.
+
+**How it showed.** A paused run was resumed while one node of two read wrong bytes. Half of its saved work was discarded, and the warning blamed the store.
+
+**Cause.** A copy was struck from the run's record on the word of the one worker that had read it. The coordinator likewise failed or suspended a run on its own word.
+
+**Fix.** `StoreWatch.confirm_damage` has other nodes read the object. If one finds it sound, the facet moves and the failure counts against the first node.
+If no other node can answer, the other copy is tried, and then the facet waits. The coordinator gets the same confirmation for any object that it reads whole,
+and a leader that keeps misreading is set aside and gives way.
+
+**Test.** `tests/simulation/test_sick_nodes.py::test_a_node_that_misreads_checkpoints_gets_none_discarded`, and `test_a_sick_node_fails_no_run_and_is_set_aside` for the leader.
+The simulation's judge now refuses the discarding of a sound copy in every episode.
+
+**Cost.** A damaged object is read by up to three more nodes. If the only other node is down, a facet with two damaged copies waits for it for up to ten minutes.

@@ -1,0 +1,103 @@
+"""Asking another node whether the store has failed, or only one node's use of it."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Collection, Coroutine
+from contextlib import suppress
+from itertools import count
+from typing import Any
+
+from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
+from skyfacet.scheduler.blame import NodeBlame, Work
+from skyfacet.scheduler.messages import Worker
+from skyfacet.state.probes import is_damaged, probe_store
+from skyfacet.store import Ref, Store
+from skyfacet.workers.actor import WorkerActor
+
+log = logging.getLogger(__name__)
+
+PROBE_SECONDS = 5.0
+FAILED_PROBES = 4
+"""A node is set aside once it has failed so many probes in a row, each of which another passed."""
+
+CALL_SECONDS = 600.0
+SLOWEST_READ = 1e6  # bytes/s
+
+
+class StoreWatch:
+    """The coordinator's second opinions on what one node says of the store."""
+
+    def __init__(
+        self,
+        store: Store,
+        node: str,
+        fleet: WorkerFleet,
+        blame: NodeBlame,
+        clock: PauseAwareClock,
+        spawn: Callable[[Coroutine[Any, Any, None]], object],
+    ) -> None:
+        self._store, self._own_node, self._fleet, self._blame = store, node, fleet, blame
+        self._now, self._spawn = clock.now, spawn
+        self._examined: set[str] = set()
+        self._turns = count()
+
+    def suspect(self, node: str) -> None:
+        """Probe the store from this node until that works, and set it aside while only it fails."""
+        if node not in self._examined:
+            self._examined.add(node)
+            self._spawn(self._examine(node))
+
+    async def _examine(self, node: str) -> None:
+        failures, sick = 0, self._blame.cannot_use_store
+        with suppress(WorkerLostError):  # its next failure begins another examination
+            await asyncio.sleep(PROBE_SECONDS)  # most failures pass by themselves
+            while error := await self._probe(node):
+                passed = False
+                with suppress(WorkerLostError):
+                    peer = self._peer({node, *sick})
+                    passed = peer is not None and not await self._probe(peer.node)
+                failures = failures + 1 if passed else 0
+                if failures >= FAILED_PROBES and node not in sick:
+                    sick[node] = f"It cannot use the store, though others can. {error}"
+                    log.warning("Setting %s aside: %s", node, sick[node])
+                await asyncio.sleep(PROBE_SECONDS)
+        sick.pop(node, None)
+        self._examined.remove(node)
+
+    async def _probe(self, node: str) -> str:
+        if node == self._own_node:  # which may have no workers
+            return await asyncio.to_thread(probe_store, self._store, node)
+        workers = (*self._fleet.facet_workers, *self._fleet.gridders)
+        if (worker := min((each for each in workers if each.node == node), default=None)) is None:
+            raise WorkerLostError
+        return await self._fleet.command(worker, CALL_SECONDS, WorkerActor.probe_store, node)
+
+    def _peer(self, unwanted: Collection[str]) -> Worker | None:
+        """Return a facet worker on any other node, and not always the same one."""
+        peers = sorted(each for each in self._fleet.facet_workers if each.node not in unwanted)
+        return peers[next(self._turns) % len(peers)] if peers else None
+
+    async def confirm_damage(self, ref: Ref, node: str) -> bool | None:
+        """Return whether other nodes too find an object damaged, or None if too few can tell."""
+        agreeing = {node}
+        while not (witnesses := self._blame.witnesses(self._now())).agree(agreeing):
+            peer = self._peer(witnesses.able - witnesses.wanted(agreeing) | agreeing)
+            if peer is None:
+                return None
+            seconds = CALL_SECONDS + ref.size / SLOWEST_READ
+            try:
+                found = await self._fleet.command(peer, seconds, WorkerActor.is_damaged, ref)
+            except WorkerLostError:
+                return None
+            if found is False:
+                work, now = Work("", "", "read", 0), self._now()
+                self._blame.record_failure(node, work, f"It misreads {ref.key}.", False, now)
+                self._blame.record_success(peer.node, work, now)
+            if not found:
+                return found
+            agreeing.add(peer.node)
+        if (
+            agreeing == {node} and node != self._own_node
+        ):  # the only other is a leader with no cores
+            return await asyncio.to_thread(is_damaged, self._store, ref)
+        return True

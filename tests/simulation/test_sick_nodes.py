@@ -1,0 +1,279 @@
+"""A sick node fails no run and is set aside. A faulty run fails, and gets no node set aside."""
+
+import errno
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import wraps
+from typing import Any
+
+import pytest
+
+from skyfacet.coordinator.loop import Coordinator
+from skyfacet.coordinator.passes import base
+from skyfacet.killable import ChildDiedError
+from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.scheduler.blame import NodeBlame
+from skyfacet.service.app import list_nodes
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.drains import request_drain
+from skyfacet.state.identity import IdentifiedStore
+from skyfacet.state.runs import Runs
+from skyfacet.workers.actor import WorkerActor
+from skyfacet.workers.facet_worker import FacetWorker
+from skyfacet.workers.gridder import Gridder
+from skyfacet.workers.resident import ResidentFacet
+from tests.simulation import cluster as simulated
+from tests.simulation.cluster import MIB
+from tests.simulation.scenarios import Desk, play
+from tests.simulation.sickness import die
+
+
+def before(owner: type, name: str, action: Callable[..., object]) -> None:
+    real = getattr(owner, name)
+
+    @wraps(real)
+    def call(self: Any, *arguments: Any) -> Any:
+        action(*arguments)
+        return real(self, *arguments)
+
+    setattr(owner, name, call)
+
+
+def leave_room_for(facets: int) -> None:
+    """Make every plan's facets so large that a facet worker holds just so many."""
+    plan, size = Runs.plan, (2000 * MIB - PROCESS_BYTES) // facets
+    Runs.plan = lambda *each: replace(plan(*each), facet_bytes=size, overhead_bytes=0)
+
+
+def one_node_is_sick(desk: Desk, sickness: str, kind: str, leads: bool) -> None:
+    sick = desk.leader if leads else desk.followers[0]
+    desk.sickness.strike(sick, sickness)
+    for number in range(5):
+        desk.completed(desk.submit(kind, f"run-{number}", facets=4))
+        if desk.set_aside:
+            break
+    assert desk.set_aside.keys() == {sick}
+    assert {each.name for each in desk._ask(list_nodes) if each.set_aside} == {sick}
+    desk.completed(desk.submit(kind, "later", facets=4))
+    desk.sickness.heal(sick)
+    desk.wait(lambda: not desk.set_aside)
+
+
+@pytest.mark.parametrize(
+    ("sickness", "kind", "nodes", "leads"),
+    [
+        ("misreads", "invert", 2, False),
+        ("misreads", "predict", 3, False),
+        ("misreads", "invert", 3, True),
+        ("cannot write", "invert", 3, False),
+        ("cannot write", "predict", 2, False),
+        ("cannot write", "invert", 3, True),
+        ("has a full temporary folder", "clean", 2, False),
+        ("kills facet workers", "invert", 3, False),
+        ("kills gridders", "invert", 2, False),
+    ],
+)
+def test_a_sick_node_fails_no_run_and_is_set_aside(
+    sickness: str, kind: str, nodes: int, leads: bool
+) -> None:
+    play(one_node_is_sick, nodes, sickness, kind, leads)
+
+
+def a_sick_node_is_drained(desk: Desk) -> None:
+    sick = desk.followers[0]
+    desk.sickness.strike(sick, "cannot write")
+    id = desk.submit("invert", "run", facets=4, checkpoint_seconds=300)
+    desk.wait(lambda: (live := desk.status(id).live) and live.waiting_for == "the store")
+    request_drain(desk.cluster.catalog.contents, sick)
+    desk.completed(id)
+
+
+def test_a_node_that_cannot_write_can_be_drained() -> None:
+    play(a_sick_node_is_drained, 2)
+
+
+def the_sound_node_is_away(desk: Desk) -> None:
+    [sound] = desk.followers
+    desk.sickness.strike(desk.leader, "has a full temporary folder")
+    for process in desk.cluster.nodes[sound].supervisor.with_descendants():
+        process.pause(200)
+    desk.completed(desk.submit("clean", "run", facets=4))
+
+
+def test_a_sick_node_convicts_nothing_while_the_only_other_is_away() -> None:
+    play(the_sound_node_is_away, 2)
+
+
+def the_leader_has_no_files_left(desk: Desk) -> None:
+    def refuse(*_: object) -> None:
+        if this_thread().process.machine.name == sick:
+            raise OSError(errno.EMFILE, "Too many open files")
+
+    sick = desk.leader
+    before(FencedRun, "write_manifest", refuse)
+    desk.completed(desk.submit("invert", "run", facets=4))
+
+
+@pytest.mark.xfail(strict=True, reason="The coordinator's own errors get no second opinion.")
+def test_a_leader_that_runs_out_of_files_fails_no_run() -> None:
+    play(the_leader_has_no_files_left, 2)
+
+
+def a_run_is_faulty(desk: Desk, fault: str, room: int, sickness: str) -> None:
+    def strike(job: Any, number: int) -> None:
+        if job.run == "faulty" and number == 0:
+            if fault.endswith("kills"):
+                die()
+            raise ChildDiedError if fault.endswith("crashes") else ValueError("It breaks.")
+
+    if fault.startswith("unit"):
+        before(Gridder, "grid", lambda job, *rest: strike(job, rest[-1]))
+    else:
+        before(FacetWorker, "restore", lambda job, incarnation, _: strike(job, incarnation.facet))
+    if room:
+        leave_room_for(room)
+    held, hold = set(), NodeBlame._hold
+    NodeBlame._hold = lambda self, node, *rest: (held.add(node), hold(self, node, *rest))
+    sick = set(desk.followers[:1] if sickness else ())
+    for node in sick:
+        desk.sickness.strike(node, sickness)
+    status = desk.ended(desk.submit("invert", "faulty", facets=4))
+    assert status.state == "failed"
+    assert "every time" in status.error
+    desk.completed(desk.submit("invert", "sound", facets=4))
+    assert held <= sick
+
+
+@pytest.mark.parametrize(
+    ("fault", "nodes", "room", "sickness"),
+    [
+        ("unit raises", 1, 0, ""),
+        ("unit raises", 5, 0, ""),
+        ("unit raises", 2, 0, "misreads"),
+        ("unit kills", 3, 0, ""),
+        ("facet raises", 1, 0, ""),
+        ("facet raises", 5, 0, ""),
+        ("facet raises", 2, 2, ""),
+        ("facet raises", 4, 1, ""),
+        ("facet raises", 2, 0, "cannot write"),
+        ("facet crashes", 2, 0, ""),
+        ("facet kills", 3, 0, ""),
+        ("facet kills", 2, 2, ""),
+    ],
+)
+def test_a_faulty_run_fails_and_gets_no_node_set_aside(
+    fault: str, nodes: int, room: int, sickness: str
+) -> None:
+    play(a_run_is_faulty, nodes, fault, room, sickness)
+
+
+def test_a_node_that_is_too_small_for_a_faulty_run_is_not_waited_for() -> None:
+    play(a_run_is_faulty, [{}, {"cores": 0}, {"facet_memory": 500 * MIB}], "facet raises", 4, "")
+
+
+def checkpointed(desk: Desk, facets: int) -> str:
+    before(Gridder, "grid", lambda *arguments: time.sleep(5 * arguments[-1]))
+    id = desk.submit("invert", "run", facets=facets, checkpoint_seconds=0.5)
+    desk.wait(lambda: len(desk.judge.latest[id].checkpoints) == facets, 100)
+    return id
+
+
+def checkpoints_are_misread(desk: Desk) -> None:
+    id = checkpointed(desk, 4)
+    desk._ask(lambda api: api.runs.amend(id, paused=True))
+    time.sleep(20)
+    assert not desk.status(id).ended
+    desk.sickness.strike(desk.followers[0], "misreads")
+    desk._ask(lambda api: api.runs.amend(id, paused=False))
+    assert not desk.completed(id).warnings
+
+
+def test_a_node_that_misreads_checkpoints_gets_none_discarded() -> None:
+    play(checkpoints_are_misread, 2)
+
+
+def a_stale_facet_is_adopted(desk: Desk) -> None:
+    def forget_all_units(self: FacetWorker, *arguments: Any) -> Any:
+        for state in self._jobs.values():
+            for incarnation in state.facets:
+                state.facets[incarnation] = ResidentFacet(self._facet(state.job, incarnation), None)
+        return WorkerActor.introduce(self, *arguments)
+
+    id = checkpointed(desk, 4)
+    FacetWorker.introduce = wraps(WorkerActor.introduce)(forget_all_units)
+    desk.cluster.nodes[desk.leader].processes["coordinator"].kill()
+    statistics = desk.completed(id).statistics
+    assert statistics["facets_adopted"] == statistics["facets_restored"] == 4
+
+
+def test_an_adopted_facet_that_is_behind_its_checkpoint_is_loaded_again() -> None:
+    play(a_stale_facet_is_adopted, 2)
+
+
+def cleaners_are_killed(desk: Desk) -> None:
+    def kill(*_: object) -> None:
+        if len(kills) < 12:
+            kills.append(None)
+            for process in desk.cluster.processes():
+                if "/Gridder/" in process.name:
+                    process.kill()
+            raise ChildDiedError
+
+    kills: list[None] = []
+    before(simulated._Child, "call", kill)
+    desk.completed(desk.submit("clean", "run", facets=1))
+    assert len(kills) == 12
+
+
+def test_outside_kills_of_the_process_that_cleans_fail_no_run() -> None:
+    play(cleaners_are_killed, 1)
+
+
+def the_store_hangs(desk: Desk) -> None:
+    """The deadlines are cut to a twentieth, so this stands for five hours."""
+    base.PATIENCE /= 20
+    cluster, world = desk.cluster, desk.cluster.world
+    cluster.runtime._open_store = lambda: IdentifiedStore(cluster.store, lambda: "simulated")
+    for process in cluster.processes():
+        if "/Gridder/" in process.name:
+            process.kill()  # its replacement has a store with no deadlines, as a folder has none
+    time.sleep(10)
+    id = desk.submit("predict", "run", facets=4)
+    desk.wait(lambda: desk.status(id).state == "running")
+    time.sleep(1)
+    ends, connect = world.now + 900, cluster.store._connect
+    workers = {each for each in cluster.processes() if "/" in each.name}
+
+    def hang(sender: Any) -> None:
+        while world.now < ends:
+            this_thread().block(ends - world.now)
+        connect(sender)
+
+    cluster.store._connect = hang
+    desk.completed(id)
+    assert world.now > ends
+    assert all(each.alive for each in workers)
+
+
+def test_a_store_that_hangs_costs_neither_a_run_nor_a_worker() -> None:
+    play(the_store_hangs, 2)
+
+
+def a_routine_call_raises(desk: Desk, method: str) -> None:
+    def fail_once(*_: object) -> None:
+        if not failed:
+            failed.append(this_thread().process)
+            raise RuntimeError("can't start new thread")
+
+    failed: list[Any] = []
+    before(FacetWorker, method, fail_once)
+    before(Coordinator, "run", lambda: pytest.fail("The coordinator was replaced."))
+    desk.completed(desk.submit("invert", "run", facets=4))
+    desk.wait(lambda: failed and not failed[0].alive, 60)
+
+
+@pytest.mark.parametrize("method", ["end", "collect", "forget", "ping", "time_test_calculation"])
+def test_a_worker_that_raises_in_a_routine_call_is_replaced(method: str) -> None:
+    play(a_routine_call_raises, 2, method)
