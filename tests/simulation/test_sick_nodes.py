@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 
+from skyfacet.coordinator import loop
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes import base
 from skyfacet.killable import ChildDiedError
@@ -104,6 +105,18 @@ def the_sound_node_is_away(desk: Desk) -> None:
 
 def test_a_sick_node_convicts_nothing_while_the_only_other_is_away() -> None:
     play(the_sound_node_is_away, 2)
+
+
+def a_new_coordinator_misreads(desk: Desk) -> None:
+    id, all_nodes = checkpointed(desk, 4), loop.all_nodes
+    loop.all_nodes = lambda catalog: time.sleep(3) or all_nodes(catalog)
+    desk.sickness.strike(desk.leader, "misreads")
+    desk.cluster.nodes[desk.leader].processes["coordinator"].kill()
+    desk.completed(id)
+
+
+def test_a_coordinator_judges_nothing_before_it_knows_the_other_nodes() -> None:
+    play(a_new_coordinator_misreads, 2)
 
 
 def the_leader_has_no_files_left(desk: Desk) -> None:

@@ -191,6 +191,8 @@ class Coordinator:
         standing = await retry_until_available(self._runs.standing)
         self._sharing = ClusterSharingPolicy(standing, self._clock.now())
         self._blame.inherit(standing.set_aside, self._clock.now())
+        # No failure can be judged until the other nodes are known, with the silent ones.
+        self._note_nodes(await retry_until_available(all_nodes, self._runs.catalog))
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
@@ -214,7 +216,6 @@ class Coordinator:
         leader = await retry_until_available(leader_of, catalog)
         rosters = await retry_until_available(all_rosters, catalog)
         self._fleet.adopt_earlier_workers(rosters, leader)
-        self._note_nodes(await retry_until_available(all_nodes, catalog))  # the silent may return
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
         while True:
