@@ -2,10 +2,13 @@
 
 import pytest
 
+from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.models import Model, upload_model
 from skyfacet.state import chunk_table
 from skyfacet.state.deletion import Deletion
+from skyfacet.state.runs import Runs
 from skyfacet.state.scrub import scrub
+from tests.support.measurement_sets import build
 from tests.support.metrics import samples
 from tests.support.service import NEW, SIMULATION, running_service
 
@@ -66,3 +69,47 @@ def test_what_is_deleted_during_a_scrub_is_not_damaged(service, monkeypatch):
 
     monkeypatch.setattr(service.store, "get", delete_and_get)
     assert problems(service, False) == "" and service.store.get is get
+
+
+def test_a_lost_declaration_is_missed(service, tmp_path):
+    service.client.ingest([build(tmp_path / "a.ms")], "files", processes=1)
+    [key] = (key for key in service.store.keys("observations/") if "/senders/" in key)
+    service.store.delete(key)
+    assert f"Observation files: The store has lost {key}" in problems(service, False)
+
+
+@pytest.mark.parametrize("key", ["observations/obs", "models/any", "runs/any"])
+def test_an_unreadable_record_is_damage_and_stops_no_other_check(service, key):
+    service.catalog.commit({}, {key: b"{"})
+    folder = f"observations/{service.client.observation('open').id}/chunks/"
+    service.store.delete(min(service.store.keys(folder)))
+    found = problems(service, False)
+    assert f" {key.partition('/')[2]}: " in found and "Observation open: " in found
+
+
+def test_a_run_that_has_not_ended_is_checked(service):
+    service.add_node()
+    run = Runs(service.catalog, service.store).get(
+        service.client.invert("obs", SIMULATION.image).id
+    )
+    assert problems(service, True) == ""
+    service.store.delete(run.step.plan.key)
+    assert f"Run {run.id}: The store has lost {run.step.plan.key}" in problems(service, False)
+
+
+def test_a_users_options_are_not_taken_for_an_object(service):
+    options = {"key": 1, "size": 128, "checksum": 1}
+    recipe = SimulationRecipe(preset="demo", seed=0, options=options)
+    observation = service.client.open("odd", NEW.model_copy(update={"recipe": recipe}))
+    service.client.put_chunk(observation, 0, SIMULATION.chunk(0))
+    service.client.seal(observation, 1)
+    service.add_node()
+    id, runs = (
+        service.client.invert("odd", SIMULATION.image).id,
+        Runs(service.catalog, service.store),
+    )
+    assert runs.get(id).step.plan in runs.referenced_objects(runs.cancel(id))
+    assert problems(service, True) == ""
+    service.client.delete_run(id)
+    Deletion(service.catalog, service.store).empty(f"runs/{id}/")
+    assert not list(service.store.keys("runs/"))

@@ -155,14 +155,23 @@ class Manifest:
     sources_have_indices: bool = False  # those of an earlier version lack that last column
 
 
-def refs_in(value: object) -> Iterator[Ref]:
-    """Yield every reference to a stored object that is nested anywhere in `value`."""
+def refs_in(value: object, is_described: bool = False) -> Iterator[Ref]:
+    """Yield every reference to a stored object that is nested anywhere in `value`.
+
+    Only in the description of a step's operation does a dict stand for one. The keys of other
+    dicts may have been chosen by a user.
+    """
     if isinstance(value, Ref):
         yield value
-    elif isinstance(value, dict) and value.keys() == {"key", "size", "checksum"}:
+    elif is_described and isinstance(value, dict) and _has_fields_of_ref(value):
         yield Ref(**value)
     elif is_dataclass(value):
-        yield from refs_in(vars(value))
+        for name, each in vars(value).items():
+            yield from refs_in(each, name == "operation")
     elif isinstance(value, tuple | list | dict):
         for each in value.values() if isinstance(value, dict) else value:
-            yield from refs_in(each)
+            yield from refs_in(each, is_described)
+
+
+def _has_fields_of_ref(value: dict[str, object]) -> bool:
+    return {name: type(each) for name, each in value.items()} == Ref.__annotations__

@@ -23,8 +23,8 @@ from skyfacet.store import (
     Ref,
     Store,
     checksum,
+    damage_to,
     is_in_memory,
-    read,
     read_ranges,
     write,
 )
@@ -111,11 +111,16 @@ class StoredChunk:
         """Judge by a byte of the visibilities that is far from any chunk's coordinates."""
         return is_in_memory(store, self.key, self.offset + 3 * sum(self.section_sizes) // 4)
 
+    def damage(self, store: Store) -> str:
+        """Return a sentence if neither the chunk nor a replacement is sound, or else ""."""
+        size = sum(self.section_sizes)
+        found = damage_to(store, Ref(self.key, size, self.checksum), self.offset)
+        is_lost = found and damage_to(store, Ref(self._replacement_key, size, self.checksum))
+        return found if is_lost else ""
+
     def repair(self, store: Store, data: Bytes) -> None:
-        """Store the chunk's encoded bytes as its replacement, if the original is damaged."""
-        try:
-            read(store, Ref(self.key, len(data), self.checksum), self.offset)
-        except DamagedError:
+        """Store the chunk's encoded bytes as its replacement, if it cannot be read."""
+        if self.damage(store):
             write(store, self._replacement_key, data)
 
     @property

@@ -15,6 +15,7 @@ import threading
 import uuid
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -50,8 +51,19 @@ from skyfacet.state.records import (
 from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, Replayer, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.store import Bytes, Ref, Store, checksum, delete_many, read, write
+from skyfacet.store import (
+    Bytes,
+    Ref,
+    Store,
+    checksum,
+    delete_many,
+    find_damage,
+    find_missing,
+    read,
+    write,
+)
 
+_CHECKERS = 8
 _PROBED_ROWS = 16  # of a page, before all of it is read to see whether it is full
 
 _NAME = re.compile(r"\w[\w.+-]{0,99}", re.ASCII)
@@ -338,6 +350,21 @@ class Observations:
                 yield [StoredChunk.at(observation.id, location) for location in locations]
         except _NoLongerOpenError:
             yield from self.stored_chunks(name)
+
+    def find_damage(self, name: str, read_all: bool, id: str | None = None) -> Iterator[str]:
+        """Yield a sentence for each of an observation's objects that is lost or damaged.
+
+        Without `read_all` only its table is read, and the other objects are merely asked for.
+        """
+        observation, _ = self.versioned(name, id)
+        documents = filter(None, [observation.contents, *self._senders.descriptions(observation)])
+        yield from find_damage(self._store, documents, read_all)
+        for chunks in self.stored_chunks(name):
+            if not read_all:  # a chunk whose object is lost may have been sent again
+                missing = set(find_missing(self._store, (chunk.key for chunk in chunks)))
+                chunks = [chunk for chunk in chunks if chunk.key in missing]
+            with ThreadPoolExecutor(_CHECKERS, "check") as threads:
+                yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))
 
     def stored_bytes(self, observation: Observation) -> int:
         """Return the bytes that an observation's metadata and accepted chunks take in the store."""

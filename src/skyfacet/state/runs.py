@@ -24,6 +24,7 @@ from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.nodes import cluster_time
+from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     VISIBILITY_BYTES,
@@ -498,6 +499,18 @@ class Runs:
         ):
             yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
         yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
+        if run.kind == "regroup" and run.state == "complete" and step is run.steps[-1]:
+            yield from self._verify_copy(step.operation["copy_name"], step.operation["copy_id"])
+
+    def _verify_copy(self, name: str, id: str) -> Iterator[str]:
+        """Read a regrouping's copy, which is its real result, unless that has been deleted."""
+        observations = Observations(self.catalog, self.store)
+        try:
+            yield from observations.find_damage(name, read_all=True, id=id)
+        except (NotFoundError, ConflictError):
+            return
+        except DamagedError as error:
+            yield str(error)
 
     def referenced_objects(self, run: Run) -> list[Ref]:
         """Return every object in a run's folder that its record leads to, the manifests last.

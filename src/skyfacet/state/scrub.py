@@ -6,21 +6,22 @@ there. A scrub changes nothing in the store, and may run at any time beside othe
 
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 
 from skyfacet.catalog import Catalog
-from skyfacet.errors import DamagedError, MissingObjectError, NotFoundError
-from skyfacet.state.chunk_objects import Section, StoredChunk
+from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.state.artifacts import refs_in
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs
-from skyfacet.store import Ref, Store, find_damage, find_missing
+from skyfacet.store import Store, find_damage
 
 _KEY = "scrub"
-_READERS = 8
+_MAX_LOOKS = 4
+
+_Check = Callable[[], Iterator[str]]
 
 
 @dataclass(frozen=True)
@@ -40,7 +41,7 @@ def last_scrub(catalog: Catalog) -> ScrubReport | None:
 def scrub(
     catalog: Catalog, store: Store, read_all: bool, report: Callable[[str], None]
 ) -> ScrubReport:
-    """Check every observation, model and complete run, and record the outcome in the catalog.
+    """Check every observation, model and run, and record the outcome in the catalog.
 
     Args:
         read_all: Whether to read every byte and check its checksum. Otherwise only the tables that
@@ -49,73 +50,67 @@ def scrub(
     """
     checks = _ScrubChecks(catalog, store, read_all).all()
     damaged = 0
-    for name, check in checks.items():
-        # A second look clears a thing that was being deleted, sealed or mended during the first.
-        if _problems(check) and (problems := _problems(check)):
+    for key, check in checks.items():
+        if problems := _lasting_problems(catalog, key, check):
             damaged += 1
+            kind, name = key.split("/", 1)
             for problem in problems:
-                report(f"{name}: {problem}")
+                report(f"{kind.removesuffix('s').title()} {name}: {problem}")
     outcome = ScrubReport(time.time(), len(checks), damaged)
     catalog.commit({}, {_KEY: encode(outcome)})
     return outcome
 
 
-def _problems(check: Callable[[], Iterator[str]]) -> list[str]:
+def _lasting_problems(catalog: Catalog, key: str, check: _Check) -> list[str]:
+    """Return the problems that two looks at one thing have in common.
+
+    That clears what was being deleted, sealed, mended or replaced during one of them.
+    """
+    seen = set[str]()
+    for _ in range(_MAX_LOOKS):
+        found = _problems(catalog, key, check)
+        if not found or not seen.isdisjoint(found):
+            return [problem for problem in found if problem in seen]
+        seen.update(found)
+    return []
+
+
+def _problems(catalog: Catalog, key: str, check: _Check) -> list[str]:
+    """Look once at the thing whose record is at `key`. Only an outage stops the whole scrub."""
     found = []
     try:
         for problem in check():
             found.append(problem)
-    except NotFoundError:  # it has been deleted
-        return []
-    except DamagedError as error:
-        found.append(str(error))
-    return list(dict.fromkeys(found))
+    except UnavailableError:
+        raise
+    except Exception as error:
+        is_foreseen = isinstance(error, SkyfacetError)
+        found.append(str(error) if is_foreseen else f"It could not be checked ({error!r}).")
+    return list(dict.fromkeys(found)) if found and catalog.get(key) else []
 
 
 class _ScrubChecks:
     """The checks of a scrub, each of which reads its record afresh and yields any problems."""
 
     def __init__(self, catalog: Catalog, store: Store, read_all: bool) -> None:
-        self._store, self._read_all = store, read_all
+        self._catalog, self._store, self._read_all = catalog, store, read_all
         self._observations, self._runs = Observations(catalog, store), Runs(catalog, store)
         self._models = Models(catalog, store)
 
-    def all(self) -> dict[str, Callable[[], Iterator[str]]]:
-        names = [observation.name for observation in self._observations.all()]
-        runs = [run.id for run in self._runs.all() if run.state == "complete"]
-        return {
-            **{f"Observation {name}": partial(self._observation, name) for name in names},
-            **{f"Model {id}": partial(self._check_model, id) for id in self._models.all()},
-            **{f"Run {id}": partial(self._check_run, id) for id in runs},
-        }
+    def all(self) -> dict[str, _Check]:
+        """Return a check for each record, by its key, whether or not it can be read."""
+        keys = [
+            *self._catalog.versions("observations/"),
+            *(key for key, entry in self._catalog.scan("models/").items() if entry.value),
+            *self._catalog.versions("runs/"),
+        ]
+        return {key: partial(self._check, *key.split("/", 1)) for key in keys}
 
-    def _observation(self, name: str) -> Iterator[str]:
-        observation = self._observations.get(name)
-        yield from self._check_objects([observation.contents] if observation.contents else [])
-        for chunks in self._observations.stored_chunks(name):
-            if not self._read_all:  # a chunk whose object is lost may have been sent again
-                missing = set(find_missing(self._store, (chunk.key for chunk in chunks)))
-                chunks = [chunk for chunk in chunks if chunk.key in missing]
-            with ThreadPoolExecutor(_READERS, "scrub") as threads:
-                yield from filter(None, threads.map(self._check_chunk, chunks))
-
-    def _check_chunk(self, chunk: StoredChunk) -> str:
-        try:
-            chunk.read(self._store, Section.COORDINATES, Section.VISIBILITIES)
-        except DamagedError as error:
-            return str(error)
-        return ""
-
-    def _check_model(self, id: str) -> Iterator[str]:
-        if image := self._models.find(id):
-            yield from self._check_objects(list(filter(None, image.tiles)))
-
-    def _check_run(self, id: str) -> Iterator[str]:
-        run = self._runs.get(id)
-        yield from self._check_objects(self._runs.referenced_objects(run))
-
-    def _check_objects(self, refs: list[Ref]) -> Iterator[str]:
-        if self._read_all:
-            return find_damage(self._store, refs)
-        missing = find_missing(self._store, (ref.key for ref in refs))
-        return (str(MissingObjectError(key)) for key in missing)
+    def _check(self, kind: str, name: str) -> Iterator[str]:
+        if kind == "observations":
+            return self._observations.find_damage(name, self._read_all)
+        if kind == "runs":
+            refs = self._runs.referenced_objects(self._runs.get(name))
+        else:
+            refs = list(refs_in(self._models.find(name)))
+        return find_damage(self._store, refs, self._read_all)

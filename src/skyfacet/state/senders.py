@@ -241,7 +241,11 @@ class Senders:
         return checksum(encode(each))
 
     def stored_bytes(self, observation: Observation) -> int:
-        return sum(each.description.size for each in self._declarations(observation).values())
+        return sum(each.size for each in self.descriptions(observation))
+
+    def descriptions(self, observation: Observation) -> list[Ref]:
+        """List the objects that describe the files of the senders that have declared theirs."""
+        return [each.description for each in self._declarations(observation).values()]
 
     def delete(self, observation: Observation) -> None:
         """Delete the senders' declarations for an observation that is no longer in the catalog."""

@@ -236,29 +236,34 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
     _require(digest.hexdigest(), ref)
 
 
-def damage_to(store: Store, ref: Ref) -> str:
-    """Read a whole object, and return a sentence if it is lost or damaged, or else "".
+def damage_to(store: Store, ref: Ref, offset: int = 0) -> str:
+    """Read an object from `offset` on, and return a sentence if it is lost or damaged, or else "".
 
     It is read in parts, so that a writer needs only an eighth more memory than the object takes.
     """
     digest, step = xxhash.xxh3_128(), min(max(-(-ref.size // 8), _MIN_PART), _MAX_PART)
     try:
         for start in range(0, ref.size or 1, step):  # an empty object can be lost too
-            digest.update(_get(store, ref.key, min(step, ref.size - start), start))
+            digest.update(_get(store, ref.key, min(step, ref.size - start), offset + start))
         _require(digest.hexdigest(), ref)
     except DamagedError as error:
         return str(error)
     return ""
 
 
-def find_damage(store: Store, refs: Iterable[Ref]) -> Iterator[str]:
-    """Yield a sentence for each of these objects that is lost or damaged, reading several at
-    once.
+def find_damage(store: Store, refs: Iterable[Ref], read_all: bool = True) -> Iterator[str]:
+    """Yield a sentence for each of these objects that is lost or damaged. Several are read at once.
+
+    Without `read_all`, only those that cannot be opened are looked at.
     """
+
+    def check(ref: Ref) -> str:
+        return damage_to(store, ref) if read_all or not exists(store, ref.key) else ""
+
     unread = iter(refs)
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
         while batch := list(islice(unread, 8 * _CHECKERS)):
-            yield from filter(None, threads.map(lambda ref: damage_to(store, ref), batch))
+            yield from filter(None, threads.map(check, batch))
 
 
 def _get(store: Store, key: str, length: int, start: int) -> memoryview:
