@@ -3,12 +3,14 @@ import mmap
 import os
 import resource
 import shutil
+from itertools import count
 from pathlib import Path
 
 import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.store import directory as directory_store
+from skyfacet.store import find_damage, write
 from skyfacet.store.directory import ABANDONED_SECONDS, DirectoryStore
 
 
@@ -132,3 +134,27 @@ def test_a_new_store_syncs_the_folders_that_were_made_just_before_it(tmp_path, m
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
     DirectoryStore(home / "store")
     assert {path.stat().st_ino for path in (home, home.parent, tmp_path)} <= synced
+
+
+@pytest.mark.parametrize("fault", ["one file", "every file", "a moment"])
+def test_only_a_lasting_error_in_one_file_is_damage(tmp_path, monkeypatch, fault):
+    store, read, calls = DirectoryStore(tmp_path), os.preadv, count()
+    ref = write(store, "a/b", b"data")
+    os.link(tmp_path / "a/b", bad := tmp_path / "bad")
+
+    def read_or_fail(descriptor, *rest):
+        is_bad, is_first = os.path.samestat(os.fstat(descriptor), bad.stat()), not next(calls)
+        if {"one file": is_bad, "every file": True, "a moment": is_first}[fault]:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        return read(descriptor, *rest)
+
+    monkeypatch.setattr(os, "preadv", read_or_fail)
+    if fault == "every file":
+        with pytest.raises(UnavailableError):
+            store.get("a/b")
+        return
+    if fault == "one file":
+        [problem] = find_damage(store, [ref], read_all=False)
+        assert "a/b" in problem
+        write(store, "a/b", b"data")
+    assert store.get("a/b") == b"data"

@@ -71,7 +71,7 @@ class Store(Protocol):
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         """Read an object from byte `start` on, or `length` bytes of that.
 
-        Raises `NotFoundError`.
+        Raises `NotFoundError`, or `DamagedError` if this object alone cannot be read.
         """
 
     def keys(self, prefix: str) -> Iterator[str]:
@@ -148,10 +148,10 @@ def write_new(store: Store, keys: Sequence[str], *parts: Bytes) -> tuple[Ref, ..
 
 
 def exists(store: Store, key: str) -> bool:
-    """Return whether an object exists, by reading it, because a listing may omit objects."""
+    """Return whether an object's first byte can be read. A listing may omit objects."""
     try:
         store.get(key, 1)
-    except NotFoundError:
+    except (NotFoundError, DamagedError):
         return False
     return True
 

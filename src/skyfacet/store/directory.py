@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import shutil
+import tempfile
 import time
 import uuid
 from collections.abc import Iterator
@@ -15,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.store import Bytes, Health, check_key, checksum
 
 SLACK_BYTES = 2 * 2**30
@@ -30,6 +31,7 @@ SMALLEST_DIRECT = 2**18
 """The fewest bytes that are written past the page cache. For fewer, the copy is cheaper."""
 
 _MAX_KNOWN_FOLDERS = 4096
+_MEDIA_ERRORS = errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.ENODATA
 
 
 class DirectoryStore:
@@ -73,8 +75,7 @@ class DirectoryStore:
                         )
                     file.writelines(parts)
                     file.flush()
-                    os.fsync(file.fileno())
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    _sync_and_uncache(file.fileno())
                 self._make_folder(path.parent)
                 temporary.replace(path)
             except BaseException:
@@ -83,23 +84,45 @@ class DirectoryStore:
             _sync_folder(path.parent)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        """Read an object. It is damaged if it fails twice while the rest of the store works."""
         with self._unavailable_on_failure():
-            try:
-                file = self._open(key)
-            except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
-                self._require_mounted()
-                raise NotFoundError(f"The store has no object {key}.") from None
-            with file:
-                size = max(os.fstat(file.fileno()).st_size - start, 0)
-                # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
-                # would save the copy, but would turn a disk error into SIGBUS.
-                data = np.empty(size if length is None else min(size, length), np.uint8).data
-                done = 0
-                while done < len(data) and (
-                    more := os.preadv(file.fileno(), [data[done:]], start + done)
-                ):
-                    done += more
-                return data[:done]
+            for _ in range(2):
+                try:
+                    return self._read(key, length, start)
+                except OSError as error:
+                    if error.errno not in _MEDIA_ERRORS:
+                        raise
+                self._require_working()
+        raise DamagedError(f"The store's disk cannot read {key}: restore it or make it again.")
+
+    def _read(self, key: str, length: int | None, start: int) -> memoryview:
+        try:
+            file = self._open(key)
+        except (FileNotFoundError, NotADirectoryError, IsADirectoryError):
+            self._require_mounted()
+            raise NotFoundError(f"The store has no object {key}.") from None
+        with file:
+            size = max(os.fstat(file.fileno()).st_size - start, 0)
+            # NumPy neither clears the memory nor faults it in 4 KB at a time. A mapping
+            # would save the copy, but would turn a disk error into SIGBUS.
+            data = np.empty(size if length is None else min(size, length), np.uint8).data
+            done = 0
+            while done < len(data) and (
+                more := os.preadv(file.fileno(), [data[done:]], start + done)
+            ):
+                done += more
+            return data[:done]
+
+    def _require_working(self) -> None:
+        """Raise `OSError` unless a new file can be written, and read from the disk.
+
+        A dead disk or a silent file server gives the same error as one bad sector. Reading an old
+        file would not tell them apart, since the page cache may answer.
+        """
+        with tempfile.TemporaryFile(buffering=0, dir=self._incoming) as file:
+            file.write(bytes(mmap.PAGESIZE))
+            _sync_and_uncache(file.fileno())
+            os.preadv(file.fileno(), [bytearray(mmap.PAGESIZE)], 0)
 
     def is_in_memory(self, key: str, offset: int) -> bool:
         """Tell whether the page cache holds this byte, if the file system will say."""
@@ -194,8 +217,7 @@ class DirectoryStore:
 def _holds(path: Path, parts: tuple[Bytes, ...]) -> bool:
     """Tell whether a file can be read from the disk, and holds exactly these bytes durably."""
     with suppress(OSError), FileIO(path) as file:
-        os.fsync(file.fileno())  # it may have been restored by hand
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        _sync_and_uncache(file.fileno())  # it may have been restored by hand
         digest, buffer, done = xxhash.xxh3_128(), memoryview(bytearray(2**20)), 0
         while more := os.preadv(file.fileno(), [buffer], done):
             digest.update(buffer[:more])
@@ -225,6 +247,11 @@ def _write_with_direct_io(descriptor: int, data: memoryview) -> memoryview:
 
 def _same_disk(one: Path, other: Path) -> bool:
     return one.stat().st_dev == other.stat().st_dev
+
+
+def _sync_and_uncache(descriptor: int) -> None:
+    os.fsync(descriptor)
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def _sync_folder(folder: Path) -> None:

@@ -1,0 +1,13 @@
+# One unreadable file was taken for an outage of the whole store
+
+Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. State: fixed.
+
+**How it showed.** With EIO on one object, a run waited for the store for ever, `scrub` stopped and named nothing, and the chunk could not be sent again.
+
+**Cause.** The directory store turned every `OSError` into `UnavailableError`.
+
+**Fix.** After an error of the medium it writes a small file, reads that from the disk, and tries the object again. If only the object fails, it raises `DamagedError` with the key. Ceph and S3 are unchanged: an object for which they always answer with an error still counts as an outage.
+
+**Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`
+
+**Cost.** None.
