@@ -38,11 +38,14 @@ class DamagedError(SkyfacetError):
 
 
 class MissingObjectError(DamagedError):
-    """An object that the catalog names is not in the store, though it may yet be restored."""
+    """An object that the catalog names is not in the store, though it may yet be restored.
 
-    def __init__(self, key: str) -> None:
-        super().__init__(key)
-        self.key = key
+    Any of `keys` would do: its own, or one under which a replacement would be stored.
+    """
+
+    def __init__(self, key: str, *replacements: str) -> None:
+        super().__init__(key, *replacements)
+        self.key, self.keys = key, (key, *replacements)
 
     def __str__(self) -> str:
         return f"The store has lost {self.key}: restore it or make it again."

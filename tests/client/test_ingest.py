@@ -1,5 +1,5 @@
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
 from subprocess import PIPE, Popen
@@ -12,6 +12,7 @@ from skyfacet.data import ordering
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import survey
 from skyfacet.formats.ms import MeasurementSet
+from skyfacet.state.observations import Observations
 from tests.support.encoded_chunks import encoded
 from tests.support.measurement_sets import all_chunks, build, edit
 from tests.support.service import NEW, SIMULATION, SMALL
@@ -187,3 +188,25 @@ def test_several_processes_send_what_one_would(service):
     for index in range(observation.accepted.chunks):
         one, two = (service.client.chunk(name, index).visibilities for name in ("one", "two"))
         assert np.array_equal(one, two)
+
+
+@pytest.mark.parametrize("state", ["open", "sealed"])
+@pytest.mark.parametrize("fault", ["lost", "spoilt"])
+def test_ingesting_again_mends_what_the_store_has_harmed(service, tmp_path, state, fault):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    def problems() -> list[str]:
+        return list(Observations(service.catalog, service.store).find_damage("obs", True))
+
+    path = build(tmp_path / "a.ms")
+    with suppress(KeyboardInterrupt):
+        service.client.ingest(path, "obs", progress=interrupt if state == "open" else None)
+    assert service.client.observation("obs").state == state
+    for key in [key for key in service.store.keys("observations/") if "/table/" not in key]:
+        service.store.delete(key) if fault == "lost" else service.store.put(key, b"spoilt")
+    assert len(problems()) >= 2
+    assert service.client.ingest(path, "obs").state == "sealed"
+    assert problems() == []
+    with pytest.raises(ConflictError, match="already used"):
+        service.client.ingest(path, "obs")

@@ -168,9 +168,10 @@ class Api:
     def received(self, name: str) -> list[int]:
         return self._request("GET", f"{_observation(name)}/chunks", LABORIOUS).json()
 
-    def chunk_checksum(self, observation: ObservationInfo, index: int) -> str:
+    def chunk_checksum(self, observation: ObservationInfo, index: int, stored: bool = False) -> str:
+        """Return an accepted chunk's checksum. With `stored`, a damaged chunk is not found."""
         path = f"{_observation(observation.name)}/chunks/{index}/checksum?id={observation.id}"
-        return self._request("GET", path, BULK).json()
+        return self._request("GET", path + "&stored=true" * stored, BULK).json()
 
     def chunk(self, name: str, index: int) -> "Chunk":
         return self._chunk(f"{_observation(name)}/chunks/{index}{self._pin(name)}")

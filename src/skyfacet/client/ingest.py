@@ -126,7 +126,14 @@ class SendTask(NamedTuple):
     observation: ObservationInfo
     batch: Batch
     missing: set[int]  # the chunks to send
-    compared: set[int]  # those that are there already, and must be found unchanged
+    compared: set[int]  # those that were accepted before, and must be found unchanged
+
+
+class _BatchOutcome(NamedTuple):
+    """How many chunks of a batch have been dealt with, and how many of those had to be sent."""
+
+    done: int
+    sent: int
 
 
 @dataclass(frozen=True)
@@ -337,27 +344,37 @@ def ingest(
     """Send the source's chunks, and seal the observations if they then have all.
 
     Whatever goes wrong, the chunks that were acknowledged stay, so that it can be resumed.
+    Chunks of files that the store has lost or damaged are sent again, even after sealing.
     `progress` is of the whole observation, whoever is sending the rest of it.
     """
-    observations = _open_all(api, wanted, source)
+    observations, sent = _open_all(api, wanted), 0
+    is_repeat = source.is_whole and all(each.state == "sealed" for each in observations)
+    if is_repeat and not source.files:
+        raise _name_taken_error(observations[0])
     nearby = nearby_urls(api.nodes(), source.machines)
     try:
         destinations = _declare_all(api, observations, source)
         report = _IngestProgressReporter(api, destinations, source, progress)
         with report, closing(_send_all(api, destinations, source, processes, nearby)) as counts:
             for count in counts:
-                report.add(count)
+                report.add(count.done)
+                sent += count.sent
     except BadInputError as error:
         # Another sender may be about to send its first chunk.
         alone = source.sender.of == 1
         kept = [each.name for each in observations if not (alone and _freed_if_empty(api, each))]
-        if not kept:
+        if is_repeat or not kept:
             raise
         commands = " and ".join(f"`skyfacet abandon {name}`" for name in kept)
         raise BadInputError(
             f"{str(error).rstrip('.')}; the chunks already sent are kept, so repeat the command "
             f"to resume, or discard them with {commands}."
         ) from error
+    if is_repeat and not sent:
+        raise ConflictError(
+            f"The name {observations[0].name} is already used for these files, and their chunks "
+            "are all sound: use it as it is, or choose a new name."
+        )
     return [_seal_if_complete(api, each, source, report.gap_ends(each)) for each in observations]
 
 
@@ -489,9 +506,7 @@ def _freed_if_empty(api: Api, observation: ObservationInfo) -> bool:
     return False
 
 
-def _open_all(
-    api: Api, wanted: Mapping[str, NewObservation], source: Source
-) -> list[ObservationInfo]:
+def _open_all(api: Api, wanted: Mapping[str, NewObservation]) -> list[ObservationInfo]:
     """Open the observation of each Stokes parameter, or none of them if any name is taken.
 
     An earlier try may have sealed some.
@@ -502,10 +517,7 @@ def _open_all(
         with suppress(NotFoundError):
             if (found := api.observation(name)).fingerprint != new.fingerprint:
                 raise _name_taken_error(found)
-    observations = [api.open(name, new) for name, new in wanted.items()]
-    if source.is_whole and all(each.state == "sealed" for each in observations):
-        raise _name_taken_error(observations[0])
-    return observations
+    return [api.open(name, new) for name, new in wanted.items()]
 
 
 def _declare_all(
@@ -548,8 +560,8 @@ def _send_all(
     source: Source,
     processes: int,
     nearby: tuple[str, ...],
-) -> Generator[int, None, None]:
-    """Send every missing chunk, and yield after each batch how many chunks it has dealt with."""
+) -> Generator[_BatchOutcome, None, None]:
+    """Send every missing chunk, and yield the outcome of each batch."""
     by_stokes = {each.observation.pointing.stokes: each for each in destinations}
 
     def jobs(lots: Iterable[list[Batch]]) -> Iterator[SendTask]:
@@ -573,23 +585,33 @@ def _send_all(
         yield from in_pool(pool, send, jobs(prefetched(source.batches(spread))), processes + 2)
 
 
-def _send_batch(api: Api, job: SendTask) -> int:
+def _send_batch(api: Api, job: SendTask) -> _BatchOutcome:
     observation = job.observation
 
-    def deliver(parcel: dict[int, Chunk]) -> int:
-        for index in job.compared.intersection(parcel):
-            if api.chunk_checksum(observation, index) != checksum(*encode_chunk(parcel[index])):
-                raise ConflictError(
-                    f"The data have changed since the ingest of {observation.name} began: "
-                    f"run `skyfacet abandon {observation.name}` and start again."
-                )
-        if new := {index: chunk for index, chunk in parcel.items() if index in job.missing}:
+    def is_needed(index: int, chunk: Chunk) -> bool:
+        if index in job.missing:
+            return True
+        try:
+            found = api.chunk_checksum(observation, index, stored=True)
+        except NotFoundError:
+            return True  # the service refuses it, unless it is the chunk that was accepted
+        if found != checksum(*encode_chunk(chunk)):
+            remedy = f"run `skyfacet abandon {observation.name}` and start again"
+            raise ConflictError(
+                f"The data have changed since the ingest of {observation.name} began: "
+                f"{remedy if observation.state == 'open' else 'choose a new name'}."
+            )
+        return False
+
+    def deliver(parcel: dict[int, Chunk]) -> _BatchOutcome:
+        if new := {index: chunk for index, chunk in parcel.items() if is_needed(index, chunk)}:
             api.put_chunks(observation, new)
-        return len(parcel)
+        return _BatchOutcome(len(parcel), len(new))
 
     wanted = job.missing | job.compared
     chunks = (each for each in job.batch.read() if each[0] in wanted)
-    return sum(in_threads(deliver, _group_into_requests(chunks), UPLOADS_PER_PROCESS))
+    parcels = list(in_threads(deliver, _group_into_requests(chunks), UPLOADS_PER_PROCESS))
+    return _BatchOutcome(sum(each.done for each in parcels), sum(each.sent for each in parcels))
 
 
 def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[int, Chunk]]:
@@ -608,7 +630,7 @@ def _group_into_requests(chunks: Iterable[tuple[int, Chunk]]) -> Iterator[dict[i
 
 def _send_in_subprocess(
     locate: Locator, patience: float, nearby: tuple[str, ...], job: SendTask
-) -> int:
+) -> _BatchOutcome:
     with threadpool_limits(1):
         return _send_batch(_api_of_this_process(locate, patience, nearby), job)
 

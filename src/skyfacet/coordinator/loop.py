@@ -340,7 +340,7 @@ class Coordinator:
                 entry.reserved, delay = None, partial(asyncio.sleep, PROBE_SECONDS)
             except MissingObjectError as error:
                 self._fleet.inheritance.end_jobs_of_run(id)
-                entry.reserved, delay = None, partial(self._await_missing_input, fenced, error.key)
+                entry.reserved, delay = None, partial(self._await_missing_input, fenced, error)
             if not fenced.run.finished:
                 self._forget_failures(id)
                 self._enqueue(id, entry.reserved, delay)
@@ -439,8 +439,9 @@ class Coordinator:
                 told = True
             await asyncio.sleep(0.2)
 
-    async def _await_missing_input(self, fenced: FencedRun, key: str) -> None:
+    async def _await_missing_input(self, fenced: FencedRun, lost: MissingObjectError) -> None:
         """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
+        key = lost.key
         warning = (
             f"The store has lost {key}, so the run was suspended with its saved work: "
             "it resumes by itself once that object is restored or sent again."
@@ -452,8 +453,9 @@ class Coordinator:
         await self._say_waiting(fenced, f"the lost object {key} to be restored")
         while self._clock.now() < retry_at:
             await asyncio.sleep(MISSING_POLL_SECONDS)
-            if await retry_until_available(exists, self._runs.store, key):
-                return
+            for each in lost.keys:
+                if await retry_until_available(exists, self._runs.store, each):
+                    return
 
     async def _rest(self, fenced: FencedRun) -> None:
         if self._quarantine.is_resting(fenced.run.id, self._clock.now()):

@@ -7,7 +7,6 @@ as an object of its own, a replacement, which readers try after the original has
 """
 
 from collections.abc import Mapping
-from contextlib import suppress
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Self
@@ -15,7 +14,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import DamagedError
+from skyfacet.errors import DamagedError, MissingObjectError
 from skyfacet.state.chunk_format import split_sections
 from skyfacet.store import (
     Bytes,
@@ -102,9 +101,14 @@ class StoredChunk:
         start = sum(self.section_sizes[:first])
         try:
             return reader(store, self.key, self.offset + start, ranges)
-        except DamagedError:
-            with suppress(DamagedError):
+        except DamagedError as error:
+            try:
                 return read_ranges(store, self._replacement_key, start, ranges)
+            except MissingObjectError:
+                if isinstance(error, MissingObjectError):
+                    raise MissingObjectError(self.key, self._replacement_key) from None
+            except DamagedError:
+                pass
             raise
 
     def is_in_memory(self, store: Store) -> bool:

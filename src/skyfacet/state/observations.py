@@ -59,6 +59,7 @@ from skyfacet.store import (
     delete_many,
     find_damage,
     find_missing,
+    mend,
     read,
     write,
 )
@@ -172,7 +173,10 @@ class Observations:
         if contents and self._catalog.get(_key(name)) is None:
             key = f"{folder(wanted.id)}contents"
             wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
-        return self._create(wanted)
+        found = self._create(wanted)
+        if contents and found.contents and found.id != id:
+            mend(self._store, found.contents, encode(contents))
+        return found
 
     def declare(
         self,
@@ -305,10 +309,15 @@ class Observations:
             observation, {i: chunks[i] for i in indices if i not in named}
         )
 
-    def chunk_checksum(self, name: str, index: int, observation_id: str | None = None) -> str:
+    def chunk_checksum(
+        self, name: str, index: int, observation_id: str | None = None, read_it: bool = False
+    ) -> str:
+        """Return an accepted chunk's checksum. With `read_it`, a damaged chunk is not found."""
         stored = self._accepted(self.versioned(name, observation_id)[0], index)
         if stored is None:
             raise NotFoundError(f"{name} has no chunk {index}: send it.")
+        if read_it and stored.damage(self._store):
+            raise NotFoundError(f"Chunk {index} of {name} is lost or damaged: send it again.")
         return stored.checksum
 
     def received(self, name: str) -> list[int]:

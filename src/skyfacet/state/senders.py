@@ -22,7 +22,7 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import BadInputError, ConflictError, UnavailableError
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.records import Observation, decode, encode
-from skyfacet.store import Ref, Store, checksum, read, write
+from skyfacet.store import Ref, Store, checksum, damage_to, mend, read, write
 
 RECORD_BYTES = 600
 """The most bytes that one sender's declaration takes in the catalog."""
@@ -188,7 +188,7 @@ class Senders:
         description: FileSetDescription,
         version: str = "",
     ) -> SenderFiles | None:
-        """Append a sender's declaration, or find the one that it made before.
+        """Append a sender's declaration, or find the one that it made before, and mend that.
 
         Args:
             observation: as it was last read.
@@ -204,6 +204,10 @@ class Senders:
         name, fingerprint = observation.name, checksum(fingerprint.encode())
         if not 0 <= sender < observation.senders:
             raise BadInputError(f"{name} was opened for {observation.senders} senders: check that.")
+        data = encode(description)
+        own = Ref(f"{folder(observation.id)}senders/{checksum(data)}", len(data), checksum(data))
+        if own in self.descriptions(observation):
+            mend(self._store, own, data)
         before = self.deliveries(observation)
         if found := before.of(sender):
             if found.fingerprint != fingerprint:
@@ -211,11 +215,16 @@ class Senders:
                     f"Sender {sender} of {name} began with other data, such as "
                     f"{found.files[0].name}: give it those again, or `skyfacet abandon {name}`."
                 )
+            if (
+                observation.contents
+                and before.whole
+                and damage_to(self._store, observation.contents)
+            ):
+                mend(self._store, observation.contents, encode(before.whole.contents))
             return found
         after = before.extended(sender, fingerprint, description, version)
         _require_within_limits(after)
-        data = encode(description)
-        ref = write(self._store, f"{folder(observation.id)}senders/{checksum(data)}", data)
+        ref = write(self._store, own.key, data)
         key = _key(observation.id, len(before.each))
         record = encode(_Declaration(sender, fingerprint, ref, version))
         committed = self._catalog.commit(expect | {key: ABSENT}, {key: record})

@@ -245,10 +245,14 @@ def _generated_chunk(context: Context, observation: Observation, index: int) -> 
 
 @router.get("/{name}/chunks/{index}/checksum")
 def get_chunk_checksum(
-    context: Shared, name: str, index: Index, id: ObservationId = None
+    context: Shared,
+    name: str,
+    index: Index,
+    id: ObservationId = None,
+    stored: Annotated[bool, Query(description="Read it, and answer 404 if it is damaged.")] = False,
 ) -> Checksum:
     """Get an accepted chunk's checksum, by which a resumed ingest notices a changed source."""
-    return context.observations.chunk_checksum(name, index, id)
+    return context.observations.chunk_checksum(name, index, id, stored)
 
 
 @router.get("/{name}/chunks")
