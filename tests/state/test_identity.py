@@ -1,16 +1,20 @@
 """A process that is given the wrong store can neither lose data there nor call any lost."""
 
+import shutil
+
 import pytest
 
 from skyfacet.errors import MissingObjectError, UnavailableError
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import (
+    OldStoreError,
     WrongStoreError,
     establish_store,
     identity_key,
     open_cluster_store,
 )
 from skyfacet.store import read, write
+from skyfacet.store.directory import DirectoryStore
 
 
 @pytest.fixture
@@ -71,3 +75,94 @@ def test_of_two_stores_that_are_created_at_once_only_one_counts(tmp_path, catalo
     with pytest.raises(WrongStoreError):
         open_cluster_store(str(tmp_path / "second"), catalog).check()
     open_cluster_store(str(tmp_path / "first"), catalog).check()
+
+
+@pytest.mark.parametrize("listed", [True, False])
+def test_a_new_catalog_does_not_adopt_anothers_store(tmp_path, catalog, monkeypatch, listed):
+    url, other = str(tmp_path / "store"), open_catalog(f"sqlite://{tmp_path}/other")
+    open_cluster_store(url, catalog).put("a/b", b"data")
+    if listed:  # as an earlier version left it
+        (tmp_path / "store/identity/founder").unlink()
+    else:
+        monkeypatch.setattr(DirectoryStore, "keys", lambda *_: iter(()))
+    before = set(tmp_path.glob("store/*/*"))
+    with pytest.raises(WrongStoreError, match="another catalog"):
+        open_cluster_store(url, other).delete("a/b")
+    assert set(tmp_path.glob("store/*/*")) == before and other.get("store") is None
+
+
+def test_a_start_that_was_cut_short_does_not_shut_its_own_catalog_out(
+    tmp_path, catalog, monkeypatch
+):
+    commit = catalog.commit
+
+    def fail_at_the_end(expect, put):
+        if "store" in put:
+            raise UnavailableError("The catalog is away.")
+        return commit(expect, put)
+
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError):
+        patch.setattr(catalog, "commit", fail_at_the_end)
+        establish_store(str(tmp_path / "store"), catalog)
+    open_cluster_store(str(tmp_path / "store"), catalog).check()
+
+
+@pytest.mark.parametrize("marks_before", [0, 1, 3])
+def test_an_old_copy_accepts_and_deletes_nothing_until_it_is_trusted(
+    tmp_path, catalog, marks_before
+):
+    store = open_cluster_store(str(tmp_path / "store"), catalog)
+    store.put("a/b", b"data")
+    for _ in range(marks_before):
+        store.mark()
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    store.mark()
+    copy, before = (
+        open_cluster_store(str(tmp_path / "copy"), catalog),
+        set(tmp_path.glob("copy/*/*")),
+    )
+    for call in (
+        copy.mark,
+        lambda: copy.put("a/c"),
+        lambda: copy.delete("a/b"),
+        lambda: copy.get("a/d"),
+    ):
+        with pytest.raises(OldStoreError):
+            call()
+    assert set(tmp_path.glob("copy/*/*")) == before
+    copy.mark(trust=True)
+    copy.put("a/c", b"data")
+    with pytest.raises(OldStoreError):  # although it was found current a moment ago
+        store.put("a/d", b"astray")
+
+
+def test_of_two_copies_that_are_marked_at_once_only_one_counts(tmp_path, catalog, monkeypatch):
+    def overtaken(*_):
+        monkeypatch.undo()
+        store.mark()
+        raise UnavailableError("The answer was lost, so the copy keeps its own mark.")
+
+    store = open_cluster_store(str(tmp_path / "store"), catalog)
+    store.mark()
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    copy = open_cluster_store(str(tmp_path / "copy"), catalog)
+    monkeypatch.setattr(catalog, "commit", overtaken)
+    with pytest.raises(UnavailableError):
+        copy.mark()
+    store.check()
+    with pytest.raises(OldStoreError):
+        copy.check()
+
+
+@pytest.mark.parametrize("marks_since", [1, 2, 5])
+def test_a_restored_catalog_still_knows_its_store(catalog, store_url, marks_since):
+    store = open_cluster_store(store_url, catalog)
+    store.mark()
+    backup = catalog.get("store/mark").value
+    for _ in range(marks_since):
+        store.mark()
+    assert len(list(store.keys("identity/"))) == 4
+    catalog.commit({}, {"store/mark": backup})
+    store.check()
+    store.mark()
+    store.check()

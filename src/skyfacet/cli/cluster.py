@@ -102,6 +102,9 @@ def scrub(
     catalog: Annotated[str, typer.Option(help=_CATALOG_HELP)],
     store: Annotated[str, typer.Option(help=_STORE_HELP)],
     read_all: Annotated[bool, typer.Option(help="Also check every byte's checksum.")] = False,
+    trust_store: Annotated[
+        bool, typer.Option(help="First take this old copy for the store, which has been lost.")
+    ] = False,
 ) -> None:
     """Check that the store has every object that the catalog names. Give it a node's URLs."""
     from skyfacet.state.backends import open_catalog
@@ -111,7 +114,10 @@ def scrub(
     opened = open_catalog(catalog)
     if opened.get("store") is None:  # opening the store would bind it to this catalog
         raise BadInputError("No node has used that catalog: give the URLs that the nodes have.")
-    found = scrub(opened, open_cluster_store(store, opened), read_all, print)
+    objects = open_cluster_store(store, opened)
+    if trust_store:
+        objects.mark(trust=True)
+    found = scrub(opened, objects, read_all, print)
     checked = f"{found.checked:,} observations, models and runs"
     if found.damaged:
         raise DamagedError(f"{found.damaged:,} of {checked} are damaged: see above.")

@@ -33,7 +33,7 @@ from skyfacet.node.election import (
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
 from skyfacet.state.drains import DRAINS, all_drains
-from skyfacet.state.identity import IdentifiedStore, WrongStoreError
+from skyfacet.state.identity import MARK_SECONDS, IdentifiedStore, OldStoreError, WrongStoreError
 from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
 from skyfacet.state.records import (
     Drain,
@@ -99,6 +99,8 @@ class Membership:
     def __init__(self, settings: NodeSettings, catalog: Catalog, store: IdentifiedStore) -> None:
         self.term: LeaderTerm | None = None
         self.condition = NodeProcessStatus()
+        self.store_went_back = False
+        """Whether an old copy has taken the store's place, which workers cannot see."""
         self._settings = settings
         self._catalog = catalog
         self._store = store
@@ -120,6 +122,7 @@ class Membership:
             self._repeat(self._report, 0.1, lambda: withdraw(self._catalog, self._settings.name)),
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
+        self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -271,13 +274,23 @@ class Membership:
         )
 
     def _check_store(self) -> None:
+        if not self._store_recognised.is_set():  # other nodes may be starting on a copy of it
+            with suppress(UnavailableError):  # a full store must still be served
+                self._store.mark()
         try:
             self._store.check()
-        except WrongStoreError:
+        except WrongStoreError as error:
+            if isinstance(error, OldStoreError) and self._store_recognised.is_set():
+                self.store_went_back = True
             self._store_answered = -math.inf
             raise
         self._store_answered = time.monotonic()
         self._store_recognised.set()
+
+    def _mark_store_if_leading(self) -> None:
+        if (term := self.term) and term.leading:
+            with suppress(UnavailableError):
+                self._store.mark()
 
     def _reaches_store(self) -> bool:
         return time.monotonic() - self._store_answered < _STORE_PATIENCE

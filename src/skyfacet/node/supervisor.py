@@ -317,10 +317,10 @@ def run_node(settings: NodeSettings) -> None:
 def _supervise(
     supervisor: Supervisor, membership: Membership, folders: engine.RayFolders, stopping: Event
 ) -> None:
-    """Tend the node's processes until asked to stop, or until its scratch folder is lost."""
+    """Tend the node's processes until asked to stop, or until its scratch or its store is lost."""
     changed = trimmed = time.monotonic()
     fence = None
-    while not stopping.is_set() and folders.are_intact():
+    while not stopping.is_set() and folders.are_intact() and not membership.store_went_back:
         try:
             membership.condition = supervisor.tend(membership.term)
         except OSError as error:  # out of memory, processes or disk, perhaps not for long

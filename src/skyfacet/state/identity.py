@@ -1,27 +1,47 @@
-"""The store's identity, which ties one store to one catalog.
+"""The store's identity, which ties one store to one catalog, and its mark, which dates it.
 
 The catalog holds a random identity under `store`, and the store holds an object `identity/ID`.
 A store without that object is treated as unavailable. A process that was given the wrong store
 therefore neither calls an object lost nor acknowledges a write that nobody else can read.
+
+A copy of the store has that object too. So each node as it starts, and the leader every few
+seconds, writes a mark `identity/ID.NUMBER.TOKEN` and names it in the catalog. A store is current if
+it has the mark that is named. Only the last two marks are kept, so a catalog that was restored from
+a backup names one that has gone. A store is therefore also current if it has a mark at least two
+numbers on, which it can only have gained after a later mark of its own had been named.
 """
 
+import re
+import secrets
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import cache, partial
 
-from skyfacet.catalog import ABSENT, Catalog
+from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Bytes, Health, Store, exists, is_in_memory, write
+from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
 
 RECHECK_SECONDS = 30.0
 """How long a check of the store's identity is trusted. A missing object always causes a new
 check."""
 
+MARK_SECONDS = 5.0
+"""The time between the leader's marks. A copy that is older than this is known for one."""
+
+_MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
+_CLAIM_KEY = "identity/founder"
+_MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
+
 
 class WrongStoreError(UnavailableError):
     """The store answers, but does not belong to this cluster's catalog."""
+
+
+class OldStoreError(WrongStoreError):
+    """The store is a copy of the cluster's, and lacks what has been written since."""
 
 
 def identity_key(identity: str) -> str:
@@ -33,12 +53,43 @@ def establish_store(url: str, catalog: Catalog) -> str:
 
     A store is created only once. From then on an empty folder is a file system that is not
     mounted, and what was accepted there would vanish under the next mount.
+
+    Raises:
+        WrongStoreError: if the catalog has no store yet, and this one belongs to another catalog.
     """
     while (entry := catalog.get("store")) is None or not entry.value:
-        identity = uuid.uuid4().hex
-        write(open_store(url, create=entry is None), identity_key(identity), identity.encode())
+        store = open_store(url, create=entry is None)
+        if (founder := catalog.get(_FOUNDER)) is None:
+            catalog.commit({_FOUNDER: ABSENT}, {_FOUNDER: uuid.uuid4().hex.encode()})
+            continue
+        identity = _claim(store, founder.value.decode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
     return entry.value.decode()
+
+
+def _claim(store: Store, founder: str) -> str:
+    """Write a new identity to a store that no other catalog has claimed, and return it.
+
+    Each of one catalog's attempts begins with `founder`, so they do not shut each other out.
+    """
+
+    def is_anothers() -> bool:
+        with suppress(NotFoundError):  # a listing may omit objects
+            if store.get(_CLAIM_KEY) != founder.encode():
+                return True
+        keys = set(store.keys("identity/")) - {_CLAIM_KEY}
+        return not all(key.startswith(identity_key(founder)) for key in keys)
+
+    identity = f"{founder}-{secrets.token_hex(8)}"
+    if not is_anothers():
+        write(store, identity_key(identity), identity.encode())
+        if not is_anothers():  # of two catalogs that come at once, at least one sees the other
+            write(store, _CLAIM_KEY, founder.encode())
+            return identity
+        store.delete(identity_key(identity))
+    raise WrongStoreError(
+        "This store belongs to another catalog: give that catalog, or a --store that is empty.", 5.0
+    )
 
 
 def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":
@@ -47,13 +98,21 @@ def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -
     Neither the store nor the catalog is contacted until the first call.
     """
     identity = cache(partial(establish_store, url, catalog))
-    return IdentifiedStore(open_store(url, create=False, local_writes=local_writes), identity)
+    store = open_store(url, create=False, local_writes=local_writes)
+    return IdentifiedStore(store, identity, catalog)
 
 
 class IdentifiedStore:
-    """A store that raises `WrongStoreError` unless it has the identity that `identity` returns."""
+    """A store that raises `WrongStoreError` unless it has the identity that `identity` returns.
 
-    def __init__(self, store: Store, identity: Callable[[], str]) -> None:
+    Given a catalog, it must also have the latest mark. Workers have none, and rely on their node.
+    """
+
+    def __init__(
+        self, store: Store, identity: Callable[[], str], catalog: Catalog | None = None
+    ) -> None:
+        self._catalog = catalog
+        self._marks: list[str] | None = None  # as the catalog last gave them, the latest first
         self._store = store
         self._identity = identity
         self._trusted_until = 0.0
@@ -64,6 +123,61 @@ class IdentifiedStore:
 
     def check(self) -> None:
         """Raise, unless the store answers now and is the right one."""
+        self._require_identity()
+        self._require_current()
+        self._trusted_until = time.monotonic() + RECHECK_SECONDS
+
+    def mark(self, trust: bool = False) -> None:
+        """Write a new mark and name it, so that every earlier copy of the store is out of date.
+
+        Nothing happens if another node's mark comes first.
+
+        Args:
+            trust: Whether to take this store for the cluster's, even if it is an old copy.
+        """
+        assert self._catalog
+        self._require_identity()
+        marks = _marks_in(entry := self._catalog.get(_MARK))
+        number = _number_of(marks[0]) if marks else 0
+        if not (marks and exists(self._store, marks[0])):
+            highest = self._highest_mark()
+            if marks and highest < number + 2 and not trust:
+                return self._require_current()
+            number = max(number, highest)
+        key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}"
+        write(self._store, key)
+        expect, kept = {_MARK: entry.version if entry else ABSENT}, " ".join([key, *marks[:1]])
+        is_named = self._catalog.commit(expect, {_MARK: kept.encode()}) is not None
+        return delete_many(self._store, marks[1:] if is_named else [key])
+
+    def _require_current(self) -> None:
+        """Raise `OldStoreError` unless the store has the latest mark, or has gone beyond it."""
+        while (marks := self._read_marks()) and not exists(self._store, marks[0]):
+            if self._highest_mark() >= _number_of(marks[0]) + 2:
+                return
+            if marks == self._read_marks():
+                self._trusted_until = 0.0
+                raise OldStoreError(
+                    f"This store is an old copy of the cluster's, because it lacks {marks[0]}: "
+                    "mount the right one, or if that is lost, run `skyfacet scrub --trust-store`.",
+                    5.0,
+                )
+
+    def _read_marks(self) -> list[str]:
+        """Read the named marks, or give the last that were read if the catalog is away."""
+        try:
+            self._marks = _marks_in(self._catalog.get(_MARK)) if self._catalog else []
+        except UnavailableError:
+            if self._marks is None:
+                raise
+        return self._marks
+
+    def _highest_mark(self) -> int:
+        own = f"{identity_key(self._identity())}."
+        keys = (key for key in self._store.keys("identity/") if key.startswith(own))
+        return max(map(_number_of, keys), default=0)
+
+    def _require_identity(self) -> None:
         key = identity_key(self._identity())
         if not exists(self._store, key):
             self._trusted_until = 0.0
@@ -72,10 +186,10 @@ class IdentifiedStore:
                 "node the same --store, or restore that object.",
                 5.0,
             )
-        self._trusted_until = time.monotonic() + RECHECK_SECONDS
 
     def put(self, key: str, *parts: Bytes) -> None:
         self._checked().put(key, *parts)
+        self._require_current()  # a file system may have been unmounted since the last check
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         try:
@@ -100,3 +214,13 @@ class IdentifiedStore:
         if time.monotonic() >= self._trusted_until:
             self.check()
         return self._store
+
+
+def _marks_in(entry: Entry | None) -> list[str]:
+    return (
+        [key for key in entry.value.decode("latin-1").split() if _number_of(key)] if entry else []
+    )
+
+
+def _number_of(mark: str) -> int:
+    return int(match[1]) if (match := _MARK_KEY.fullmatch(mark)) else 0

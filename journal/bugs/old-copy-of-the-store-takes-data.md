@@ -1,0 +1,13 @@
+# A node with an old copy of the store acknowledged data that the cluster never had
+
+Scripts: `audit/old-copy-of-the-store-takes-data`. State: fixed.
+
+**How it showed.** A node restarted on a copy of the store, and acknowledged six chunks that no other node could read.
+
+**Cause.** A store was known by an object that was written once, which every copy has.
+
+**Fix.** Each node as it starts, and the leader every 5 s, writes a numbered mark to the store and names it in the catalog. A store that lacks it accepts and deletes nothing. The API and the coordinator look again after every put. Workers have no catalog, so their node stops them when its own check fails, which takes up to 5 s if a file system is swapped beneath them. A copy that is less than 5 s old can still take the store's place, and the store is then the one that is refused.
+
+**Test.** `tests/state/test_identity.py::test_an_old_copy_accepts_and_deletes_nothing_until_it_is_trusted`, the two after it, and `tests/simulation/test_store_faults.py::test_a_store_that_goes_back_accepts_no_chunk`
+
+**Cost.** One read of the catalog and one of the store for each put by the API or the coordinator. Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.
