@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from skyfacet.api.schemas import NewObservation
-from skyfacet.client import Client, new_id
+from skyfacet.client import Client, connection, new_id
 from skyfacet.client.client import RunEndedError
 from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
-from tests.support.service import SIMULATION, SMALL, TOKEN, running_service
+from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 
 class Wire(httpx.HTTPTransport):
@@ -183,3 +183,18 @@ def test_a_client_that_is_given_https_speaks_nothing_else(url):
     assert schemes == {"https"}
     with pytest.raises(BadInputError, match="every node or for none"):
         Client(f"{url},http://c:1", TOKEN)
+
+
+def test_a_user_is_told_once_why_an_upload_keeps_being_refused(service, monkeypatch, caplog):
+    def put_once_there_is_room(key, *parts):
+        if refusals and refusals.pop():
+            raise UnavailableError("The store is full.", 0.0)
+        put(key, *parts)
+
+    put, refusals = service.store.put, [True, True]
+    observation = service.client.open("obs", NEW)
+    monkeypatch.setattr(service.store, "put", put_once_there_is_room)
+    monkeypatch.setattr(connection, "QUIET_SECONDS", 0.0)
+    service.client.put_chunk(observation, 0, SIMULATION.chunk(0))
+    said = [each.getMessage() for each in caplog.records if each.name == connection.__name__]
+    assert said == ["Still trying. The store is full."]

@@ -1,7 +1,9 @@
 """Regrouping's units, one after another in this process."""
 
 import hashlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from itertools import pairwise
 
@@ -10,7 +12,12 @@ import pytest
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.regrouping import DIGEST_MODULUS, sample_digest
-from skyfacet.errors import ConflictError, DamagedError, NotFoundError
+from skyfacet.errors import (
+    ConflictError,
+    DamagedError,
+    NotFoundError,
+    UnavailableError,
+)
 from skyfacet.planning import regrouping as planning
 from skyfacet.planning.regrouping import RegroupPlan, plan_regrouping
 from skyfacet.simulate import Simulation
@@ -237,3 +244,30 @@ def test_a_copy_stays_counted_for_as_long_as_its_run_may_write(tmp_path):
             client.abandon("copy")
         client.cancel(run)
         client.abandon("copy")
+
+
+@pytest.mark.parametrize("page_rows", [2, 5])
+def test_sealing_goes_on_where_an_outage_stopped_it(tmp_path, monkeypatch, page_rows):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", page_rows)
+    chunks = list(pushed_chunks(SIMULATION, "whole rows", 60_000))
+    bench = Bench(tmp_path, chunks, shuffle=False)
+    indices = [bench.units.sort_load(load).index for load in range(bench.plan.load_count)]
+    count, put = len(table_pages(bench.store, indices)), bench.store.put
+
+    def put_until_outage(key, *parts):
+        if next(puts) == 2:
+            raise UnavailableError("The store is away.")
+        put(key, *parts)
+
+    assert count > 4 and len(indices) > 1
+    monkeypatch.setattr(bench.store, "put", put_until_outage)
+    for _ in range(count):
+        with suppress(ConflictError):  # its owner must not be able to seal a part of it
+            bench.observations.seal("copy", max(len(bench.observations.received("copy")), 1))
+        puts = itertools.count()
+        with suppress(UnavailableError):
+            bench.observations.seal_with("copy", bench.copy.id, table_pages(bench.store, indices))
+    copy = bench.observations.get("copy")
+    assert copy.state == "sealed"
+    found = list(map(whole_source(bench.store, copy).chunk, range(copy.accepted.chunks)))
+    assert np.array_equal(every_sample(found), every_sample(chunks))

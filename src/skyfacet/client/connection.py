@@ -6,6 +6,7 @@ void. So a try that got no answer cannot take effect afterwards.
 """
 
 import itertools
+import logging
 import os
 import random
 import re
@@ -39,10 +40,15 @@ from skyfacet.hedging import HedgedRequest
 from skyfacet.machine import loopback_sockets
 from skyfacet.store import Bytes, checksum
 
+log = logging.getLogger(__name__)
+
 CONNECT_SECONDS = 2.0
 SHUN_SECONDS = 30.0
 MIN_HEDGE_SECONDS, HEDGE_FACTOR = 1.5, 4
 """A transfer is repeated at another node after this long, and this many times the usual time."""
+
+QUIET_SECONDS, REMINDER_SECONDS = 10.0, 300.0
+"""The user is told why a request is refused once that has lasted so long, and then so often."""
 
 _PIECE = 2**20
 _TRIES_AT_A_FAULT = 8
@@ -100,6 +106,7 @@ class Connection:
         self._lock = threading.Lock()
         self._address: Address | None = None
         self._learnt: list[str] = []
+        self._quiet_until = 0.0
         self.preferred: Collection[str] = ()
         """URLs that take all transfers for as long as any of them is neither busy nor silent."""
         self._failed: dict[str, float] = {}  # URL -> when it last did
@@ -225,11 +232,20 @@ class Connection:
                 retry=_worth_retrying,
                 wait=self._retry_delay,
                 stop=tenacity.stop_after_delay(self.patience * manner.patience),
+                before_sleep=self._say_why_waiting,
                 reraise=True,
             )(attempt)
         finally:
             if in_doubt:
                 self._unanswered.add((bare_path, object()))
+
+    def _say_why_waiting(self, state: tenacity.RetryCallState) -> None:
+        """Pass on the service's reason for a long refusal, since an upload is tried for an hour."""
+        error, now = state.outcome.exception() if state.outcome else None, time.monotonic()
+        is_long = (state.seconds_since_start or 0) >= QUIET_SECONDS
+        if is_long and not isinstance(error, NoAnswerError) and now >= self._quiet_until:
+            self._quiet_until = now + REMINDER_SECONDS
+            log.warning("Still trying. %s", error)
 
     def _hedged(
         self, send: Callable[[_Route], httpx.Response], recent: deque[float]

@@ -324,6 +324,10 @@ class InvertSchedule(Schedule):
         self._note_durable(incarnation.facet, ledger)
         return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
 
+    @property
+    def saves_under_way(self) -> int:
+        return len(self._saving)
+
     def on_checkpoint_save_ended(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that the saving of a facet's checkpoint has ended, whether or not it was
         committed.

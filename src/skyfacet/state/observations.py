@@ -14,7 +14,7 @@ import re
 import threading
 import uuid
 from bisect import bisect_left
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -390,6 +390,8 @@ class Observations:
     ) -> Observation:
         """End the ingest, which must have delivered exactly the chunks 0 to `chunk_count` - 1."""
         observation, version = self.versioned(name, observation_id, by)
+        if observation.made_by and observation.state == "open":
+            raise ConflictError(f"{name} is a copy that the service makes: wait for its run.")
         while observation.state == "open":
             # If another sealer, an abandonment or one chunk too many comes first, look again.
             with suppress(_NoLongerOpenError):
@@ -403,27 +405,44 @@ class Observations:
         self._clear_rows(observation.id)
         return observation
 
-    def seal_with(self, name: str, observation_id: str, pages: Iterable[NDArray[np.void]]) -> None:
+    def seal_with(
+        self, name: str, observation_id: str, pages: Sequence[Callable[[], NDArray[np.void]]]
+    ) -> None:
         """Seal a copy that `reserve_copy` has opened. Repeating it is harmless.
 
+        As in an ingest, the catalog names each full page once it is stored. So a call that is cut
+        short is continued by the next, in any process.
+
         Args:
-            pages: the whole chunk table, of type `ROW`. Every chunk in it must be durable.
+            pages: each gives a page of the chunk table, of type `ROW`. Every chunk must be durable.
         """
         observation, version = self.versioned(name, observation_id)
-        refs, accepted, size = list[Ref](), Tally(), 0
-        for rows in pages:
-            refs.append(write_page(self._store, observation.id, len(refs), rows))
-            accepted, size = accepted + tally_of(rows["summary"]), size + _size_of(rows)
-        table = chunk_table.write_table(self._store, observation.id, refs)
         if observation.state == "open":
-            observation = replace(observation, created=cluster_time(self._catalog))
-            sealed = replace(
-                observation, state="sealed", table=table, accepted=accepted, chunk_bytes=size
-            )
-            expect = {_key(name): version, _deleted_key(observation.id): ABSENT}
-            self._catalog.commit(expect, {_key(name): encode(sealed)})
-        if self.versioned(name, observation_id)[0].table != table:
+            id, stored = observation.id, list[StoredPage]()
+            expect = {_key(name): version, _deleted_key(id): ABSENT}
+            named = self._catalog.scan(_stored_prefix(id))
+            for number, read_rows in enumerate(pages):
+                if entry := named.get(key := _stored_key(id, number)):
+                    stored.append(decode(StoredPage, entry.value))
+                    continue
+                ref = write_page(self._store, id, number, rows := read_rows())
+                stored.append(StoredPage(ref, tally_of(rows["summary"]), _size_of(rows)))
+                put = {key: encode(stored[-1]), _mark_key(id, number * chunk_table.PAGE_ROWS): b""}
+                if number < len(pages) - 1 and self._catalog.commit(expect, put) is None:
+                    break  # it has been sealed or abandoned
+            else:
+                sealed = replace(
+                    observation,
+                    state="sealed",
+                    table=chunk_table.write_table(self._store, id, [each.ref for each in stored]),
+                    accepted=sum((each.tally for each in stored), Tally()),
+                    chunk_bytes=sum(each.chunk_bytes for each in stored),
+                    created=cluster_time(self._catalog),
+                )
+                self._catalog.commit(expect, {_key(name): encode(sealed)})
+        if self.versioned(name, observation_id)[0].state != "sealed":
             raise ConflictError(f"{name} was abandoned while it was being made: begin again.")
+        self._clear_rows(observation_id)
 
     def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name.

@@ -6,12 +6,14 @@ are exactly the samples accepted. Every key holds a digest of its object's bytes
 repeated, or done by two gridders at once. See `planning.regrouping` for the terms.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
+from itertools import accumulate
 from typing import TypeVar
 
 import numpy as np
@@ -231,16 +233,23 @@ def require_same_samples(accepted: Tally, read: SampleChecksum, written: SampleC
         )
 
 
-def table_pages(store: Store, indices: Iterable[Ref]) -> Iterator[NDArray[np.void]]:
-    """Join the rows that the sorting units wrote, in order, into pages of a chunk table."""
-    waiting, size = np.empty(0, ROW), chunk_table.PAGE_ROWS
-    for index in indices:
-        waiting = np.concatenate([waiting, np.frombuffer(read(store, index), ROW)])
-        while len(waiting) >= size:
-            yield waiting[:size]
-            waiting = waiting[size:]
-    if len(waiting):
-        yield waiting
+def table_pages(store: Store, indices: Sequence[Ref]) -> list[Callable[[], NDArray[np.void]]]:
+    """Join the rows that the sorting units wrote, in order, into pages of a chunk table.
+
+    Returns:
+        For each page, a function that reads its rows, and no units' but those.
+    """
+    starts = list(accumulate((index.size // ROW.itemsize for index in indices), initial=0))
+    rows_of = lru_cache(1)(lambda index: np.frombuffer(read(store, index), ROW))
+
+    def page(first: int) -> NDArray[np.void]:
+        stop = first + chunk_table.PAGE_ROWS
+        units = range(bisect_right(starts, first) - 1, min(bisect_left(starts, stop), len(indices)))
+        return np.concatenate(
+            [rows_of(indices[i])[max(first - starts[i], 0) : stop - starts[i]] for i in units]
+        )
+
+    return [partial(page, first) for first in range(0, starts[-1], chunk_table.PAGE_ROWS)]
 
 
 class _BackgroundWrites:

@@ -17,7 +17,7 @@ from skyfacet.coordinator.passes.base import (
     retry_until_available,
 )
 from skyfacet.errors import DamagedError, UnavailableError
-from skyfacet.operations.base import Job, PassResults, Reduce
+from skyfacet.operations.base import Dataset, Job, PassResults, Reduce
 from skyfacet.planning import Plan
 from skyfacet.planning.units import UNHURRIED_GRIDDERS
 from skyfacet.scheduler.invert import (
@@ -30,8 +30,9 @@ from skyfacet.scheduler.invert import (
 from skyfacet.scheduler.locality import ChunkHolders
 from skyfacet.scheduler.messages import DeliveryReport, FacetIncarnation, UnitOffer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
-from skyfacet.scheduler.schedule import UnitAttempt
+from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.commits import FencedRun
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
@@ -42,6 +43,14 @@ PERIOD_PER_HOST = 0.04
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
 Among very many gridders, every host counts.
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
+
+ROOM_FOR_RESULT = 1.5
+"""Checkpoints leave this many times the step's result free, since its size is an estimate."""
+
+_NO_ROOM = (
+    "The store is nearly full, so checkpoints were skipped to leave room for the result: "
+    "free some space, or a fault will cost more work."
+)
 
 
 class ReducePass(Pass[InvertSchedule, Reduce]):
@@ -195,6 +204,12 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         """Save a facet's checkpoint: write its copies, commit them, and then delete those they
         replace.
         """
+        if not await self._has_room_for_checkpoint():
+            async with self._committing:
+                if _NO_ROOM not in self._fenced.run.warnings:
+                    await retry_until_available(self._fenced.warn, _NO_ROOM)
+            await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
+            return
         copies, ledger = await self._call_facet_worker(
             incarnation, FacetWorker.save, self.job.id, incarnation
         )
@@ -208,6 +223,24 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 )
                 self.schedule.counts["checkpoints"] += 1
         await self._discard(garbage)
+
+    async def _has_room_for_checkpoint(self) -> bool:
+        """Tell whether the checkpoints under way would leave room for the step's result.
+
+        Only the step's end frees them, so it could never end if they took that room.
+        """
+        free = None
+        with suppress(UnavailableError):
+            free = (await asyncio.to_thread(self._store.health)).free_bytes
+        run, layout = self._fenced.run, self.job.layout
+        pixels = layout.facet_count * layout.facet_size**2
+        result = self.operation.result_bytes(
+            Dataset(self.job.observation, run.step.plan, 0, pixels)
+        )
+        known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
+        size = max(known, default=2 * result // layout.facet_count)  # sums are in double precision
+        wanted = COPIES * size * self.schedule.saves_under_way + ROOM_FOR_RESULT * result
+        return free is None or free >= wanted
 
     async def _finish_facet(self, incarnation: FacetIncarnation) -> None:
         tile, tally = await self._call_facet_worker(

@@ -1,0 +1,13 @@
+# A run filled the store with its own checkpoints, and then waited for room for ever
+
+Scripts: `second-look/checkpoints-fill-the-store`. State: fixed.
+
+**How it showed.** With room for 4.4 times its result, an invert stood at 16%. It completed if no checkpoint fell due.
+
+**Cause.** A checkpoint was repeated until it fitted, and nothing kept room for the result, whose commit alone frees the checkpoints.
+
+**Fix.** The coordinator asks the store for its free space before each checkpoint, and skips it with a warning unless 1.5 times the step's result would still fit. S3 does not report its space, so nothing changes there. Each run keeps room only for itself, and a pause still waits for room to save.
+
+**Test.** `tests/simulation/test_store_faults.py::test_checkpoints_leave_room_for_the_result`
+
+**Cost.** One question to the store for each checkpoint. In a nearly full store a fault costs more work.

@@ -1,0 +1,119 @@
+"""Single faults of the store, each on a simulated cluster that has no others."""
+
+import os
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from skyfacet.api.schemas import NewInvert, RunOptions
+from skyfacet.errors import UnavailableError
+from skyfacet.runtime.simulated.world import Machine, World
+from skyfacet.service import admission
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.records import Run
+from skyfacet.state.users import CLUSTER
+from skyfacet.store import Health
+from tests.faults.data import POINTING
+from tests.simulation.cluster import Cluster
+from tests.simulation.data import SHAPE, Observation
+from tests.simulation.judge import Judge
+from tests.simulation.users import User
+
+
+class Scene(User):
+    """A user who has ingested `obs`. Its other methods are scenarios, in virtual time."""
+
+    def play(self, scenario: str) -> None:
+        self._observation, self._chunks = "obs", Observation(1).chunks
+        self._ingest()
+        self._objects = self._cluster.store.contents.objects
+        time.sleep(15)
+        getattr(self, scenario)()
+
+    def _invert(self) -> None:
+        options = RunOptions(facets=4, subgrids=SHAPE.subgrids, checkpoint_seconds=5)
+        new = NewInvert(owner="ann", observation="obs", image=SHAPE.image, options=options)
+        self._ask(lambda api: admission.submit(api, "run", new, CLUSTER))
+
+    def _await(self, condition: Callable[[Run], object], seconds: int) -> Run:
+        for _ in range(seconds):
+            if condition(run := self._judge.runs.get("run")):
+                return run
+            time.sleep(1)
+        raise AssertionError(f"The run is {run.state} at {run.progress}: {run.warnings}")
+
+    def _send(self, name: str, index: int) -> None:
+        body = b"".join(encode_chunk(self._chunks[index]))
+        self._cluster.request(lambda api: api.observations.accept(name, index, body))
+
+    def lose_a_chunk(self) -> None:
+        key = min(key for key in self._objects if "/chunks/" in key)
+        del self._objects[key]
+        self._invert()
+        self._await(lambda run: key in "".join(run.warnings), 200)
+        for index in range(len(self._chunks)):
+            self._send("obs", index)
+        self._await(lambda run: run.state == "complete", 200)
+
+    def leave_little_room(self) -> None:
+        def free() -> int:
+            return capacity - sum(map(len, self._objects.values()))
+
+        def put_if_room(key: str, *parts: bytes) -> None:
+            if sum(map(len, parts)) > free():
+                raise UnavailableError("The store is full.")
+            put(key, *parts)
+
+        store, result = self._cluster.store, 4 * SHAPE.pixels**2
+        capacity, put = sum(map(len, self._objects.values())) + 9 * result // 2, store.put
+        store.put, store.health = put_if_room, lambda: Health(free_bytes=free())
+        self._invert()
+        run = self._await(lambda run: run.state == "complete", 300)
+        assert "checkpoints were skipped" in "".join(run.warnings)
+
+    def go_back(self) -> None:
+        self._ask(lambda api: api.observations.open("later", "ann", POINTING, "later"))
+        copy = dict(self._objects)
+        time.sleep(12)
+        self._cluster.store.contents.objects = copy
+        for index in range(4):
+            with pytest.raises(UnavailableError, match="old copy"):
+                self._send("later", index)
+
+
+def _play(scenario: str) -> None:
+    world, ended = World("1"), []
+    cluster = Cluster(world, 3, 1, 3.0)
+    with cluster.running():
+        scene = Scene("ann", cluster, Judge(cluster, Counter()), Counter())
+        world.process(Machine("desk"), "user").spawn(lambda: ended.append(scene.play(scenario)))
+        while not ended:
+            world.run(1.0)
+
+
+def play(scenario: str) -> None:
+    """Play a scenario in a process of its own, since it leaves threads behind."""
+    script = (
+        f"import os, tests.simulation.test_store_faults as m; m._play({scenario!r}); os._exit(0)"
+    )
+    root, settings = Path(__file__).parents[2], os.environ | {"PYTHONHASHSEED": "0"}
+    command = [sys.executable, "-c", script]
+    outcome = subprocess.run(command, cwd=root, env=settings, capture_output=True, text=True)
+    assert outcome.returncode == 0, outcome.stderr
+
+
+def test_a_run_resumes_soon_after_its_lost_chunk_is_sent_again() -> None:
+    play("lose_a_chunk")
+
+
+def test_checkpoints_leave_room_for_the_result() -> None:
+    play("leave_little_room")
+
+
+def test_a_store_that_goes_back_accepts_no_chunk() -> None:
+    play("go_back")
