@@ -8,6 +8,8 @@ Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. Stat
 
 **Fix.** After an error of the medium it writes a small file, reads that from the disk, and tries the object again. If only the object fails, it raises `DamagedError` with the key. Ceph and S3 are unchanged: an object for which they always answer with an error still counts as an outage.
 
+The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong there. Its one object holds all eight chunks, and every read of that file fails. It sends only chunk 0 again, and then expects a clean scrub, although the other seven exist nowhere. A copy of the script that sends all eight passes.
+
 **Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`
 
 **Cost.** None.

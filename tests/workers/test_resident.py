@@ -109,3 +109,23 @@ def test_a_facet_is_freed_while_its_snapshot_is_still_to_be_saved(facet) -> None
     assert remains() is None
     copies, _ = snapshot.save()
     assert 0 in ResidentFacet(facet._facet, copies[0]).ledger
+
+
+def test_a_result_of_several_objects_that_does_not_fit_leaves_nothing(facet, store, monkeypatch):
+    def put_if_room(key, *parts) -> None:
+        if len(list(store.keys("runs/"))) == 3:
+            raise UnavailableError("The store is full.")
+        put(key, *parts)
+
+    def finish(_) -> None:
+        facet._facet.write_tile(np.ones((4, 4)))
+        facet._facet.write("gains", b"first")
+        facet._facet.write("gains", b"second")
+
+    facet.apply(0, *unit())
+    ([reported], _), put = facet.finish(), store.put
+    monkeypatch.setattr(store, "put", put_if_room)
+    monkeypatch.setattr(facet._accumulator, "finish", finish)
+    with pytest.raises(UnavailableError):
+        facet.finish()
+    assert list(store.keys("runs/")) == [reported.key]

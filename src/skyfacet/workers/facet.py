@@ -2,18 +2,19 @@
 
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
 from skyfacet.state.runs import folder
-from skyfacet.store import Bytes, Ref, Store, write_new
+from skyfacet.store import Bytes, Ref, Store, delete_many, write_new
 from skyfacet.transform.facets import Spread
 from skyfacet.workers.peers import MESSAGE_BYTES, FacetWorkerPeerMethods, PeerCall
 from skyfacet.workers.tile_cache import TileCache
@@ -33,6 +34,7 @@ class WorkerFacet:
     threads: Callable[..., Iterable[Any]] = map
     is_wanted: Callable[[], bool] = lambda: True
     tiles_read: int = 0
+    _written: list[Ref] = field(default_factory=list, init=False)
 
     def read(
         self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
@@ -55,6 +57,7 @@ class WorkerFacet:
         if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):  # NaN fails too
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
         ref = write_tile(self.store, f"{folder(job.run)}tiles", pixels, side, "float32")
+        self._written.append(ref)
         if job.caches_tiles and (cached_as := job.operation.CACHED_AS):
             tile = Tile(ref, padded(pixels, side, "float32"))
             self.cache.keep(job, self.index, cached_as, tile, plane)
@@ -62,7 +65,22 @@ class WorkerFacet:
 
     def write(self, name: str, *parts: Bytes) -> Ref:
         key = f"{folder(self.job.run)}{name}/{secrets.token_hex(12)}"
-        return write_new(self.store, [key], *parts)[0]
+        [ref] = write_new(self.store, [key], *parts)
+        self._written.append(ref)
+        return ref
+
+    def write_all_or_none(self, finish: Callable[[], T]) -> T:
+        """Call `finish`. If the store fails it, delete what it has written, as nobody has seen it.
+
+        In a full store, its first planes would hold the room that the next attempt needs.
+        """
+        self._written = []
+        try:
+            return finish()
+        except UnavailableError:
+            with suppress(UnavailableError):  # the sweep at the run's end will find them
+                delete_many(self.store, (ref.key for ref in self._written))
+            raise
 
     def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
         def if_wanted(item: T) -> U:

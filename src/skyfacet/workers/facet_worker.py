@@ -12,6 +12,7 @@ from collections.abc import Callable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from queue import Empty, Queue
 from typing import Any, ClassVar, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
@@ -301,7 +302,9 @@ class FacetWorker(WorkerActor[_State]):
         state = self._state(job)
         operation, (facet, held) = state.job.operation, _resident(state.surveyed, incarnation)
         assert isinstance(operation, PerFacet)
-        return self._begin(state, incarnation, lambda: operation.finish(facet, held, orders))
+        facet = replace(facet)  # so that no other call's objects are taken for this one's
+        finish = partial(operation.finish, facet, held, orders)
+        return self._begin(state, incarnation, lambda: facet.write_all_or_none(finish))
 
     @served_by_thread_pool("per_facet")
     def poll(self, job: str, incarnation: FacetIncarnation) -> FinishedResult | None:

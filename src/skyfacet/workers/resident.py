@@ -11,10 +11,11 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.operations.base import Facet, Reduce
+from skyfacet.operations.base import Reduce
 from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store
 from skyfacet.transform import Subgrid
+from skyfacet.workers.facet import WorkerFacet
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,7 +40,7 @@ class ResidentFacet:
     Whenever its lock is free the two agree exactly, unless an error has made the facet unusable.
     """
 
-    def __init__(self, facet: Facet, checkpoint: Ref | None) -> None:
+    def __init__(self, facet: WorkerFacet, checkpoint: Ref | None) -> None:
         assert isinstance(facet.job.operation, Reduce)
         self.ledger, sums = Ledger.empty(facet.job.unit_count), None
         if checkpoint:
@@ -69,7 +70,8 @@ class ResidentFacet:
     def finish(self) -> tuple[Any, Tally]:
         """Write the facet's part of the result. This may be repeated if the store fails."""
         with self._locked_for_change(harmless=SkyfacetError):
-            return self._accumulator.finish(self.ledger.tally), self.ledger.tally
+            tally = self.ledger.tally
+            return self._facet.write_all_or_none(lambda: self._accumulator.finish(tally)), tally
 
     @contextmanager
     def _locked_for_change(self, harmless: type[Exception] | tuple[()] = ()) -> Iterator[None]:
