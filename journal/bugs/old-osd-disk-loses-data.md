@@ -24,9 +24,7 @@ stops, and witnesses note the count. A disk is current if it is no copy, no witn
 - A condemned folder is renamed, and is deleted only when its successor has caught up.
 - A Ceph disk from before this fix has no record. It is taken as current unless a witness has heard a count from it.
 
-Counts are samples, so a snapshot that is later than the last count that was heard cannot be told from the disk itself. That leaves about two
-seconds before a crash, and for an OSD any time before its end in which the monitors had no quorum. Closing that gap would need a witness for
-every write, inside etcd and Ceph. The guides state it.
+One gap is left, and has [its own page](snapshot-after-the-last-count.md).
 
 **Test.** `tests/site/test_disks.py`, `tests/site/test_ceph_disks.py`,
 `tests/site/test_etcd_restarts.py::test_a_snapshot_of_a_stopped_site_cannot_help_a_lagging_member_to_forget`,

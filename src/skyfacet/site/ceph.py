@@ -255,6 +255,8 @@ class OsdLauncher:
                 "other OSDs have every placement group. If they never will, see `--trust-disk` in "
                 "docs/runbook.md."
             )
+            if self._is_known(self._read("fsid")):  # Ceph may not have noticed that it is gone
+                self._admin.monitor_command("osd down", ids=[str(self._number)])
             while not self._can_be_spared():
                 time.sleep(1)
             self._disk.set_aside()
@@ -309,7 +311,6 @@ class OsdLauncher:
         """Whether other OSDs have agreed on the contents of every placement group."""
         if not self._is_known(self._read("fsid")):
             return True
-        self._admin.monitor_command("osd down", ids=[str(self._number)])  # Ceph may not know yet
         with suppress(OSError):
             return all(
                 states & {"active", "peered"} and "stale" not in states and self._number not in osds

@@ -95,9 +95,10 @@ class Disk:
     def adopt(self, count: int) -> None:
         """Declare that what the folder holds now is current, and count on from `count`."""
         with self._lock:
-            write_private(self._anchor, b"")
-            self._record_path.touch(0o600)
-            sync(self._anchor)
+            if self.record.files != self._files():
+                write_private(self._anchor, b"")
+                self._record_path.touch(0o600)
+                sync(self._anchor)
             changes = {"files": self._files(), "count": count, "condemned": False}
             self._write(msgspec.structs.replace(self.record, **changes))
             for path in (self._record_path, self.folder, *self.folder.parents[:2]):
