@@ -196,11 +196,13 @@ def checkpointed(desk: Desk, facets: int) -> str:
 def checkpoints_are_misread(desk: Desk) -> None:
     id = checkpointed(desk, 4)
     desk._ask(lambda api: api.runs.amend(id, paused=True))
-    time.sleep(20)
-    assert not desk.status(id).ended
+    desk.wait(lambda: (live := desk.status(id).live) and not live.placement, 100)
+    asked: list[Any] = []
+    before(FacetWorker, "is_damaged", asked.append)
     desk.sickness.strike(desk.followers[0], "misreads")
     desk._ask(lambda api: api.runs.amend(id, paused=False))
     assert not desk.completed(id).warnings
+    assert any("/checkpoints/" in ref.key for ref in asked)
 
 
 def test_a_node_that_misreads_checkpoints_gets_none_discarded() -> None:
