@@ -8,7 +8,7 @@ from operator import mul
 from typing import Self
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.noise import NoiseSums
@@ -17,6 +17,10 @@ from skyfacet.errors import BadInputError
 
 LARGEST_CHUNK = 2**22
 """The most visibilities that one chunk may have."""
+
+LONGEST_BASELINE = 1e12
+"""The longest baseline accepted, in metres and wavelengths: beyond any telescope, short of
+overflow."""
 
 _ALL = slice(None)
 _FARTHEST = 1e30  # metres: off any grid, but finite as a float32
@@ -230,6 +234,14 @@ def tally_of(summaries: NDArray[np.void]) -> Tally:
         visibilities=int(shapes["rows"].astype(np.int64) @ shapes["channels"]),
         weight_sum=sum(products, Fraction(0)),
     )
+
+
+def has_coordinates(uvw: NDArray[np.float64], frequencies: ArrayLike) -> NDArray[np.bool_]:
+    """Return a mask of the rows whose uvw, [row, 3] in metres, are finite and not absurd."""
+    longest = LONGEST_BASELINE / max(1, float(np.max(frequencies)) / SPEED_OF_LIGHT)
+    if max(1, float(np.abs(uvw).max(initial=0))) <= longest and not np.isnan(uvw).any():
+        return np.ones(len(uvw), bool)  # NumPy is slow on rows of 3
+    return np.maximum(1, np.abs(uvw).max(axis=1, initial=0)) <= longest
 
 
 def fold_signs(uvw: NDArray[np.float64]) -> NDArray[np.float64]:

@@ -22,6 +22,7 @@ import psutil
 import xxhash
 from numpy.typing import NDArray
 
+from skyfacet.data.chunks import has_coordinates
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import Stokes, stokes_in
@@ -345,15 +346,15 @@ def _group_file_rows(
 ) -> tuple[NDArray[np.void], Rows]:
     """Read the rows' uvw and assign each to a group.
 
-    Returns `HEAD` records of the rows whose uvw are finite, and the numbers of the other rows.
+    Returns `HEAD` records of the rows that have coordinates, and the numbers of the other rows.
     """
     uvw, lost = archive.uvw(setup, rows), rows[:0]
-    if not np.isfinite(uvw).all():
-        finite = np.isfinite(uvw).all(axis=1)
-        rows, uvw, lost = rows[finite], uvw[finite], rows[~finite]
+    frequencies = np.array(archive.setups[setup].window.frequencies)
+    if not (located := has_coordinates(uvw, frequencies)).all():
+        rows, uvw, lost = rows[located], uvw[located], rows[~located]
     heads = np.empty(len(rows), HEAD)
     heads["row"], heads["uvw"] = rows, uvw
-    heads["group"] = group_rows(uvw, np.array(archive.setups[setup].window.frequencies)).labels()
+    heads["group"] = group_rows(uvw, frequencies).labels()
     return heads, lost
 
 

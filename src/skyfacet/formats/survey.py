@@ -39,14 +39,14 @@ class FileSurvey:
     def add(self, setup: int, rows: Rows, lost: Rows) -> None:
         """Check a block of rows, and add them to the file's fingerprint.
 
-        The `lost` rows are those of `rows` that have no finite uvw.
+        The `lost` rows are those of `rows` whose uvw are not finite, or absurd.
         """
         archive = self._archive
         archive.check_cells(setup, rows)
         if any(self._has_weight(setup, lost, each) for each in self._stokes):
             raise BadInputError(
-                f"{archive.path} has unflagged rows whose UVW is not finite, at or after row "
-                f"{lost[0]}: flag them or recompute their coordinates."
+                f"{archive.path} has unflagged rows whose UVW is not finite, or absurd, at or "
+                f"after row {lost[0]}: flag them or recompute their coordinates."
             )
         self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
         self._fingerprint_samples(setup, rows)

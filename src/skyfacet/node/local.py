@@ -73,6 +73,7 @@ from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.nodes import LEASE, all_nodes, withdraw
 from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.versions import require_known_format
 from skyfacet.store import read
 from skyfacet.workflows import workflow_of
 
@@ -238,6 +239,7 @@ def _share_catalog(home: Path, url: str | None, stack: ExitStack) -> tuple[Catal
     """
     url = url or f"sqlite://{home / 'catalog.sqlite'}"
     catalog = open_catalog(url)
+    require_known_format(catalog)
     if not url.startswith("sqlite:"):
         return catalog, url
     for node in all_nodes(catalog):  # left by a cluster that was killed

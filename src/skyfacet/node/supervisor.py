@@ -13,11 +13,12 @@ import shutil
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from threading import Event
 
+from skyfacet.errors import UnavailableError
 from skyfacet.logs import EPOCH, NODE, log_to_stderr
 from skyfacet.machine import LOOPBACK, UNIT_LOG, api_processes
 from skyfacet.node import engine
@@ -48,6 +49,7 @@ from skyfacet.node.tls import client_hello
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Leader, decode
+from skyfacet.state.versions import require_known_format
 from skyfacet.store.cache import FOLDER_VARIABLE
 
 log = logging.getLogger(__name__)
@@ -303,6 +305,8 @@ def run_node(settings: NodeSettings) -> None:
     api_port = None if settings.api_port_is_reserved else settings.api_port
     reservation = reserve_private_port(settings.host, api_port) if api_port else nullcontext()
     catalog = open_catalog(settings.catalog)
+    with suppress(UnavailableError):  # it is asked again before the store is first used
+        require_known_format(catalog)
     store = open_cluster_store(settings.store, catalog)
     if not os.environ.get(ENGINE_SECRET):
         log.warning("%s is not set, so whoever has the API's token can reach Ray", ENGINE_SECRET)

@@ -7,6 +7,7 @@ run. So the few chunks that reach much further than the rest are read again.
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,12 +15,15 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling, folded_extent, spread_over_bands
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import DamagedError
+from skyfacet.transform.rows import WILD, wild_rows
 
 FAR = 3.0
 """How many times beyond the grid's edge, or the usual depth in w, a chunk must reach to be
 suspect."""
 
 MAX_READS = 1024
+"""The most suspect chunks that are read, apart from those with a wild w, which all are."""
+
 _TYPICAL_CHUNKS = 10_000
 
 
@@ -31,7 +35,7 @@ def trim_outlier_rows(
 ) -> NDArray[np.void]:
     """Shrink the footprints of chunks whose outlying rows the pass will leave out.
 
-    Give `chunk` for an invert, which leaves flagged rows out too. A predict fills them.
+    Give `chunk` for any pass but a predict, which alone has to reach flagged rows.
     """
     edge = 0.5 / image.pixel
     breadth, depth = _largest_coordinates(footprints, edge)
@@ -39,7 +43,8 @@ def trim_outlier_rows(
     needed = min(edge, float(np.quantile(typical, 0.75, method="lower")))
     suspects = np.flatnonzero((depth > FAR * needed) | (breadth > FAR * edge))
     trimmed = footprints.copy() if len(suspects) else footprints
-    for index in suspects[np.argsort(-depth[suspects])][:MAX_READS].tolist():
+    reads = MAX_READS + np.count_nonzero(depth > WILD * edge)
+    for index in suspects[np.argsort(-depth[suspects])][:reads].tolist():
         if depth[index] <= FAR * needed and breadth[index] <= FAR * edge:
             continue
         own = trimmed[index : index + 1]
@@ -48,9 +53,18 @@ def trim_outlier_rows(
             wanted = _on_grid(where, image)
             own[:] = _footprint(where, wanted)
             if chunk and _largest_coordinates(own, edge)[1][0] > FAR * needed:
-                own[:] = _footprint(where, wanted & chunk(index).weights.any(axis=1))
+                own[:] = _footprint(where, _gridded(where, wanted, image, partial(chunk, index)))
             needed = max(needed, float(_largest_coordinates(own, edge)[1][0]))
     return trimmed
+
+
+def _gridded(
+    sampling: Sampling, on_grid: NDArray[np.bool_], image: ImageGeometry, chunk: Callable[[], Chunk]
+) -> NDArray[np.bool_]:
+    """Return a mask of the rows that a gridder will not skip, by the rule of `wild_rows`."""
+    wanted = on_grid & (True if sampling.weighted_rows is None else sampling.weighted_rows)
+    wild = wanted & wild_rows(sampling.uvw, sampling.frequencies.max() / SPEED_OF_LIGHT, image)
+    return wanted & (~wild | chunk().weights.any(axis=1)) if wild.any() else wanted
 
 
 def _largest_coordinates(

@@ -182,11 +182,11 @@ def _plan(
 ) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
-    Who is here changes by the second, which is no ground for a final refusal. A predict has
-    no `duties`. It fills flagged rows too, and so does an invert that subtracts.
+    Who is here changes by the second, which is no ground for a final refusal. A predict neither
+    images nor solves, and may have no `duties` at all. It alone fills flagged rows.
     """
     weights_only = partial(source.chunk, visibilities=False)
-    chunk = weights_only if duties and not duties.subtracting else None
+    chunk = weights_only if duties and (duties.imaging or duties.solving) else None
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [] if cluster else _known_nodes(context)

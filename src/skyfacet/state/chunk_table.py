@@ -19,9 +19,8 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import SUMMARY, Chunk, footprints
+from skyfacet.data.chunks import SUMMARY, Chunk, footprints, has_coordinates
 from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
-from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunk_objects import LOCATION, folder, object_keys
@@ -33,10 +32,6 @@ FORMAT_VERSION = 3
 """The version of the chunk table's format. Raise it with any change to a row or a footprint."""
 
 PAGE_ROWS = 4096
-
-LONGEST_BASELINE = 1e12
-"""The longest baseline accepted, in metres and wavelengths: beyond any telescope, short of
-overflow."""
 
 _CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
 _BLOCK_ROWS = 512  # locations that are read at once
@@ -51,9 +46,7 @@ def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
         sampling.check_within(contents)
     if sampling.frequencies.min() < LOWEST_FREQUENCY:
         raise BadInputError("Some frequencies are absurdly low: give them in hertz.")
-    wavelengths_per_metre = float(sampling.frequencies.max()) / SPEED_OF_LIGHT
-    metres = float(np.abs(sampling.uvw).max())
-    if max(1, metres) * max(1, wavelengths_per_metre) > LONGEST_BASELINE:
+    if not has_coordinates(sampling.uvw, sampling.frequencies).all():
         raise BadInputError("Some baselines are absurdly long: give metres and hertz.")
     if sampling.rows.min() < 0:
         raise BadInputError("Give row numbers of 0 or more.")

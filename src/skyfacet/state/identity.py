@@ -22,6 +22,7 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
+from skyfacet.state.versions import record_format, require_known_format
 from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
 
 RECHECK_SECONDS = 30.0
@@ -57,6 +58,7 @@ def establish_store(url: str, catalog: Catalog) -> str:
     Raises:
         WrongStoreError: if the catalog has no store yet, and this one belongs to another catalog.
     """
+    require_known_format(catalog)
     while (entry := catalog.get("store")) is None or not entry.value:
         store = open_store(url, create=entry is None)
         if (founder := catalog.get(_FOUNDER)) is None:
@@ -64,6 +66,7 @@ def establish_store(url: str, catalog: Catalog) -> str:
             continue
         identity = _claim(store, founder.value.decode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
+    record_format(catalog)
     return entry.value.decode()
 
 

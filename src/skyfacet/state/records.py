@@ -2,6 +2,7 @@
 
 leader                  Leader       its version fences every commit of the coordinator
 lease                   Lease        rewritten by the leader's supervisor to show that it lives
+format                  (number)     see `versions`
 store                   (hex)        the store's identity: see `identity`
 nodes/NAME              Node
 drains/NAME             Drain        the node is to be given no work

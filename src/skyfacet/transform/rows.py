@@ -14,8 +14,21 @@ MAX_JOINED_SAMPLES = LARGEST_CHUNK
 """The most samples in chunks that are gridded together. An invert holds them until the last
 comes."""
 
+WILD = 100.0
+"""How many times the grid's largest u a row's w must be, to be wild."""
+
 _MAX_SAMPLE_BYTES = 48  # three steps of a ray
 _MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the later one
+
+
+def wild_rows(uvw: NDArray[np.float64], waves: float, image: ImageGeometry) -> NDArray[np.bool_]:
+    """Return a mask of the rows whose w, at `waves` wavelengths a metre, is hardly credible.
+
+    A pass that fills no flagged samples skips the rows whose bit `weighted` is 0. That bit is of a
+    whole stored row, and may always be 1. So a plan may also leave out a wild row that has no
+    weight, and a gridder skips the wild rows that lie beyond its plan. No other row is left out.
+    """
+    return np.abs(uvw[:, 2]) > WILD * 0.5 / image.pixel / waves
 
 
 class SubBand:
@@ -83,9 +96,17 @@ class RowSet:
         self._on_grid = self.counts = _channels_on_grid(sampling.uvw, self.waves, layout.image)
         self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())
         self._skipped = np.empty(0, np.intp)
-        if skip and sampling.weighted_rows is not None:
-            self._skipped = np.flatnonzero(~sampling.weighted_rows)
-            self.counts = self._on_grid * sampling.weighted_rows
+        if skip:
+            kept = ~self._are_wild(layout, sampling)
+            kept &= True if sampling.weighted_rows is None else sampling.weighted_rows
+            self._skipped, self.counts = np.flatnonzero(~kept), self._on_grid * kept
+
+    def _are_wild(self, layout: Layout, sampling: Sampling) -> NDArray[np.bool_]:
+        """Return a mask of the rows that the planner has left out for their w: see `wild_rows`."""
+        if (wild := wild_rows(sampling.uvw, self.waves[-1], layout.image)).any():
+            deepest = np.abs(self.rates[:, 2]) * self.waves[self._on_grid - 1]
+            wild &= (self._on_grid > 0) & (deepest > max(-layout.low[2], layout.high[2] + 1))
+        return wild
 
     def check_skipped(self, weights: NDArray[np.float32]) -> None:
         """Raise if a row that was skipped as unweighted has weight after all."""

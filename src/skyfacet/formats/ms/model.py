@@ -19,7 +19,7 @@ from typing import BinaryIO, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling
+from skyfacet.data.chunks import Sampling, has_coordinates
 from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
@@ -302,11 +302,12 @@ class TargetMeasurementSet:
             self._check_rows_match(sampling, _RowMetadata._make(column[rows] for column in places))
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
-        ours, located = places.fields == self.field, np.isfinite(places.uvw).all(axis=1)
+        ours = places.fields == self.field
         for setup, rows in self._same_shape_batches(places.descriptions):
             channels, model = setup.cell_shape[0], None
             if parts is not None:
-                if not given[rows[(ours & located)[rows]], :channels].all():
+                located = has_coordinates(places.uvw[rows], setup.window.frequencies)
+                if not given[rows[ours[rows] & located], :channels].all():
                     raise self._mismatch_error("has more samples than were predicted for")
                 model = values[rows, :channels]
             yield RowBatch(rows + span.start, setup, ours[rows], model)
