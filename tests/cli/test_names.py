@@ -121,7 +121,7 @@ def test_observations_with_different_dishes_have_no_one_beam(service):
     read = client.invert(["obs0", "obs1"], IMAGE).observations
     assert beam_named(client, read, "auto") is None
     assert beam_named(client, read, "airy:18m")[0] == "airy:18m"
-    with pytest.raises(BadInputError, match="different pointings or dishes"):
+    with pytest.raises(BadInputError, match="different pointings, dishes or receivers"):
         beam_named(client, read, "airy")
 
 
