@@ -5,6 +5,9 @@ and [MODEL_DATA](model-column-swap.md) shows how to do it safely. The hard part 
 `WEIGHT_SPECTRUM` and one `FLAG` for all its data columns. Dividing by a gain changes a sample's noise, and a sample with
 no gain must be flagged, so both have to change. The set may be somebody's only copy.
 
+Two of the decisions below have since been reversed: [later flags and weights](bugs/user-flags-taken-back.md) are now noticed by
+checksums, and [the ingested column](bugs/ingested-column-overwritten.md) is recorded.
+
 | option | a second export | after a crash | the originals |
 |---|---|---|---|
 | scale the weights in place, as DP3's `updateweights` does | scales them twice | some rows are scaled | lost |

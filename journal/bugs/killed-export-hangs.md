@@ -6,7 +6,7 @@ Scripts: `files/killed-export-hangs`. State: fixed.
 
 **Cause.** Casacore changed the user's own table. It rewrites a shared manager's file in place, deletes a column's files before it stops naming them, and does not sync.
 
-**Fix.** Casacore now changes only [a draft](../model-column-swap.md). Skyfacet syncs the new files and the new `table.dat`, renames them into the set, and only then deletes the old files. A column that shares its manager is never removed.
+**Fix.** Casacore now changes only [a draft](../model-column-swap.md). Skyfacet syncs the new files and the new `table.dat`, renames them into the set, and only then deletes the old files. A column that shares its manager is never removed. [A trial](../export-trial.md) killed exports 8,368 times, and the set opened every time.
 
 **Test.** `tests/formats/test_ms_swap.py::test_the_files_of_the_columns_that_stay_are_never_written`, `tests/formats/test_ms_swap.py::test_every_new_file_is_durable_before_the_set_names_it`, `tests/formats/test_ms_model.py::test_a_kill_while_the_old_column_is_removed_leaves_a_set_that_opens`
 
