@@ -3,6 +3,7 @@
 import ipaddress
 import math
 import os
+import resource
 import socket
 import stat
 import sys
@@ -155,3 +156,10 @@ def loopback_sockets() -> Iterator[LocalSocket]:
                 address, port = near.split(":")
                 if inode != "0" and address[-8:] in (_LOOPBACK_AS_LISTED, "00000000"):
                     yield LocalSocket(int(port, 16), int(far.split(":")[1], 16), int(owner))
+
+
+def raise_file_limit() -> int:
+    """Raise this process's limit on open files as far as is allowed, and return the new limit."""
+    _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    return limit

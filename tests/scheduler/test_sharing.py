@@ -187,3 +187,14 @@ class TestOneOwnerCannotHoldEveryPlace:
         self.endless(cluster, "mallory")
         cluster.advance(100)
         assert cluster.sharing.shares.use["mallory"] > 300
+
+
+def test_brief_pauses_do_not_keep_a_run_from_making_way():
+    cluster = SimulatedCluster()
+    large = cluster.submit("bob", **DAY_LONG)
+    cluster.advance(5)
+    held_since = dict(cluster.sharing._turns._holding)
+    for paused in (True, False):
+        cluster.amend(large, paused=paused)
+        cluster.sharing.tick(cluster.active, cluster.gridders, cluster.now + 1)
+    assert cluster.sharing._turns._holding == held_since != {}

@@ -123,7 +123,8 @@ class ClusterSharingPolicy:
         self._small &= self.tickets.keys()
         streaming = {run for run, each in schedules.items() if each.first_begun is not None}
         unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
-        self._turns.follow(unpaused, streaming, now)
+        # A paused run's turn lasts until it has given up its memory.
+        self._turns.follow(unpaused | schedules.keys(), streaming, now)
         portions = self.shares.gridder_shares(self.tickets, schedules)
         at_work = {a.gridder for each in schedules.values() for a in each.running.values()}
         units = sum(len(each.running) for each in schedules.values())

@@ -4,7 +4,6 @@ Refusing new connections would let anyone shut the API by opening idle ones, wit
 """
 
 import asyncio
-import resource
 import select
 import socket
 import sys
@@ -16,6 +15,8 @@ from typing import Any
 
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+from skyfacet.machine import raise_file_limit
 
 MAX_CONNECTIONS = 2000
 """The most open connections. Each may buffer some hundred kilobytes before any budget has seen
@@ -34,15 +35,16 @@ _MAX_ACCEPTED_AT_ONCE = 64
 class _Connection(HttpToolsProtocol):
     """One HTTP connection, which tells its requests when the client has disconnected.
 
-    Each request finds `state["disconnected"]`, a `threading.Event`, and `state["has_left"]`.
+    Each request finds `state["disconnected"]`, a `threading.Event`, `state["closed"]`, which is
+    the same for the event loop, and `state["has_left"]`.
     """
 
     def __init__(self, server: uvicorn.Server, peer: socket.socket) -> None:
         self.disconnected = threading.Event()
         self._descriptor = peer.fileno()
-        state = {"disconnected": self.disconnected, "has_left": self.has_left}
-        super().__init__(server.config, server.server_state, state)
         self.closed = asyncio.Event()
+        state = {"disconnected": self.disconnected, "has_left": self.has_left}
+        super().__init__(server.config, server.server_state, state | {"closed": self.closed})
         self._user: str | None = None
         self._head_bytes: int | None = 0  # None while a body arrives
 
@@ -100,7 +102,7 @@ class Server(uvicorn.Server):
         self._listener = sockets[0]
         self._listener.setblocking(False)
         self._open: dict[asyncio.Task[None], _Connection] = {}  # oldest first
-        self._limit = min(MAX_CONNECTIONS, _raise_file_limit() // 2)
+        self._limit = min(MAX_CONNECTIONS, raise_file_limit() // 2)
         self._batch = 1
         asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept)
 
@@ -164,10 +166,3 @@ class Server(uvicorn.Server):
             oldest = max(by_user.values(), key=len).pop()
             del self._open[oldest]
             oldest.cancel()
-
-
-def _raise_file_limit() -> int:
-    """Raise this process's limit on open files as far as is allowed, and return the new limit."""
-    _, limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
-    return limit

@@ -11,7 +11,7 @@ from skyfacet.service.allowances import Allowances
 from skyfacet.service.children import ChildProcessPool
 from skyfacet.service.fencing import FencedCatalog
 from skyfacet.service.limits import Budget, Limits
-from skyfacet.service.listing import RunListCache
+from skyfacet.service.listing import RunListCache, SharedListing, observations_as_json
 from skyfacet.service.quotas import StorageUsage
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.deletion import Deletion
@@ -58,6 +58,7 @@ class Context:
         self.models = Models(catalog, store)
         self.runs = Runs(catalog, store)
         self.listing = RunListCache(self.runs)
+        self.observation_list = SharedListing(partial(observations_as_json, self.observations))
         self.users = Users(catalog)
         self.holdings = StorageUsage(catalog, store, limits.catalog_bytes)
         self.deletion = Deletion(catalog, store)

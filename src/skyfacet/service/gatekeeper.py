@@ -67,12 +67,13 @@ class Gatekeeper:
         REQUESTER.set(Requester(user.name if user else "", disconnected))
         if not _is_upload(scope):
             receive = _receive_few_members(receive)
-        if user is CLUSTER or _is_upload(scope):  # uploads have a budget of their own
+        # Uploads have a budget of their own, and the page's files need no thread and no memory.
+        if user is None or user is CLUSTER or _is_upload(scope):
             return await self._app(scope, receive, send)
         # With a thread for every request that is let in, none waits for another user's.
         threads = self._limits.requests * REQUEST_SHARES + _SPARE_THREADS
         anyio.to_thread.current_default_thread_limiter().total_tokens = threads
-        size = int(Headers(scope=scope).get("content-length", 0)) if user else 0
+        size = int(Headers(scope=scope).get("content-length", 0))
         try:
             async with self._requests.room(1 + size * self._limits.requests // LARGEST_OPENING):
                 await self._app(scope, receive, send)
@@ -83,7 +84,8 @@ class Gatekeeper:
         headers = Headers(scope=scope)
         afresh = scope["method"] != "GET" and not _is_upload(scope)
         try:
-            credential = await self._callers.identify(headers.get("authorization", ""), afresh)
+            token, closed = headers.get("authorization", ""), scope.get("state", {}).get("closed")
+            credential = await self._callers.identify(token, afresh, closed)
         except SkyfacetError as error:
             return problem(error)
         scope["credential"], scope["user"] = credential, credential.user

@@ -6,6 +6,7 @@ Every budget is shared out by user, so that a user who takes all they can leaves
 import asyncio
 import math
 import threading
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
@@ -70,6 +71,27 @@ class Limits:
         return self.stall_seconds + transferred / self.slowest_rate
 
 
+@dataclass(eq=False)
+class Holding:
+    """The room that one request holds in a budget."""
+
+    user: str
+    cost: int
+    since: float
+    deadline: asyncio.Timeout | None = None  # while it waits for its client
+
+    @asynccontextmanager
+    async def waiting_for_client(self) -> AsyncIterator[None]:
+        """Let the block be ended with `BusyError`, if its room is given to another user."""
+        try:
+            async with asyncio.timeout(None) as self.deadline:
+                yield
+        except TimeoutError:
+            raise BusyError("A slow transfer made way for another user's: try again.") from None
+        finally:
+            self.deadline = None
+
+
 class Budget:
     """A limit on one kind of heavy work in the API, shared fairly among users.
 
@@ -77,7 +99,8 @@ class Budget:
 
     A user may hold up to `share`, and never more than is still free. So the more users are busy,
     the less each gets, and some room is left for a newcomer. (Network switches share their buffers
-    in this way, under the name of dynamic thresholds.)
+    in this way, under the name of dynamic thresholds.) A few large, slow transfers can still fill
+    it. One of them is then ended for a newcomer who needs at most half of what its user holds.
     """
 
     def __init__(self, work: str, share: int, shares: int, wait_seconds: float) -> None:
@@ -90,12 +113,13 @@ class Budget:
         self._wait_seconds = wait_seconds
         self._free = shares * share
         self._held = Counter[str]()
+        self._holdings: dict[Holding, None] = {}  # oldest first
         self._freed = asyncio.Event()
         # Threads of its own: heavy work must never use up those that answer status calls.
         self._threads = anyio.CapacityLimiter(math.inf)
 
     @asynccontextmanager
-    async def room(self, cost: int = 1) -> AsyncIterator[None]:
+    async def room(self, cost: int = 1) -> AsyncIterator[Holding]:
         """Reserve `cost` of the budget during the `with` block, or raise `BusyError` after a wait.
 
         What is larger than a share takes the whole share.
@@ -107,16 +131,35 @@ class Budget:
                 while self._held[user] + cost > min(self._share, self._free):
                     await self._freed.wait()
         except TimeoutError:
-            raise BusyError(f"The service is busy with {self._work}: try again shortly.") from None
+            if self._held[user] or not self._make_way(cost):
+                sentence = f"The service is busy with {self._work}: try again shortly."
+                raise BusyError(sentence) from None
+        holding = Holding(user, cost, time.monotonic())
+        self._holdings[holding] = None
         self._held[user] += cost
         self._free -= cost
         try:
-            yield
+            yield holding
         finally:
+            del self._holdings[holding]
             self._held[user] -= cost
             self._free += cost
             self._freed.set()
             self._freed.clear()
+
+    def _make_way(self, cost: int) -> bool:
+        """End enough slow transfers of those who hold most to free `cost`, if that can be done."""
+        held, free, ending = self._held.copy(), self._free, []
+        lately = time.monotonic() - self._wait_seconds
+        for each in sorted(self._holdings, key=lambda each: -self._held[each.user]):
+            is_slow = each.deadline and each.deadline.when() is None and each.since <= lately
+            if free < cost and is_slow and held[each.user] >= 2 * cost:
+                held[each.user] -= each.cost
+                free += each.cost
+                ending.append(each.deadline)
+        for deadline in filter(None, ending) if free >= cost else ():
+            deadline.reschedule(0)
+        return free >= cost
 
     async def in_thread(self, work: Callable[[], T]) -> T:
         """Run blocking work in a thread. The caller must already hold room in this budget."""

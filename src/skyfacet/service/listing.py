@@ -1,16 +1,49 @@
-"""Lists of runs as JSON. Writing them out is most of a listing's cost, and few change between two.
+"""Lists as JSON. Writing them out is most of a listing's cost, and few change between two.
 
 No answer is ever stale: the records are read for each request, and only their wording is kept.
 """
 
 import logging
-from collections.abc import Iterable
+import threading
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 
-from skyfacet.service.views import queue_position, run_status
+from skyfacet.service.views import observation_info, queue_position, run_status
+from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 
 log = logging.getLogger(__name__)
+
+
+class SharedListing:
+    """A listing that is made for one request at a time, and serves all that waited for it.
+
+    So many requests take no more memory than one. Each gets a listing that began after it came.
+    """
+
+    def __init__(self, make: Callable[[], bytes]) -> None:
+        self._make = make
+        self._making, self._joining = threading.Lock(), threading.Lock()
+        self._next: Future[bytes] | None = None
+
+    def __call__(self) -> bytes:
+        with self._joining:
+            is_first = self._next is None
+            listing = self._next = self._next or Future()
+        if is_first:
+            with self._making:
+                with self._joining:
+                    self._next = None
+                try:
+                    listing.set_result(self._make())
+                except BaseException as error:
+                    listing.set_exception(error)
+        return listing.result()
+
+
+def observations_as_json(observations: Observations) -> bytes:
+    return _json_array(observation_info(x).model_dump_json().encode() for x in observations.all())
 
 
 class RunListCache:
@@ -18,13 +51,14 @@ class RunListCache:
 
     def __init__(self, runs: Runs) -> None:
         self._runs = runs
+        self.all = SharedListing(self._all)
         self._last: dict[str, tuple[Run, int | None, bytes]] = {}
 
     def recent(self) -> bytes:
         self._last = last = self._statuses_as_json(self._runs.recent())
         return _json_array(text for _, _, text in last.values())
 
-    def all(self) -> bytes:
+    def _all(self) -> bytes:
         return _json_array(text for _, _, text in self._statuses_as_json(self._runs.all()).values())
 
     def _statuses_as_json(self, runs: list[Run]) -> dict[str, tuple[Run, int | None, bytes]]:

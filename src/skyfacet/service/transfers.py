@@ -9,7 +9,7 @@ from fastapi import Header, Request, Response
 from starlette.requests import ClientDisconnect
 from starlette.types import Receive, Scope, Send
 
-from skyfacet.api.schemas import CHECKSUM_HEADER, Checksum, GarbledError
+from skyfacet.api.schemas import CHECKSUM_HEADER, BusyError, Checksum, GarbledError
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.service.fencing import current_sender
 from skyfacet.service.limits import Budget
@@ -44,12 +44,13 @@ async def upload(
     size = int(request.headers.get("content-length", 0))
     if authorise:
         await budget.run(lambda: authorise(size))
-    async with budget.room(size):
+    async with budget.room(size) as holding:
         body, filled = np.empty(size, np.uint8).data, 0
         with suppress(ClientDisconnect):
-            async for piece in request.stream():
-                body[filled : filled + len(piece)] = piece
-                filled += len(piece)
+            async with holding.waiting_for_client():
+                async for piece in request.stream():
+                    body[filled : filled + len(piece)] = piece
+                    filled += len(piece)
 
         def check_and_keep() -> None:
             if filled != size or checksum(body) != expected:
@@ -72,12 +73,14 @@ class Download(Response):
         self._fetch = fetch
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        async with self._budget.room(self._cost):
+        async with self._budget.room(self._cost) as holding:
             parts = await self._budget.in_thread(self._fetch_and_describe)
             await send({"type": "http.response.start", "status": 200, "headers": self.raw_headers})
-            for part in parts:  # the gatekeeper cuts them up, and drops a reader that stalls
-                await send({"type": "http.response.body", "body": part, "more_body": True})
-            await send({"type": "http.response.body"})
+            with suppress(BusyError):  # leaving an answer unfinished closes its connection
+                async with holding.waiting_for_client():
+                    for part in parts:  # the gatekeeper cuts them up, and drops a stalled reader
+                        await send({"type": "http.response.body", "body": part, "more_body": True})
+                    await send({"type": "http.response.body"})
 
     def _fetch_and_describe(self) -> list[memoryview]:
         parts = [memoryview(part).cast("B") for part in self._fetch()]

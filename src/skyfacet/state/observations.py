@@ -134,6 +134,7 @@ class Observations:
         self._store = store
         # Dozens of short NumPy calls, each of which gives up the GIL, are quicker in turns.
         self._describing = threading.Lock()
+        self._describing_for: dict[str, threading.Lock] = {}  # so each owner has one in that queue
         self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
         self._senders = Senders(catalog, store, replayer)
         self._tables = lru_cache(4)(partial(ChunkTable, store))
@@ -559,10 +560,11 @@ class Observations:
                 raise BadInputError(f"No sender has declared chunk {max(chunks)}: do that first.")
             contents = declared.whole.contents
         summaries = {}
-        with self._describing:
+        with self._describing_for.setdefault(observation.owner, threading.Lock()):
             for index, data in chunks.items():
-                chunk_table.check_chunk(chunk := decode_chunk(data), contents)
-                summaries[index] = chunk_table.summarise(chunk)
+                with self._describing:
+                    chunk_table.check_chunk(chunk := decode_chunk(data), contents)
+                    summaries[index] = chunk_table.summarise(chunk)
         return summaries
 
     def _not_yet_accepted(self, observation_id: str, indices: Sequence[int]) -> list[int]:

@@ -554,6 +554,8 @@ class Runs:
             delete_many(
                 self.store, (key for key in self.store.keys(folder(id)) if key not in named)
             )
+        for step in run.steps if run.kind == "regroup" else ():  # only a predict's are read again
+            delete_all(self.catalog, list(self.catalog.versions(f"predicted/{id}/{step.name}/")))
         self.catalog.commit({}, {}, [f"sweep/{id}"])
 
     def delete_objects(self, record: bytes) -> None:

@@ -54,9 +54,9 @@ ObservationId = Annotated[
 ]
 
 
-@router.get("")
-def list_observations(context: Shared) -> list[ObservationInfo]:
-    return [observation_info(each) for each in context.observations.all()]
+@router.get("", response_model=list[ObservationInfo])
+def list_observations(context: Shared) -> Response:
+    return Response(context.observation_list(), media_type="application/json")
 
 
 @router.get("/{name}")

@@ -1,9 +1,9 @@
 """The web page's own files. They hold nothing about the cluster, so they need no token."""
 
+from functools import cache
 from pathlib import Path
 
-from fastapi import APIRouter, Request
-from fastapi.responses import FileResponse
+from fastapi import APIRouter, Request, Response
 from starlette.types import Scope
 
 _FOLDER = Path(__file__).with_name("static")
@@ -31,6 +31,8 @@ _HEADERS = {
     "Cache-Control": "no-cache",
 }
 
+_contents = cache(Path.read_bytes)
+
 router = APIRouter(include_in_schema=False)
 
 
@@ -38,9 +40,10 @@ def is_public(scope: Scope) -> bool:
     return scope["method"] == "GET" and scope["path"] in _FILES
 
 
-async def get_file(request: Request) -> FileResponse:
+async def get_file(request: Request) -> Response:
     path = _FILES[request.scope["path"]]
-    return FileResponse(path, headers=_HEADERS, media_type=_MEDIA_TYPES.get(path.suffix))
+    media_type = _MEDIA_TYPES.get(path.suffix, "text/html")
+    return Response(_contents(path), headers=_HEADERS, media_type=media_type)
 
 
 for _path in _FILES:
