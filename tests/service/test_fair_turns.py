@@ -66,7 +66,7 @@ def test_idle_connections_to_the_relay_are_closed_before_one_that_works(monkeypa
         head = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
         stack.callback((relayed := relay.RayHeadRelay(0)).close)
         relayed.point_at(f"127.0.0.1:{head.getsockname()[1]}", 1)
-        wait_for(lambda: not relayed._loop._ready, "the relay to turn to the head")
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), relayed._loop).result()  # it has turned
 
         def connect():
             return stack.enter_context(socket.create_connection(relayed.address.split(":"), 60))
