@@ -600,12 +600,15 @@ class RunStatus(ResponseBody):
     observation: str = Field(description="For display: the names, joined by commas.")
     observations: list[RunObservation] = []
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
-    progress: float = Field(description="0 to 1, durable work only. It never goes backwards.")
+    progress: float | None = Field(
+        description="0 to 1, durable work only. It never goes backwards. It is null while work "
+        "that was reported, and that the store then lost, is being redone."
+    )
     priority: Priority = "normal"
     paused: bool = Field(default=False, description="If so, the state is queued.")
     place: int | None = Field(default=None, description="Among the runs that wait, from 1.")
     lost_progress: float = Field(
-        default=0.0, description="The part of it that the store has damaged, and is being redone."
+        default=0.0, description="The share of the run that was lost, and is being redone."
     )
     chunks: int
     visibilities: int

@@ -30,6 +30,8 @@ _CYCLE_COLUMNS = {
     "flagged": ("flagged_fraction", "{:.1%}"),
 }
 
+_REDOING = "redoing lost work"
+
 
 def aside(sentence: str) -> None:
     if sys.stderr.isatty():
@@ -71,7 +73,7 @@ def watching(run: str) -> Iterator[Callable[[RunStatus | None], None]]:
             if seen is None:
                 update(None, 1, "waiting for the service to come back")
             elif not seen.ended:
-                update(seen.progress, 1, activity(seen))
+                update(seen.progress, 1, _REDOING if seen.progress is None else activity(seen))
 
         yield watch
 
@@ -147,6 +149,8 @@ def state(status: RunStatus) -> str:
 
 
 def saved(run: RunStatus | StepInfo) -> str:
+    if run.progress is None:
+        return _REDOING
     return f"{int(run.progress * 100)}%"  # rounded down, so as never to overstate
 
 

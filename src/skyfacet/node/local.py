@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from threading import Event
+from threading import Event, Thread
 from typing import Any
 
 from skyfacet import errors
@@ -69,7 +69,7 @@ from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.identity import IdentifiedStore, open_cluster_store
 from skyfacet.state.nodes import LEASE, all_nodes, withdraw
 from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
@@ -115,7 +115,9 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
         stopping = stack.enter_context(adopt_and_kill_descendants())
         catalog, catalog_url = _share_catalog(home, settings.catalog, stack)
         nodes = _divide_machine_among_nodes(home, settings, catalog, catalog_url, stack)
-        open_cluster_store(nodes[0].store, catalog).check()  # or no node would ever join
+        store = open_cluster_store(nodes[0].store, catalog)
+        store.check()  # or no node would ever join
+        stack.callback(_outdate_backups, store)
         cluster = _Supervisors(home, nodes)
         stack.callback(cluster.stop)
         stack.callback(address_file.unlink, missing_ok=True)
@@ -196,6 +198,19 @@ class _Supervisors:
         deadline = time.monotonic() + _STOP_SECONDS
         for managed in self.managed_processes:
             managed.stop(grace=max(deadline - time.monotonic(), 0))
+
+
+def _outdate_backups(store: IdentifiedStore) -> None:
+    """Mark the store twice, so that even a backup of a moment ago is known if it is restored."""
+
+    def mark_twice() -> None:
+        with suppress(SkyfacetError):
+            store.mark()
+            store.mark()
+
+    marking = Thread(target=mark_twice, daemon=True)  # the store may hang
+    marking.start()
+    marking.join(_STOP_SECONDS / 2)
 
 
 def _await_ready(cluster: _Supervisors, catalog: Catalog, stopping: Event) -> bool:

@@ -73,6 +73,7 @@ def run_status(
         "chunks": accepted.chunks,
         "visibilities": accepted.visibilities,
         "live": live and live.of(run),
+        "progress": run.reported_progress,
         "place": place,
         "steps": step_infos(run),
         "cycles": cycle_infos(run),

@@ -22,6 +22,7 @@ from functools import cache, partial
 from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
+from skyfacet.state.runs import Runs
 from skyfacet.state.versions import record_format, require_known_format
 from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
 
@@ -146,6 +147,8 @@ class IdentifiedStore:
             highest = self._highest_mark()
             if marks and highest < number + 2 and not trust:
                 return self._require_current()
+            if marks and highest >= number + 2:
+                Runs(self._catalog, self).warn_of_restore()
             number = max(number, highest)
         key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}"
         write(self._store, key)

@@ -47,6 +47,8 @@ from skyfacet.store import Bytes, Ref
 
 log = logging.getLogger(__name__)
 
+_ROUNDING = 1e-12  # of a sum of shares
+
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
 RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup"]
@@ -306,7 +308,13 @@ class Run:
         """The fraction of the current step that has been saved durably."""
         if self.step.manifest:
             return 1.0
-        return max(self.progress - self.overall_progress(0), 0) / (self.step.share or 1)
+        saved = self.progress - self.lost_progress
+        return max(saved - self.overall_progress(0), 0) / (self.step.share or 1)
+
+    @property
+    def reported_progress(self) -> float | None:
+        """The run's progress, or None while the store has lost part of what was reported."""
+        return None if self.lost_progress > _ROUNDING else self.progress
 
     @property
     def cleans(self) -> bool:

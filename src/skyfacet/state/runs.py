@@ -56,6 +56,10 @@ LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 """The most bytes in a run's record. Its last commit holds it twice, and must leave room to grow."""
 
 _CHECKPOINT_BYTES = 600
+_RESTORED = (
+    "The catalog was restored from a backup, so this run may have been shown further on, or as "
+    "ended: what it did after the backup is not known, and is done again."
+)
 _UNREADABLE = "The record of this run could not be read."
 
 
@@ -288,6 +292,16 @@ class Runs:
                 put = catalog_changes_for(run)[0] | {f"queue/{id}": encode(ticket)}
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
+
+    def warn_of_restore(self) -> None:
+        """Tell every run in the queue that the catalog has gone back to a backup."""
+        for id in self.waiting():
+            with suppress(NotFoundError, DamagedError):
+                run, version = self.versioned(id)
+                while run.state in ACTIVE and _RESTORED not in run.warnings:
+                    warned = replace(run, warnings=(*run.warnings, _RESTORED))
+                    self.catalog.commit({f"runs/{id}": version}, catalog_changes_for(warned)[0])
+                    run, version = self.versioned(id)
 
     def cancel(self, id: str) -> Run:
         """Cancel a run. This changes the record's version, so no commit under way can follow it."""

@@ -134,7 +134,7 @@ def _run_metrics(runs: Runs) -> Iterator[Metric]:
 def _active_run_metrics(runs: Runs, active: list[Run]) -> Iterator[Metric]:
     info = {(run.id, run.owner, run.kind, _state(run)): 1 for run in active}
     yield _gauge("run_info", "Each run that has not ended.", info, "run", "owner", "kind", "state")
-    progress = {(run.id,): run.progress for run in active}
+    progress = {(run.id,): run.progress for run in active if run.reported_progress is not None}
     yield _gauge("run_progress", "0 to 1, durable work only.", progress, "run")
     warnings = {(run.id,): len(run.warnings) for run in active}
     yield _gauge("run_warnings", "Such as of a damaged checkpoint.", warnings, "run")

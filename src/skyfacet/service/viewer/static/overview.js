@@ -2,9 +2,9 @@
 
 import { get } from "./api.js";
 import { badge, bar, card, figure, h, table, update } from "./dom.js";
-import { count, digits, duration, moment, percent, si } from "./format.js";
+import { count, digits, duration, moment, si } from "./format.js";
 import { declination, rightAscension } from "./format.js";
-import { actions, holdUp, isActive, progress, rate, state, timeLeft } from "./status.js";
+import { actions, holdUp, isActive, progress, rate, saved, state, timeLeft } from "./status.js";
 
 const MAX_ENDED = 30;
 const MAX_OBSERVATIONS = 30;
@@ -83,7 +83,7 @@ const queue = (runs, user) =>
       run.owner,
       h(run.priority === "normal" ? "span.quiet" : "span", run.priority),
       state(run),
-      h("div.measured", progress(run), h("span", percent(run.progress))),
+      h("div.measured", progress(run), h("span", saved(run))),
       rate(run),
       timeLeft(run) ?? "–",
       h("span.quiet", holdUp(run)),

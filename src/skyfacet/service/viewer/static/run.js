@@ -7,7 +7,8 @@ import { downloads } from "./downloads.js";
 import { angle, count, digits, duration, moment, percent, si } from "./format.js";
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
 import { CyclePictures } from "./pictures.js";
-import { actions, holdUp, isActive, progress, rate, state, streamed, timeLeft } from "./status.js";
+import { actions, holdUp, isActive, progress, rate } from "./status.js";
+import { saved, state, streamed, timeLeft } from "./status.js";
 
 export function showRun({ main, signal, repeat, user }, id) {
   const [top, facets, bottom] = [h("div.stack"), h("div"), h("div.stack")];
@@ -82,7 +83,7 @@ function figures(run) {
     : figure("Took", duration(run.finished - run.submitted), `ended ${moment(run.finished)}`);
   return h(
     "div.figures",
-    figure("Durably saved", percent(run.progress), `${percent(streamed(run))} streamed`),
+    figure("Durably saved", saved(run), `${percent(streamed(run))} streamed`),
     figure("Rate", rate(run), data),
     timing,
   );

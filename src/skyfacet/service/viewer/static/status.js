@@ -1,7 +1,7 @@
 // What both the queue and a run's own page say about a run.
 
 import { badge, bar, h } from "./dom.js";
-import { duration, si } from "./format.js";
+import { duration, percent, si } from "./format.js";
 
 const WINDOW = 60; // seconds of history from which the time left is judged
 const SHORTEST = 15; // with less, it is judged from the whole run so far
@@ -9,9 +9,11 @@ const SHORTEST = 15; // with less, it is judged from the whole run so far
 const histories = new Map();
 
 export const isActive = (run) => run.state === "queued" || run.state === "running";
-export const streamed = (run) => Math.max(run.live?.streamed ?? 0, run.progress);
+export const streamed = (run) => Math.max(run.live?.streamed ?? 0, run.progress ?? 0);
 export const state = (run) => badge(run.paused && isActive(run) ? "paused" : run.state);
-export const progress = (run) => bar(run.progress, streamed(run));
+export const progress = (run) => bar(run.progress ?? 0, streamed(run));
+
+export const saved = (run) => (run.progress === null ? "redoing" : percent(run.progress));
 
 export function rate(run) {
   const perSecond = run.live?.rate ?? run.visibilities_per_second;

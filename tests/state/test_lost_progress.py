@@ -1,0 +1,71 @@
+"""A figure of progress that is known to be false is never given."""
+
+import pytest
+
+from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.client import display
+from skyfacet.service.views import run_status
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.records import Checkpoint
+from skyfacet.state.runs import Runs, folder
+from skyfacet.state.scrub import scrub
+from skyfacet.store import write
+from tests.support.plans import observe, one_pass, plan_of
+
+
+def started(catalog, path) -> FencedRun:
+    runs = Runs(catalog, store := open_cluster_store(str(path), catalog))
+    run = runs.submit(one_pass("run", observe(catalog, store), plan_of()))
+    return FencedRun(runs, run, catalog.commit({}, {"leader": b""}))
+
+
+def save(fenced: FencedRun, done: float) -> Checkpoint:
+    keys = [f"{folder('run')}{done}-{copy}" for copy in range(2)]
+    copies = tuple(write(fenced.store, key, b"sums") for key in keys)
+    fenced.name_checkpoint(0, saved := Checkpoint(copies=copies, units=1, done=done), 1)
+    return saved
+
+
+def test_progress_is_withheld_while_lost_work_is_redone(tmp_path):
+    fenced = started(MemoryCatalog(), tmp_path)
+    for copy in save(fenced, 0.5).copies:
+        assert run_status(fenced.run).progress == 0.5
+        fenced.discard_copy(0, copy, 1)
+    for done, shown in ((0.25, None), (0.5, 0.5), (0.75, 0.75)):
+        save(fenced, done)
+        status = run_status(fenced.run)
+        assert (status.progress, status.steps[0].progress) == (shown, done)
+        assert ("%" in display.saved(status)) == (shown is not None)
+
+
+def test_a_scrub_reads_each_copy_of_a_checkpoint(tmp_path):
+    fenced, found = started(catalog := MemoryCatalog(), tmp_path), []
+    key = save(fenced, 0.5).copies[1].key
+    (tmp_path / key).write_bytes(b"suns")
+    scrub(catalog, fenced.store, True, found.append)
+    assert len(found) == 1 and key in found[0]
+
+
+@pytest.fixture
+def restored(tmp_path):
+    """The status of a run that had saved three quarters, from a backup that knew of a quarter."""
+    fenced, backup = started(catalog := MemoryCatalog(), tmp_path), MemoryCatalog()
+    save(fenced, 0.25)
+    fenced.store.mark()
+    backup.commit({}, {key: entry.value for key, entry in catalog.scan("").items()})
+    save(fenced, 0.75)
+    for _ in range(2):
+        fenced.store.mark()
+    assert not Runs(catalog, fenced.store).get("run").warnings
+    (store := open_cluster_store(str(tmp_path), backup)).mark()
+    return run_status(Runs(backup, store).get("run"))
+
+
+def test_a_run_says_that_its_catalog_was_restored(restored):
+    assert "restored from a backup" in restored.warnings[0]
+
+
+@pytest.mark.xfail(strict=True, reason="A backup cannot know what was reported after it.")
+def test_progress_does_not_go_back_after_a_restore(restored):
+    assert restored.progress is None or restored.progress >= 0.75
