@@ -15,6 +15,8 @@ Two things still rest on one node's word: a round of minor cycles that passes it
 **Test.** In `tests/simulation/test_sick_nodes.py`: `test_a_sick_node_fails_no_run_and_is_set_aside`, `test_a_sick_node_convicts_nothing_while_the_only_other_is_away`
 and `test_a_faulty_run_fails_and_gets_no_node_set_aside`. The rules have `tests/scheduler/test_blame.py`.
 `python -m tests.simulation --sick` adds unequal nodes and faults that never heal, and `tests/simulation/test_simulation.py::test_a_bug_of_blame_is_caught` puts the old bugs back.
+Seeds 730001 to 730004, one for each setting of `--by-kind`, gave 29,847 faults, 819 complete runs and one violation, which is [now fixed](one-bad-read-discards-checkpoints.md).
+After that fix, 4,000 faults with seed 730005 and `--sick misreads` gave none. The simulation has no store that is nearly full among these faults.
 
 **Cost.** A faulty run fails later, and up to ten minutes later if the only other node is down. A node that is set aside is idle for two minutes to an hour after it has been mended, unless it is restarted.
 The catalog's `standing` and each item of `GET /nodes` gain `set_aside`, which is empty by default.

@@ -76,7 +76,7 @@ class Cluster:
         )
         for objects in (self.store.contents, self.store.synced):
             objects.put(identity_key(STORE_IDENTITY), b"")
-        self.runtime = SimulatedRuntime(self.network, lambda: self._open_store(for_worker=True))
+        self.runtime = SimulatedRuntime(self.network, self._open_store)
         self.nodes = {f"node{index}": _node(f"node{index}", cores) for index in range(nodes)}
         self.fences: dict[Process, int] = {}
         """For each coordinator, the version of `leader` that it was started with."""
@@ -175,7 +175,8 @@ class Cluster:
     def _own_node(self) -> Node:
         return self.nodes[this_thread().process.machine.name]
 
-    def _open_store(self, for_worker: bool = False) -> IdentifiedStore:
+    def _open_store(self) -> IdentifiedStore:
+        for_worker = "/" in this_thread().process.name
         store, catalog = HedgedStore(self.store, self.store), None if for_worker else self.catalog
         return IdentifiedStore(store, lambda: STORE_IDENTITY, catalog)
 

@@ -134,12 +134,13 @@ class IdentifiedStore:
     def mark(self, trust: bool = False) -> None:
         """Write a new mark and name it, so that every earlier copy of the store is out of date.
 
-        Nothing happens if another node's mark comes first.
+        Nothing happens if another node's mark comes first, or if there is no catalog to name it.
 
         Args:
             trust: Whether to take this store for the cluster's, even if it is an old copy.
         """
-        assert self._catalog
+        if self._catalog is None:
+            return None
         self._require_identity()
         marks = _marks_in(entry := self._catalog.get(_MARK))
         number = _number_of(marks[0]) if marks else 0
