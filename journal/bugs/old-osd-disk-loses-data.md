@@ -31,6 +31,10 @@ One gap is left, and has [its own page](snapshot-after-the-last-count.md).
 `tests/site/test_etcd_restarts.py::test_an_old_disk_cannot_help_a_lagging_member_to_forget` and
 `tests/site/test_backup.py::test_old_disks_that_are_started_first_wait_for_the_restored_one`.
 
+`python -m tests.faults.disks` mixes current, empty, copied and rolled-back disks with machines that are behind or late. Seeds 1 and 2 made 107
+restarts between them. The site came back unaided every time, with all of its 4,993 commits and 2,385 objects. A site that 30df955 had written
+was also upgraded, once a machine at a time and once all together, and kept its disks.
+
 Four tests demanded the unsafe behaviour, and were replaced. A member that restarts beside a lost machine must now keep its identity and every
 commit, and serve again unaided once that machine is back with an empty disk. Two members that return from a power cut must wait, say for whom,
 and serve with `--trust-disk`. Old members that start before a restored one must not answer at all. The table of verdicts follows the new rule.

@@ -9,8 +9,8 @@ Scripts: `site/rotating-leaked-keys-stops-the-store`. State: partly fixed.
 the daemons, which an administrator can read.
 
 **Fix.** `site keys` replaces the administrator's keys whenever it makes a new `ca.pem`. A monitor takes its own key from the site's folder at each
-start. When `prepare` finds that Ceph knows another administrator, it logs in with the monitors' key and revokes every user. It checks that nobody is
-still connected, because a session outlives its key, and then admits the new administrator. The launchers of the OSDs and managers fetch their keys at each
+start. When `prepare` finds that Ceph knows another administrator, it logs in with the monitors' key and revokes every user. A session outlives its key, so the
+monitors' launchers restart them meanwhile, and `prepare` admits the new administrator only once no user and no session is left. The launchers of the OSDs and managers fetch their keys at each
 start, and so get new ones. SECURITY.md has the steps.
 
 No stolen key can log in after that. What is left is a ticket that a thief's program obtained before, which the OSDs accept until it expires, after at

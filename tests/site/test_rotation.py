@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from skyfacet.certificates import Keys
-from skyfacet.errors import ConflictError
 from skyfacet.site import ceph_keys
+from skyfacet.site.ceph_site import _wait_for
 from skyfacet.state.backends import open_store
 from skyfacet.store.ceph import mon_host
 from tests.support.ceph import Ceph
@@ -43,14 +43,10 @@ def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
         ceph.site.make_keys(ceph.keys)
         for server in ceph.servers.values():
             server.start()
-        wait_until(lambda: can_log_in(ceph, "client.admin", loot))
-        lurker = ceph.site.connect(stolen, 10)
-        with pytest.raises(ConflictError, match="still connected"):
-            ceph.site.prepare(ceph.keys)
-        lurker.monitor_command("auth add", entity="client.back-door", caps=["mon", "allow *"])
-        ceph.monitors[0].kill()
-        ceph.monitors[0].start()
+        lurker = _wait_for(lambda: ceph.site.connect(stolen, 5), "The thief is out too soon")
         ceph.site.prepare(ceph.keys)
+        with pytest.raises(OSError):
+            lurker.monitor_command("auth add", entity="client.back-door", caps=["mon", "allow *"])
 
         ceph.wait_until_whole()
         renewed = Keys(shutil.copytree(ceph.keys.folder, tmp_path / "renewed"))  # a new session

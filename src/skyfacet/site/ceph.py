@@ -42,6 +42,9 @@ log = logging.getLogger("launcher")
 
 SLACK_GB = 2.0
 
+EVICT_SECONDS = 15.0
+"""Until Ceph accepts new keys, a monitor restarts this often, which ends the old keys' sessions."""
+
 _COUNTS = "skyfacet/count/"
 """In the monitors' own keys: the count on each OSD's disk, by the OSD's UUID."""
 
@@ -164,6 +167,7 @@ class MonitorLauncher:
         self._host, self._disk = host, Disk.of_ceph(Path.cwd())
         addresses = [(each, site.witness_port) for each in site.monitors]
         self.witness = Witness("monitor", site.monitors.index(host), addresses, keys, self._disk)
+        self._has_new_keys = False
 
     def bootstrap(self) -> None:
         """Help to form a new cluster, unless this monitor has run before."""
@@ -217,13 +221,29 @@ class MonitorLauncher:
 
     def _run(self) -> None:
         # The site's keys may have been replaced, and `prepare` needs this one to replace the rest.
-        write_private(self._disk.folder / "keyring", ceph_keys.monitor_keyring(self._keys).encode())
+        file, keyring = self._disk.folder / "keyring", ceph_keys.monitor_keyring(self._keys)
+        if not file.exists() or file.read_text() != keyring:
+            self._has_new_keys = True
+            write_private(file, keyring.encode())
+        eviction = time.monotonic() + EVICT_SECONDS
         with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
             while daemon.poll() is None and self.witness.is_proved:
+                if time.monotonic() > eviction and self._awaits_prepare():
+                    break
                 if self._disk.predecessors() and self._votes():
                     self._disk.delete_predecessors()
                 time.sleep(RETRY_SECONDS)
         self.witness.say("The daemon has ended.")
+
+    def _awaits_prepare(self) -> bool:
+        """Whether the site's keys have been replaced, and Ceph does not accept the new ones yet."""
+        try:
+            if self._has_new_keys:
+                self._site.connect(self._keys, 3).close_when_unused()
+                self._has_new_keys = False
+        except OSError as error:
+            return isinstance(error, PermissionError)
+        return False
 
     def _votes(self) -> bool:
         with suppress(OSError):

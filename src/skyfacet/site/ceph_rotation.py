@@ -10,6 +10,7 @@ import errno
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -18,6 +19,8 @@ from skyfacet.certificates import Keys
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.site import ceph_keys
 from skyfacet.store.ceph import mon_host
+
+PATIENCE_SECONDS = 90
 
 
 def replace_every_key(monitors: Sequence[str], keys: Keys) -> None:
@@ -29,22 +32,25 @@ def replace_every_key(monitors: Sequence[str], keys: Keys) -> None:
     def users() -> dict[str, str]:
         return {each["entity"]: each["key"] for each in ask("auth", "ls").get("auth_dump", [])}
 
-    known, admin = users(), ceph_keys.client_keyring(keys)
-    if "client.admin" in known and known["client.admin"] in admin:
+    def connected() -> list[str]:
+        voters = ask("quorum_status")["quorum_names"]
+        sessions = (each for name in voters for each in ask("tell", f"mon.{name}", "sessions"))
+        names = (each["entity_name"] for each in sessions if each["authenticated"])
+        return [name for name in names if name not in ("", "mon.")]
+
+    admin, deadline = ceph_keys.client_keyring(keys), time.monotonic() + PATIENCE_SECONDS
+    if (known := users().get("client.admin")) and known in admin:
         return  # the keys are not new, so the administrator was refused for another reason
-    with ThreadPoolExecutor(8) as threads:
-        list(threads.map(lambda user: ask("auth", "rm", user), known))
-    # A session outlives its key, and could add a user again. Nobody can open a new one now.
-    for name in ask("quorum_status")["quorum_names"]:
-        for session in ask("tell", f"mon.{name}", "sessions"):
-            if session["authenticated"] and session["entity_name"] not in ("", "mon."):
-                raise ConflictError(
-                    f"{session['entity_name']} is still connected to Ceph with an old key, from "
-                    f"{session['socket_addr']['addr']}: restart `serve` on every machine, "
-                    "and run this again."
-                )
-    if added := users():
-        raise ConflictError(f"Somebody has just added {min(added)} to Ceph: run this again.")
+    # A session outlives its key, and could add a user again, until its monitor has restarted.
+    while left := [*connected(), *users()]:
+        if time.monotonic() > deadline:
+            raise ConflictError(
+                f"{left[0]} is still using Ceph with an old key: restart `serve` on every machine, "
+                "and run this again."
+            )
+        with ThreadPoolExecutor(8) as threads:
+            list(threads.map(lambda user: ask("auth", "rm", user), users()))
+        time.sleep(1)
     ask("auth", "import", "--in-file=-", given=admin)
 
 
