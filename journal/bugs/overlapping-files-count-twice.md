@@ -21,3 +21,5 @@ that were pushed without contents have no times to compare.
 **Cost.** An ingest of several files reads their times and antennas once more, and a declaration has the new field
 `coverage`. Very large files whose rows are interleaved differently in every dump may be refused although they share
 nothing; they can be ingested apart and imaged together.
+
+Simulations are not compared with each other. The first form of the fix refused to image two of one preset together, which is ordinary work.

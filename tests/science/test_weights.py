@@ -1,15 +1,21 @@
 """Density summed in units and shards, and the weights from it, against one whole grid."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from skyfacet import reference
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.operations import Invert
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
 from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
+from skyfacet.state.records import SimulationSpec
+from tests.support.inline import InlineCluster
 from tests.support.weighted import blocks_of
 
 SIMULATION = Simulation("cored", 3, antennas=40, dumps=8, channels=64, size=256)
@@ -55,3 +61,22 @@ def test_a_chunk_wants_only_the_tiles_under_it() -> None:
     shortest = min(CHUNKS, key=lambda chunk: np.abs(chunk.sampling.uvw).max())
     WeightFactors(uniform, grid, watched).imaging_weights(shortest)
     assert 0 < len(asked) <= 8 < grid.tile_count / 8
+
+
+@pytest.mark.parametrize("scale", [1e-25, 1e-40])
+def test_uniform_weights_do_not_depend_on_the_scale_of_the_data_s(scale) -> None:
+    grid, uniform = WeightGrid(SIMULATION.image, 2), Weighting("uniform")
+
+    def weights_at(scale: float) -> np.ndarray:
+        chunks = [replace(x, weights=np.float32(scale) * (x.weights > 0)) for x in CHUNKS]
+        factors = WeightFactors(uniform, grid, summed(grid, uniform, chunks))
+        return np.concatenate([factors.imaging_weights(each).ravel() for each in chunks])
+
+    np.testing.assert_allclose(weights_at(scale), weights_at(1), rtol=3e-7)
+
+
+def test_imaging_weights_that_single_precision_cannot_hold_are_refused() -> None:
+    cluster = InlineCluster(SimulationSpec("standin", 1, {"antennas": 8, "dumps": 2, "size": 64}))
+    cluster.chunks = [replace(x, weights=x.weights * np.float32(1e-36)) for x in cluster.chunks]
+    with pytest.raises(BadInputError, match="too small"):
+        cluster.run(Invert(weighting=Weighting(taper=20 * cluster.simulation.image.pixel)))

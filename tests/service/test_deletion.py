@@ -11,7 +11,7 @@ from skyfacet.state import runs
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import Observation, decode
 from tests.support.plans import one_pass, plan_of
-from tests.support.service import SIMULATION, SMALL
+from tests.support.service import SIMULATION
 
 IMAGE = SIMULATION.image
 INVERT = NewInvert(owner="tester", observation="obs", image=IMAGE)
@@ -59,8 +59,7 @@ def test_nothing_goes_while_a_run_needs_it_and_all_can_go_after(service, client)
 
 
 def test_a_run_of_several_steps_holds_every_observation_in_it_and_its_model(service, client):
-    second = client.simulate("standin", "second", seed=2, options=SMALL)
-    observations = client.observation("obs"), second
+    observations = client.observation("obs"), service.simulate("second")
     model = upload_model(client, Model(IMAGE, SIMULATION.model), SIMULATION.pointing, None)
     run = client.invert(["obs", "second"], IMAGE, channels_out=2, psf=True, subtract=model)
     assert client.users.holdings()["tester"] > len(run.steps) * 4 * IMAGE.size**2

@@ -27,6 +27,7 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_table, open_weighting_factors
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.science.weighting.factors import SMALLEST_MEAN
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
@@ -166,6 +167,12 @@ class ImageSums:
     def finish(self, tally: Tally) -> Tiles:
         if not (tally.gridded_weight or self._invert.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
+        is_tiny = 0 < tally.gridded_weight < SMALLEST_MEAN * tally.visibilities
+        if is_tiny and self._invert.weighting.needs_grid:
+            raise BadInputError(
+                "The imaging weights are too small to be accurate: use a narrower taper or a "
+                "higher robustness, or rescale the data's weights."
+            )
         write = self._facet.write_tile
         if not self._invert.band_edges:
             return (write(self._bands[0].finish(float(tally.gridded_weight or 1))),)

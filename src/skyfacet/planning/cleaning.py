@@ -3,10 +3,9 @@
 import math
 from dataclasses import replace
 
-from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.request import WorkerResources
+from skyfacet.planning.request import TooLittleMemoryError, WorkerResources
 from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE, MARGIN, widest_box
 from skyfacet.transform.layout import FACET_QUANTA, Layout
 
@@ -49,9 +48,10 @@ def for_cleaning(
     room = memory.SLACK * resources.facet_memory - fixed
     if room < box:
         wanted = math.ceil((fixed + box) / memory.SLACK / memory.MIB)
-        raise BadInputError(
+        raise TooLittleMemoryError(
             f"Cleaning this image needs more memory: give each facet worker at least {wanted:,} "
-            "MiB, add nodes, or ask for a smaller image."
+            "MiB, add nodes, or ask for a smaller image.",
+            replace(resources, facet_memory=wanted * memory.MIB),
         )
     cores = math.ceil(resources.gridders / resources.facet_workers)
     slots = max(1, min(cores, int(room / 2 // box)))  # leaving room for a lost worker's facets

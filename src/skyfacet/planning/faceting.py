@@ -68,17 +68,17 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
 
 
 def _with_facet_count(image: ImageGeometry, facets: int, accuracy: float) -> Faceting:
-    if facets > MAX_FACETS_PER_AXIS**2:
-        raise BadInputError(f"Use at most {MAX_FACETS_PER_AXIS**2} facets, not {facets}.")
     side = math.isqrt(max(facets, 1))
-    faceting = _cut_into_facets(image, side, accuracy) if side**2 == facets else None
+    is_square = side**2 == facets and side <= MAX_FACETS_PER_AXIS
+    faceting = _cut_into_facets(image, side, accuracy) if is_square else None
     if faceting is None:
         counts = ", ".join(
             str(other.facet_count) for other in _usable_facetings(image, accuracy)[:6]
         )
         raise BadInputError(
-            f"This image cannot be cut into {facets} facets, which must form a square with none "
-            f"empty and none padded past the horizon: use one of {counts}."
+            f"This image cannot be cut into {facets} facets, which must form a square of at most "
+            f"{MAX_FACETS_PER_AXIS**2} facets, with none empty and none padded past the horizon: "
+            f"use one of {counts}."
         )
     return faceting
 

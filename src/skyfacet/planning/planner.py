@@ -19,7 +19,12 @@ from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_suppo
 from skyfacet.planning.groups import ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
+from skyfacet.planning.request import (
+    ExtraPassWork,
+    PlanOptions,
+    TooLittleMemoryError,
+    WorkerResources,
+)
 from skyfacet.planning.units import UnitPartition, WorkUnitCutter
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Faceting, Layout
@@ -48,7 +53,7 @@ _FAULTING_SHARE = 0.04
 _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
 
 
-class GridderMemoryError(BadInputError):
+class GridderMemoryError(TooLittleMemoryError):
     """A plan needs larger gridders than the cluster has."""
 
 
@@ -91,7 +96,7 @@ def make_plan(
             facet_memory=_cap_for(plan.facet_worker_bytes, enough.facet_memory),
         )
         plan = fit(enough)
-    raise _too_little_memory_error(image, resources, enough, options.duties)
+    raise too_little_memory_error(image, resources, enough, options.duties)
 
 
 def _require_enough_slots(
@@ -110,11 +115,12 @@ def _require_enough_slots(
     for slots in (1, 2, 3, 4, 6, 8, 12):
         cap = math.ceil((given.facet_memory + slots * step) / MIB) * MIB
         if fit(replace(given, facet_memory=cap)).fold_seconds < usual:
-            raise BadInputError(
+            raise TooLittleMemoryError(
                 f"Facet workers can hold only {plan.slots} of this image's w-planes, and would "
                 f"spend {plan.fold_seconds / threads / 60:,.0f} minutes transforming the "
                 f"{plan.layout.plane_count} again and again: give each at least {cap // MIB:,} MiB "
-                f"instead of {given.facet_memory // MIB:,}, add nodes, or ask for a smaller image."
+                f"instead of {given.facet_memory // MIB:,}, add nodes, or ask for a smaller image.",
+                replace(given, facet_memory=cap),
             )
 
 
@@ -499,7 +505,7 @@ def _cap_for(peak: int, cap: int) -> int:
     return cap if peak <= memory.SLACK * cap else math.ceil(1.05 * peak / memory.SLACK / MIB) * MIB
 
 
-def _too_little_memory_error(
+def too_little_memory_error(
     image: ImageGeometry, given: WorkerResources, enough: WorkerResources, duties: ExtraPassWork
 ) -> BadInputError:
     raises = [
@@ -516,7 +522,8 @@ def _too_little_memory_error(
         gigabytes = len(intervals) * duties.interval_bytes / 1e9
         what += f", with {gigabytes:,.1f} GB of sums for {len(intervals):,} intervals of gains,"
         less = f"fewer intervals or {less}"
-    return (BadInputError if more_nodes else GridderMemoryError)(
+    return (TooLittleMemoryError if more_nodes else GridderMemoryError)(
         f"{what} is too large for the memory of this cluster: "
-        f"give {' and '.join(raises)}, {more_nodes}or ask for {less}."
+        f"give {' and '.join(raises)}, {more_nodes}or ask for {less}.",
+        enough,
     )

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import Self
 
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import (
     MAX_BANDPASS_BINS,
     MAX_OUTSIDE,
@@ -128,3 +129,11 @@ class PlanOptions:
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
     duties: ExtraPassWork = field(default_factory=ExtraPassWork)
     supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise
+
+
+class TooLittleMemoryError(BadInputError):
+    """A plan needs larger workers than the cluster has, and would fit in those of `enough`."""
+
+    def __init__(self, sentence: str, enough: WorkerResources | None = None) -> None:
+        super().__init__(sentence)
+        self.enough = enough

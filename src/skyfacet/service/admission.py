@@ -17,6 +17,8 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import plan_with_parts
+from skyfacet.planning.planner import too_little_memory_error
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.quotas import Usage, record_bytes, require_queue_space
@@ -33,6 +35,7 @@ from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 
 _MANY_PARTS = 1000
+_MAX_REPLANS = 4
 _CUT_CHUNKS = (
     "Some chunks span so much of the uv plane that each pass reads them many times: "
     "`skyfacet regroup` makes a copy of the observation that is quicker to image."
@@ -90,7 +93,10 @@ def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
         )
         workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
     else:
-        workflow, observation = builder.build(new), builder.observation
+        try:
+            workflow, observation = builder.build(new), builder.observation
+        except TooLittleMemoryError as refusal:
+            raise _refusal_of_whole_run(context, new, refusal) from None
     members = observation.originals
     inputs = {f"observation {each.name}": context.observations.origin(each) for each in members}
     return new_submission(
@@ -113,6 +119,31 @@ def _dish(context: Context, observation: Observation) -> float:
     """Return the diameter of an observation's dishes in metres, or 0 if it is not known."""
     is_described = observation.contents or observation.streamed
     return context.source(observation).contents.dish if is_described else 0.0
+
+
+def _refusal_of_whole_run(
+    context: Context, new: NewRun, first: TooLittleMemoryError
+) -> BadInputError:
+    """Return a refusal that asks for enough memory for all of a run's plans, and not for one."""
+    given, enough, images = _resources(_known_nodes(context)), first.enough, []
+
+    def planner(
+        source: ChunkSource, image: ImageGeometry, duties: ExtraPassWork | None, facets: int | None
+    ) -> tuple[Plan, WorkerResources]:
+        images.append((image, duties or ExtraPassWork()))
+        return _plan(context, new.options, source, image, duties, facets, enough)
+
+    assert not isinstance(new, NewRegroup)
+    for _ in range(_MAX_REPLANS):
+        try:
+            WorkflowBuilder(context, "plan", planner).build(new)
+            break
+        except TooLittleMemoryError as refusal:
+            enough = refusal.enough
+    if enough is None or enough == first.enough:
+        return first
+    image, duties = images[-1]
+    return too_little_memory_error(image, given, enough, duties)
 
 
 def require_priority_allowed(caller: User, priority: Priority) -> None:

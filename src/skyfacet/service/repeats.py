@@ -93,7 +93,12 @@ class _Member:
 def require_distinct_samples(
     observations: Sequence[Observation], sources: Sequence[WholeSource], selection: Selection
 ) -> None:
-    """Raise `BadInputError` if two observations of one Stokes parameter hold the same sample."""
+    """Raise `BadInputError` if two observations of one Stokes parameter hold the same sample.
+
+    Simulations are separate experiments, even of one array at the same times.
+    """
+    if all(each.recipe and not each.made_by for each in observations):
+        return
     for stokes in {each.pointing.stokes for each in observations}:
         pairs = [
             (each, source)

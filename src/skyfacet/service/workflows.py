@@ -429,7 +429,11 @@ class WorkflowBuilder:
             return operation, replace(data, observation=observation, thin=step.thin)
 
         backwards = sound[: sound.index(own[-1]) + 1][::-1]
-        model = next(step for step in backwards if step.kind == "model")
+        model = next((step for step in backwards if step.kind == "model"), None)
+        if model is None:
+            raise ConflictError(
+                f"Run {parent.id} went back, and kept no model of cycle {series}: choose another."
+            )
         copies = {f"model-{series}": copy(model, "image", "model")}
         if gains := _last_gains(parent, series):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")

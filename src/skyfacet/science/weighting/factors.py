@@ -24,6 +24,12 @@ from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
 
 CACHE_BYTES = 48 * 2**20
 
+SMALLEST_MEAN = 1e-30
+"""The least mean imaging weight. Near 1e-38, single precision has too few digits left."""
+
+_HUGE = 2.0**64
+"""A larger factor, which single precision may not hold, is kept divided by minus this."""
+
 
 class Density(NamedTuple):
     """The sum of the weights in each cell of the uv grid, loaded a tile at a time."""
@@ -48,6 +54,7 @@ class WeightFactors:
         room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
         self._pool = np.empty((room, grid.tile_cells), np.float32)
         self._kept = OrderedDict[int, None]()  # the most recently used last
+        self._has_huge = False
 
     def imaging_weights(self, chunk: Chunk) -> NDArray[np.float32]:
         """Return a chunk's imaging weights, as [row, channel], or [row, 1] where that is enough."""
@@ -65,10 +72,14 @@ class WeightFactors:
             for tile in missing[first : first + len(self._pool)]:
                 self._cache_tile(tile)
             self._cells.scale(*samples, self._slots, self._pool, out)
+        if self._has_huge:
+            out[out < 0] *= -_HUGE
         return out
 
     def _cache_tile(self, tile: int) -> None:
         factors, slot = self._grid.in_rows(self._factors_of_tile(tile)), len(self._kept) + 1
+        if factors.max() > _HUGE:  # uniform weights, in a cell that has next to none
+            factors, self._has_huge = np.where(factors > _HUGE, factors / -_HUGE, factors), True
         if slot > len(self._pool):
             oldest, _ = self._kept.popitem(last=False)
             slot, self._slots[oldest] = int(self._slots[oldest]), 0

@@ -93,13 +93,14 @@ def get_activity(context: Shared, id: Identifier) -> PassActivity:
 
 def _coverage(context: Context, id: str) -> Coverage:
     run = context.runs.get(id)
-    source = open_source(context.store, run.observation)
+    observation = max((each.observation for each in run.steps), key=lambda x: x.accepted.chunks)
+    source = open_source(context.store, observation)
     farthest = max(
         float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max())
         for page in source.footprint_pages()
     )
     reach = 1.06 * min(farthest, 0.5 / context.runs.plan(run).layout.image.pixel) or 1.0
-    total, counts = run.observation.accepted.chunks, np.zeros((UV_CELLS, UV_CELLS))
+    total, counts = observation.accepted.chunks, np.zeros((UV_CELLS, UV_CELLS))
     chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)
     deadline, read = time.monotonic() + COVERAGE_SECONDS, 0
     while read < len(chosen) and time.monotonic() < deadline:
