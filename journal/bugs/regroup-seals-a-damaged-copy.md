@@ -1,6 +1,6 @@
 # One bad write spoilt a regrouped copy, a prediction or an accepted chunk, or failed a run
 
-Scripts: `state/regroup-seals-a-damaged-copy`, `second-look/predict-completes-with-a-damaged-chunk`, `second-look/one-bad-write-fails-a-clean`. State: fixed.
+Scripts: `state/regroup-seals-a-damaged-copy`, `second-look/predict-completes-with-a-damaged-chunk`, `second-look/one-bad-write-fails-a-clean`. State: partly fixed.
 
 **How it showed.** The store acknowledged one put but kept other bytes. A regrouping sealed a copy that could not be imaged, a predict listed a chunk that could not be read, and a clean failed for good. An ingest acknowledged such a chunk too.
 

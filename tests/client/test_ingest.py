@@ -210,3 +210,11 @@ def test_ingesting_again_mends_what_the_store_has_harmed(service, tmp_path, stat
     assert problems() == []
     with pytest.raises(ConflictError, match="already used"):
         service.client.ingest(path, "obs")
+
+
+@pytest.mark.xfail(strict=True, reason="A page records how chunks were grouped into requests.")
+def test_ingesting_again_mends_a_lost_page_of_the_chunk_table(service, tmp_path):
+    service.client.ingest(path := build(tmp_path / "a.ms"), "obs")
+    [page] = (key for key in service.store.keys("observations/") if "/table/0-" in key)
+    service.store.delete(page)
+    service.client.ingest(path, "obs")

@@ -19,6 +19,7 @@ from skyfacet.store import (
     write,
     write_new,
 )
+from skyfacet.store.memory import MemoryStore
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
 from tests.support.stores import SpoilingStore
 
@@ -134,3 +135,10 @@ def test_a_write_returns_only_once_the_store_holds_its_bytes(store: Store, size:
     with pytest.raises(UnavailableError, match="a/new"):
         write_new(SpoilingStore(store, WRITE_ATTEMPTS), ["a/new"], data)
     assert exists(store, "a/shared") and not exists(store, "a/new")
+
+
+@pytest.mark.xfail(strict=True, reason="A repeated put replaces the object before it is read back.")
+def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound() -> None:
+    ref = write(store := MemoryStore(), "a/b", b"data")
+    SpoilingStore(store).put("a/b", b"data")
+    assert read(store, ref) == b"data"
