@@ -21,6 +21,7 @@ from skyfacet.scheduler.messages import (
     UnitPredictedReport,
     Worker,
 )
+from skyfacet.scheduler.placement import assign_facets_to_workers
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import (
@@ -30,6 +31,7 @@ from skyfacet.scheduler.schedule import (
     Schedule,
     UnitAttempt,
 )
+from skyfacet.scheduler.stragglers import BrokenConnections
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 from skyfacet.store import Ref
@@ -678,3 +680,38 @@ class TestDraining:
         grid(schedule, G1)
         deliver(schedule, A)
         assert occupied_nodes(schedule) == {A.node}
+
+
+class TestWaitingEnds:
+    def test_facets_are_not_moved_if_admission_would_put_them_back(self) -> None:
+        small = [Worker(f"s{n}", f"s{n}", 2 * GIB) for n in range(3)]
+        large = [Worker(f"l{n}", f"l{n}", 8 * GIB) for n in range(3)]
+        workers, leader = {*small, *large}, {small[0]}
+        schedule = PredictSchedule(plan_of(units=4, facets=16), (), 0.0)
+        demand = replace(schedule.demand(0.0), shunned=leader)
+        schedule.place(assign_facets_to_workers(demand, [], workers))
+        for each in list(schedule.facets.current.values()):
+            schedule.on_facet_loaded(each)
+        schedule.rebalance([], workers, 10.0, leader)
+        assert not schedule.facets.homeless
+
+    def test_a_host_steps_aside_if_every_gridder_sits_out(self) -> None:
+        cuts, hosts = BrokenConnections(), [Worker(name, name, GIB) for name in "abcd"]
+        for gridder, host in zip("abc", hosts[::-1], strict=False):
+            cuts.report(Worker(f"g{gridder}", gridder, GIB), host, 0.0)
+        assert not cuts.cut_off(hosts, 4, 0.0)
+        cuts.report(Worker("gd", "d", GIB), hosts[0], 0.0)
+        assert len(cuts.cut_off(hosts, 4, 0.0)) == 1
+
+    def test_a_pause_does_not_wait_for_a_facet_that_has_no_room(self) -> None:
+        schedule = inverting()
+        grid(schedule, G1)
+        deliver(schedule, A)
+        schedule.worker_lost(B, 0.0)
+        schedule.winding_down = True
+        for now in (1.0, 2.0):  # a worker saves one facet at a time
+            schedule.tick(now)
+            for action in taken(schedule, SaveCheckpointOrder):
+                schedule.checkpoint_to_commit(action.incarnation, (REF,), np.arange(20) < 1)
+                schedule.on_checkpoint_save_ended(action.incarnation, now)
+        assert schedule.can_suspend_without_loss

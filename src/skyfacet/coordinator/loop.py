@@ -432,7 +432,7 @@ class Coordinator:
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""
         told = False
-        while not any(each.memory >= size for each in self._fleet.gridders):
+        while not any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders)):
             if self._fleet.gridders and not (told or self._fleet.adopting):
                 wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
                 await self._say_waiting(fenced, wanted)
@@ -585,10 +585,8 @@ class Coordinator:
                 for host, reason in moved.items():
                     about = {"run": each.job.run}
                     log.warning("Moving the facets of %s: %s", host.name, reason, extra=about)
-                if not fleet.is_facet_worker_starting:
-                    usable = workers - sluggish - barred
-                    usable -= leader_worker_to_spare(each.schedule.demand(now), usable, self._node)
-                    each.schedule.rebalance(others, usable, now)
+                if not fleet.is_facet_worker_starting and (own := demands.get(each.job.run)):
+                    each.schedule.rebalance(others, workers, now, {*own.shunned, *barred})
 
     def _evict_unsavable_facets(self, schedule: Schedule, barred: set[Worker]) -> None:
         """Take facets off nodes that cannot use the store, if they can or must go elsewhere."""

@@ -95,9 +95,13 @@ class RayFolders:
 
     def prepare(self) -> None:
         """Create the folders that Ray expects, with its logs where they outlast the node."""
-        (self.logs / "ray").mkdir(parents=True, exist_ok=True)
+        self.make_logs()
         self.session.mkdir()
         (self.session / "logs").symlink_to(self.logs / "ray")
+
+    def make_logs(self) -> None:
+        """Make the folder of Ray's logs, without which its processes abort as they start."""
+        (self.logs / "ray").mkdir(parents=True, exist_ok=True)
 
     def are_intact(self) -> bool:
         try:

@@ -14,6 +14,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from threading import Event
@@ -64,6 +65,9 @@ faster."""
 _FAILING = 3  # processes of one kind lost in quick succession
 _CUT_OFF_SECONDS = 10.0
 """The seconds without word from Ray's head after which a raylet no longer counts as joined."""
+
+_LEADERLESS_SECONDS = 30.0
+"""A leader that has had no healthy coordinator for so long, whatever the reason, is failing."""
 
 _CLOCK_STEP_SECONDS = 2.0
 
@@ -118,8 +122,23 @@ class Supervisor:
             "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
         )
         self._managed = (self._coordinator, self._raylet, self._head, self._redis, self._api)
+        self._status, self._coordinated = NodeProcessStatus(), time.monotonic()
 
     def tend(self, term: LeaderTerm | None) -> NodeProcessStatus:
+        """Start and stop processes to suit `term`, and return their state."""
+        try:
+            self._status = self._match_processes(term)
+            is_well = self._coordinator.healthy_term is not None
+        except OSError as error:  # out of memory, processes or disk, perhaps not for long
+            log.error("cannot start a process: %s", error)
+            self._caps.enforce(self._raylet.pid)
+            is_well = False
+        if is_well or not (term and term.leading):
+            self._coordinated = time.monotonic()
+        is_leaderless = time.monotonic() - self._coordinated > _LEADERLESS_SECONDS
+        return replace(self._status, failing=self._status.failing or is_leaderless)
+
+    def _match_processes(self, term: LeaderTerm | None) -> NodeProcessStatus:
         self._api.match_launch_spec(self._api_launch())
         epoch, spent_epoch = 0, None
         if term is not None:
@@ -132,7 +151,8 @@ class Supervisor:
             self._coordinator.match_launch_spec(
                 self._coordinator_launch(term) if attachable else None
             )
-            self._dismissals.enforce(self._raylet.pid, term.roster)
+            roster = term.roster if self._settings.cores else None  # or it is from an earlier life
+            self._dismissals.enforce(self._raylet.pid, roster)
             if has_raylet and self._raylet_has_joined(term.leader):
                 epoch = term.leader.epoch
             if self._dismissals.raylet_is_stuck:
@@ -325,15 +345,15 @@ def _supervise(
     changed = trimmed = time.monotonic()
     fence = None
     while not stopping.is_set() and folders.are_intact() and not membership.store_went_back:
-        try:
-            membership.condition = supervisor.tend(membership.term)
-        except OSError as error:  # out of memory, processes or disk, perhaps not for long
-            log.error("cannot start a process: %s", error)
+        with suppress(OSError):
+            folders.make_logs()  # which may be deleted at any time
+        membership.condition = supervisor.tend(membership.term)
         now = time.monotonic()
         if membership.term and membership.term.fence != fence:
             fence, changed = membership.term.fence, now
         if now - trimmed > _TRIM_SECONDS:
-            trim_logs(folders.logs)
+            with suppress(OSError):
+                trim_logs(folders.logs)
             trimmed = now
         stopping.wait(_STARTING_TICK_SECONDS if now - changed < _HASTE_SECONDS else _TICK_SECONDS)
     supervisor.stop()  # before the lease is released

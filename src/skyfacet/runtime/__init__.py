@@ -84,8 +84,11 @@ class Runtime(Protocol):
         coordinator's calls carry its fence, and get `FencedError` once a later one has called.
         """
 
-    def give_up(self, names: Iterable[str]) -> None:
-        """Fail this process's calls to these workers, now and in future, with `TransportError`."""
+    def give_up(self, names: Iterable[str], only: bool = False) -> None:
+        """Fail this process's calls to these workers, now and in future, with `TransportError`.
+
+        With `only`, any others that were given up may be called again.
+        """
 
     def forget_peers(self) -> None:
         """Close this worker's connections to other workers."""
@@ -141,9 +144,9 @@ class PendingCalls:
         with suppress(InvalidStateError):
             outcome.set_exception(error) if error else outcome.set_result(result)
 
-    def give_up(self, names: Iterable[str]) -> None:
+    def give_up(self, names: Iterable[str], only: bool = False) -> None:
         with self._lock:
-            self._given_up |= dict.fromkeys(names)
+            self._given_up = ({} if only else self._given_up) | dict.fromkeys(names)
             doomed = [each for each in self._open.items() if each[1] in self._given_up]
             while len(self._given_up) > self.MAX_REMEMBERED:
                 del self._given_up[next(iter(self._given_up))]

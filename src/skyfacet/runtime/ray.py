@@ -92,8 +92,8 @@ class RayRuntime:
             reply.add_done_callback(partial(self._pass_on, outcome))
         return outcome
 
-    def give_up(self, names: Iterable[str]) -> None:
-        self._calls.give_up(names := list(names))
+    def give_up(self, names: Iterable[str], only: bool = False) -> None:
+        self._calls.give_up(names := list(names), only)
         for name in names:
             self._handles.pop(name, None)
 

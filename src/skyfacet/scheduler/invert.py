@@ -154,7 +154,8 @@ class InvertSchedule(Schedule):
         return self._is_drained() and not busy and not self.done
 
     def _is_drained(self) -> bool:
-        return not self.running and not any(each.awaited for each in self._griddings.values())
+        awaited = (each.awaited - self.facets.homeless for each in self._griddings.values())
+        return not self.running and not any(awaited)
 
     def _needs_computing(self, unit: int) -> bool:
         return self._lacking[unit] > 0 and unit not in self._griddings

@@ -8,7 +8,7 @@ import math
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import count
 
 import numpy as np
@@ -501,9 +501,16 @@ class Schedule(ABC):
         return moved
 
     def rebalance(
-        self, others: Collection[FacetMemoryDemand], workers: set[Worker], now: float
+        self,
+        others: Collection[FacetMemoryDemand],
+        workers: set[Worker],
+        now: float,
+        avoided: Collection[Worker] = (),
     ) -> None:
-        """Spread crowded facets over workers that have come since, if the busiest gains by it."""
+        """Spread crowded facets over workers that have come since, if the busiest gains by it.
+
+        Give the `workers`, and the `avoided` among them, that admission will place the facets by.
+        """
         if (
             self.facets.away
             or now < self._rebalance_due
@@ -511,11 +518,12 @@ class Schedule(ABC):
         ):
             return
         self._rebalance_due = now + REBALANCE_SECONDS
-        usable, hosts = workers - set(self.demand(now).shunned), self.facets.by_host().values()
+        shunned, hosts = {*avoided, *self.demand(now).shunned}, self.facets.by_host().values()
+        usable = workers - shunned
         fair = math.ceil(len(self.facets.current) / max(len(usable), 1))
         surplus = [incarnation for facets in hosts for incarnation in facets[fair:]]
         demand = self.demand(now, surplus)
-        homes = assign_facets_to_workers(demand, others, usable)
+        homes = assign_facets_to_workers(replace(demand, barred=shunned), others, workers)
         if homes and max(demand.housed(homes).held.values()) < max(map(len, hosts)):
             self.move_facets_off_workers(surplus, now)
 

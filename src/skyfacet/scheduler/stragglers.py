@@ -123,7 +123,7 @@ class BrokenConnections:
 
     Every unit must reach every facet, so one of the two has to step aside. That is the gridder,
     which holds nothing, unless half of all gridders have the same complaint, or many more nodes
-    have it of this facet worker than of most.
+    have it of this facet worker than of most, or no gridder would be left.
     """
 
     def __init__(self) -> None:
@@ -147,11 +147,10 @@ class BrokenConnections:
                 complaints[host] += [gridder] * (now < ends[host])
         nodes = {host: len({each.node for each in own}) for host, own in complaints.items()}
         many = median(nodes.values() or [0]) + COMPLAINING_NODES
-        return [
-            host
-            for host, own in sorted(complaints.items(), key=lambda each: -len(each[1]))
-            if own and (2 * len(own) >= gridders or nodes[host] >= many)
-        ]
+        worst = [host for host in sorted(hosts, key=lambda x: -len(complaints[x])) if nodes[host]]
+        found = [x for x in worst if 2 * len(complaints[x]) >= gridders or nodes[x] >= many]
+        all_sit_out = len({each for own in complaints.values() for each in own}) >= gridders
+        return found or (worst[:1] if all_sit_out else [])
 
     def forget(self, worker: Worker) -> None:
         """Forget a worker's failed connections, because it has died or holds no facets any more."""

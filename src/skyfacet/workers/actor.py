@@ -71,7 +71,7 @@ class WorkerActor(ABC, Generic[State]):
             The process's id, and what it holds of each job.
         """
         identify(epoch=epoch)
-        runtime.current().give_up(lost)
+        runtime.current().give_up(lost, only=True)  # it may adopt one that the last had retired
         with self._jobs_lock:
             self._ended.clear()  # a job that was ended only here may yet be adopted
             return os.getpid(), [self._holding(*each) for each in self._jobs.items()]

@@ -219,8 +219,8 @@ class SimulatedRuntime:
         self._network.send(here, there, arrive, fail)
         return outcome
 
-    def give_up(self, names: Iterable[str]) -> None:
-        self._open_calls().give_up(names)
+    def give_up(self, names: Iterable[str], only: bool = False) -> None:
+        self._open_calls().give_up(names, only)
 
     def forget_peers(self) -> None:
         pass

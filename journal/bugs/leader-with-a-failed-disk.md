@@ -1,0 +1,15 @@
+# A leader that could start no coordinator kept its lease
+
+Scripts: `cluster/leader-with-a-failed-disk`, `cluster/leader-without-a-raylet`. State: fixed.
+
+**How it showed.** With a read-only scratch disk, or a raylet that could not start, a node still led after 100 s, and every run
+stood still.
+
+**Cause.** A leader counted as failing only when its coordinators kept dying, and not when none was started at all.
+
+**Fix.** A leader that has had no healthy coordinator for 30 s is failing, whatever the reason, and gives way as before if another
+node can lead. Memory caps are enforced even when a process cannot be started.
+
+**Test.** `tests/simulation/test_waiting.py::test_a_leader_that_has_no_coordinator_gives_way`
+
+**Cost.** None.
