@@ -12,3 +12,5 @@ earlier.
 **Test.** `tests/service/test_hostile_bodies.py::test_control_characters_are_replaced_when_they_arrive`
 
 **Cost.** None.
+
+**Review.** An independent review found that the names of a recipe's options still reached others unchanged. Keys are now cleaned too (`test_control_characters_are_replaced_in_the_names_of_options_too`).

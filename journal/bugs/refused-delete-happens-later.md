@@ -6,10 +6,12 @@ Scripts: `audit/refused-delete-happens-later`, `audit/woken-node-undoes-later-co
 
 **Cause.** A request had no lifetime. Its commit expected nothing about its sender.
 
-**Fix.** The routes see the catalog only through `FencedCatalog`, in `service/fencing.py`. Every command first rewrites a key of its user, even if it is then refused. Each of its commits expects that key, and checks after reading it that the connection is still open. That protects any HTTP client, also from a node that freezes just before its commit. In case the close is lost, the clients and the page also take a fence before they send, which the next command about the same thing makes void, whichever process sends it. A client that gave up on a command fences it off before its next request of any kind, and when it closes, as after Ctrl-C. Uploads take no fence, and one without an id is tied to its ingest before its connection is checked.
+**Fix.** The routes see the catalog only through `FencedCatalog`, in `service/fencing.py`. Every command first rewrites a key of its user, even if it is then refused. Each of its commits expects that key, and checks after reading it that the connection is still open. That protects any HTTP client, also from a node that freezes just before its commit. In case the close is lost, the clients and the page also take a fence before they send, which the next command about the same thing makes void, whichever process sends it. A client that gave up on a command fences it off before its next request of any kind, and when it closes, as after Ctrl-C. A read deletes the user's key if it finds one, and a command whose sender still waits writes it again. Uploads take no fence, and one without an id is tied to its ingest before its connection is checked.
 
-Both scripts' cases are fixed. A command may still happen late in three cases, if its sender was killed, could reach no node, or speaks plain HTTP. Its node froze just before the commit, and the user has since only read, from another process. Or the close was lost, and the user's later commands came from another process and were about other things. Or the close was lost, and the command carried no fence. A node cannot tell the last two from a command whose sender is still waiting. `test_the_command_of_a_killed_process_cannot_follow_anothers_read` shows the first, and is expected to fail.
+Both scripts' cases are fixed. A command may still happen late if its sender was killed, could reach no node, or speaks plain HTTP, and then only in three cases. The close was lost, and the user's later requests came from another process and were reads or about other things. Or the close was lost, and the command carried no fence. A node cannot tell those two from a command whose sender is still waiting. Or the user has since only read, and only while the catalog took no writes, since reads must go on then.
 
 **Test.** `tests/service/test_fencing.py::test_a_node_that_froze_just_before_its_commit_does_nothing`, `test_a_refused_deletion_that_arrives_late_on_an_open_connection_does_nothing`, and the others in that file. `tests/simulation/test_simulation.py::test_only_fences_keep_late_commands_from_taking_effect` delivers commands late under faults, and finds the bug when the fences are taken out, also if closed connections are still tested.
 
-**Cost.** Protocol: `POST /fences`, the header `Skyfacet-Fence` and the status 412, all optional for plain HTTP. The clients need nodes of this version. A command costs one more commit, or two and a round trip with a fence. A slow command starts again if its user sends another about the same thing meanwhile, and so does a seal that outlasts its client's timeout. Each user has up to 4,097 empty keys in the catalog. An upload without an id costs one more read.
+**Cost.** Protocol: `POST /fences`, the header `Skyfacet-Fence` and the status 412, all optional for plain HTTP. The clients need nodes of this version. A command costs one more commit, or two and a round trip with a fence. A slow command starts again if its user sends another about the same thing meanwhile, and so does a seal that outlasts its client's timeout. Each user has up to 4,097 empty keys in the catalog. An upload without an id costs one more read. So does every GET, and the first after a command also costs a commit, and 0.1 s if a read has held that command up.
+
+**Review.** An independent review closed the case that was expected to fail, in which only a read follows a killed process's command. It had 32 senders seal at once, where a seal took six times their first timeout and one API served them all. The seal ended, but after 48 s instead of 3 s, because the tries that had been given up held the user's places for planning. The changes to `Service.contents()`, `test_metrics.py` and `test_users.py` are as strict as before: they leave out only keys and a route that hold no user's data.

@@ -14,3 +14,5 @@ are still tidied.
 **Test.** `tests/state/test_regrouping.py::test_a_copy_is_never_given_the_id_of_another_observation`
 
 **Cost.** Submitting a regrouping reads the list of observations once.
+
+**Review.** An independent review read every use of the checksum in a key. One more was shared between users: the id of a selection, by which the coordinator remembers where chunks are cached. No forgery was tried, but it is now a SHA-256 too (`test_the_id_of_a_selection_cannot_be_forged`).

@@ -18,3 +18,5 @@ after it.
 
 **Cost.** A page must sign in again after `skyfacet up` restarts, and `skyfacet page` needs the cluster to answer. There is a new
 route, `GET /page-token`.
+
+**Review.** An independent review found that a stranger who listened on the same port of IPv6 stopped every client of a running local cluster. The check also passed if it found no socket at all. It now requires the user's own socket (`test_a_stranger_on_the_same_port_of_ipv6_does_not_stop_a_client`). `test_server.py` reserves its port as a node now does, and asserts what it did before.

@@ -13,3 +13,5 @@ launchers were started without `-P`.
 **Test.** `tests/node/test_local_strangers.py::test_no_process_imports_from_the_working_folder`
 
 **Cost.** None.
+
+**Review.** An independent review read every place that starts a process or unpickles. It found that `weed shell` and `weed fix` read `security.toml` from the working folder. They now start in `/` (`test_seaweeds_shell_takes_no_settings_from_the_working_folder`).

@@ -20,20 +20,23 @@ from skyfacet.formats.ms import MeasurementSet, model
 from skyfacet.node.processes import lock_folder
 from skyfacet.node.settings import reserve_private_port
 from skyfacet.service.server import _listen
+from skyfacet.site import seaweed
 from tests.support.clusters import client_environment, local_cluster
 from tests.support.measurement_sets import all_chunks, build
+from tests.support.service import TOKEN, running_service
 
 NOBODY = 65534
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="Only root can act as another user.")
 PLANTED = "open(__file__ + '.ran', 'w').close()\nraise SystemExit\n"
 
 
-def squat(port, tell):
+def squat(host, port, tell):
     """Listen as another user, and pass on whatever arrives."""
     os.setuid(NOBODY)
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     for sharing in (False, True):
         with suppress(OSError):
-            listener = socket.create_server(("127.0.0.1", port), reuse_port=sharing)
+            listener = socket.create_server((host, port), family=family, reuse_port=sharing)
             break
     else:
         return tell.send(None)
@@ -44,11 +47,11 @@ def squat(port, tell):
 
 
 @contextmanager
-def stranger(port):
+def stranger(port, host="127.0.0.1"):
     """Yield the port that he got, or None, and a pipe with what he is sent."""
     context = multiprocessing.get_context("fork")
     told, tell = context.Pipe(duplex=False)
-    process = context.Process(target=squat, args=(port, tell), daemon=True)
+    process = context.Process(target=squat, args=(host, port, tell), daemon=True)
     process.start()
     try:
         yield told.recv(), told
@@ -81,6 +84,24 @@ def test_a_client_sends_nothing_to_a_stranger_at_the_port_of_a_stopped_cluster(t
         ):
             client.runs()
         assert told.recv() == b""
+
+
+@as_root
+def test_a_stranger_on_the_same_port_of_ipv6_does_not_stop_a_client(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    with running_service(tmp_path) as service, stranger(httpx.URL(service.url).port, "::"):
+        (home / "cluster.json").write_text(json.dumps({"urls": [service.url]}))
+        with Client(token=TOKEN, home=home, patience=5) as client:
+            assert client.runs() == []
+
+
+def test_seaweeds_shell_takes_no_settings_from_the_working_folder(tmp_path, monkeypatch):
+    (program := tmp_path / "weed").write_text("#!/bin/sh\nls security.toml\nexit 0\n")
+    program.chmod(0o700)
+    (tmp_path / "security.toml").touch()
+    monkeypatch.setattr(seaweed, "WEED", str(program))
+    monkeypatch.chdir(tmp_path)
+    assert seaweed._shell("", tmp_path).strip() != "security.toml"
 
 
 def test_what_a_page_keeps_is_worthless_once_the_cluster_has_stopped(tmp_path):

@@ -7,16 +7,22 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
-from skyfacet.api.schemas import BusyError
+from skyfacet.api.schemas import BusyError, NewRegroup
 from skyfacet.catalog import etcd_space
 from skyfacet.client import Client
+from skyfacet.data.chunks import Tally
+from skyfacet.errors import UnavailableError
 from skyfacet.service import allowances
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import MIB, Limits
 from skyfacet.service.server import serving
 from skyfacet.simulate import Simulation
 from skyfacet.site.etcd import Member
+from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.commits import FencedRun, RunEndedError
+from skyfacet.state.runs import Runs
+from skyfacet.store import Ref
 from tests.support.servers import HOST, etcd_url, make_keys, reserve_port, wait_until
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, Service, running_service
 
@@ -142,3 +148,24 @@ def test_users_leave_room_in_etcd_for_an_admin(tmp_path, monkeypatch):
         for client, run in zip((service.client, ann), runs, strict=True):
             assert client.cancel(run).state == "cancelled"
             client.delete_run(run)
+
+
+def test_receipts_leave_room_in_etcd_for_an_admin(tmp_path, monkeypatch):
+    """They are not history, so nothing could discard them once etcd took no more commits."""
+    monkeypatch.setattr(etcd_space, "MEASURE_SECONDS", 0)
+    monkeypatch.setattr(etcd_space, "RESERVE", 3 / 2)  # so that the test need not fill it closely
+    with service_on_a_small_etcd(tmp_path) as (service, _):
+        runs, id = Runs(service.catalog, service.store), "run"
+        service.client.submit(id, NewRegroup(owner="ann", observation="obs", name="copy"))
+        fenced = FencedRun(runs, runs.get(id), service.catalog.commit({}, {"leader": b""}))
+        receipt = Receipt(Tally(), Ref("key", 1, "checksum"))
+        fenced.name_receipts({0: receipt}, 0.1)
+        for number in range(5):
+            service.catalog.commit({}, {f"records/{number}": bytes(MIB)})
+        wait_until(lambda: service.catalog.is_nearly_full(0.5))
+        with pytest.raises(UnavailableError, match="nearly full"):
+            fenced.name_receipts({1: receipt}, 0.2)
+        assert len(service.catalog.versions("predicted/")) == 1
+        assert "wait for room" in service.client.cancel(id).warnings[-1]
+        with pytest.raises(RunEndedError):
+            fenced.name_receipts({1: receipt}, 0.2)

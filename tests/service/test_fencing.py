@@ -5,6 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -13,6 +14,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
+from skyfacet.service import fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.state.chunk_format import encode_chunk
@@ -168,13 +170,74 @@ def test_a_client_that_is_interrupted_fences_its_command_off_as_it_closes(servic
     assert wire.deliver() == 412
 
 
-@pytest.mark.xfail(strict=True, reason="A read writes nothing, so it fences nothing off.")
 def test_the_command_of_a_killed_process_cannot_follow_anothers_read(service, run):
     with freezing_node(service, "runs/") as (node, frozen):
         with send(node, f"POST /runs/{run}/pause"):
             assert frozen.wait(SECONDS)
         service.client.status(run)
     assert not service.client.status(run).paused
+
+
+def test_a_command_that_outlived_one_read_cannot_follow_the_next(service, run):
+    """Its sender still waits at the first read, and has gone by the second."""
+    reads, commit = [], service.catalog.commit
+
+    def commit_after_a_read(expect, put, delete=()):
+        if f"runs/{run}" in put:
+            if reads:
+                peer.close()
+            reads.append(service.client.status(run).paused)
+        return commit(expect, put, delete)
+
+    with freezing_node(service, "runs/") as (node, frozen):
+        service.catalog.commit = commit_after_a_read
+        peer = send(node, f"POST /runs/{run}/pause")
+        assert frozen.wait(SECONDS)
+    assert reads == [False, False] and not service.client.status(run).paused
+
+
+def test_reads_give_way_to_a_command_that_they_have_held_up(service, run, monkeypatch):
+    """A read begins just before each try of the commit, and is quicker unless it waits."""
+    commit, may_commit, committed = (
+        service.catalog.commit,
+        threading.Semaphore(0),
+        threading.Event(),
+    )
+
+    def give_way(seconds):
+        may_commit.release()
+        assert committed.wait(SECONDS)
+
+    def commit_after_a_read(expect, put, delete=()):
+        if f"runs/{run}" not in put:
+            return commit(expect, put, delete)
+        reads.append(threads.submit(service.client.status, run))
+        reads[-1].add_done_callback(lambda _: may_commit.release())
+        assert may_commit.acquire(timeout=SECONDS) and len(reads) < 3
+        if version := commit(expect, put, delete):
+            committed.set()
+        return version
+
+    monkeypatch.setattr(fencing, "time", SimpleNamespace(sleep=give_way))
+    with ThreadPoolExecutor(2) as threads:
+        reads, service.catalog.commit = [], commit_after_a_read
+        answer = service.http.post(f"/runs/{run}/pause", timeout=SECONDS)
+    assert answer.json()["paused"]
+
+
+def test_only_the_first_read_after_a_command_writes_and_it_need_not_succeed(service, run):
+    def refuse(*change):
+        refused.append(change)
+        raise UnavailableError("The disk is full.")
+
+    commit, refused = service.catalog.commit, []
+    service.client.pause(run)
+    service.catalog.commit = refuse
+    assert service.http.get(f"/runs/{run}").json()["paused"] and len(refused) == 1
+    service.catalog.commit = commit
+    service.client.status(run)
+    service.catalog.commit = refuse
+    assert service.http.get(f"/runs/{run}").json()["paused"] and len(refused) == 1
 
 
 def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):

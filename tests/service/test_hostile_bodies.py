@@ -12,10 +12,14 @@ from pydantic import ValidationError
 from skyfacet.api.schemas import NewDelivery, NewInvert, NewObservation, RunOptions
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.contents import Window
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.residency import FacetLocations
+from skyfacet.state import views
+from skyfacet.state.observations import Observations
+from skyfacet.state.sources import whole_source
 from tests.support.service import NEW, SIMULATION
 
 OPENING = NEW.model_dump(mode="json")
@@ -55,6 +59,22 @@ def test_control_characters_are_replaced_when_they_arrive(service):
     assert service.http.put("/observations/x", json=body).is_success
     assert service.http.get("/observations/x").json()["pointing"]["field"] == "M87 ]0;   "
     assert NewObservation.model_validate(body).contents.antennas == ("a ",)
+
+
+def test_control_characters_are_replaced_in_the_names_of_options_too(service):
+    recipe = {"preset": "demo", "seed": 1, "options": {"a\x1b\x9b": 1}}
+    assert service.http.put("/observations/x", json=OPENING | {"recipe": recipe}).is_success
+    assert service.http.get("/observations/x").json()["recipe"]["options"] == {"a  ": 1}
+
+
+def test_the_id_of_a_selection_cannot_be_forged(service, monkeypatch):
+    """The coordinator's record of cached chunks goes by it. A checksum can be given any value."""
+    service.simulate()
+    member = Observations(service.catalog, service.store).get("obs")
+    monkeypatch.setattr(views, "checksum", lambda *parts: member.id, raising=False)
+    source = whole_source(service.store, member)
+    view = views.View.choose([member], [source], Selection(channels=(0, 1)))
+    assert member.id not in (view.observation.id, view.thinned([(0, 1e12)], 2).observation.id)
 
 
 def test_more_facets_than_the_planner_would_choose_are_refused(service):

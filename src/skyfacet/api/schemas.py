@@ -156,7 +156,10 @@ def _without_control_characters(given: Any, depth: int = 0) -> Any:
     if depth > _DEEPEST:  # which validation will refuse
         return given
     if isinstance(given, dict):
-        return {key: _without_control_characters(each, depth + 1) for key, each in given.items()}
+        return {
+            _without_control_characters(key): _without_control_characters(each, depth + 1)
+            for key, each in given.items()
+        }
     if isinstance(given, list) and given and not isinstance(given[0], int | float):
         return [_without_control_characters(each, depth + 1) for each in given]
     return given

@@ -89,13 +89,13 @@ def delete_all(catalog: Catalog, keys: Sequence[str]) -> None:
         catalog.commit({}, {}, keys[start : start + MAX_KEYS])
 
 
-def is_nearly_full(catalog: Catalog) -> bool:
-    """Return whether the catalog has only the room left that is kept for admins and the cluster.
+def is_nearly_full(catalog: Catalog, share_of_reserve: float = 1.0) -> bool:
+    """Return whether all that is left is this share of the room kept for admins and the cluster.
 
     Catalogs with a quota have a method of this name, and the rest need none.
     """
     probe = getattr(catalog, "is_nearly_full", None)
-    return bool(probe and probe())
+    return bool(probe and probe(share_of_reserve))
 
 
 def key_range(prefix: str) -> tuple[bytes, bytes]:

@@ -97,8 +97,10 @@ class EtcdCatalog:
         reply = self._members.once(partial(self._post, "txn", transaction, WORK_SECONDS))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
-    def is_nearly_full(self) -> bool:
-        return self._members.once(lambda member: self._space.is_nearly_full(self._url(member)))
+    def is_nearly_full(self, share_of_reserve: float = 1.0) -> bool:
+        return self._members.once(
+            lambda member: self._space.is_nearly_full(self._url(member), share_of_reserve)
+        )
 
     def _scan(self, prefix: str, keys_only: bool) -> dict[str, Entry]:
         start, end = key_range(self._namespace + prefix)

@@ -43,12 +43,12 @@ class EtcdSpace:
         self._http = http
         self._urls = list(urls)
         self._quota: float | None = None
-        self._nearly_full, self._measured = False, -math.inf
+        self._free_share, self._measured = 1.0, -math.inf
         self._reclaiming = threading.Lock()
         self._deferred: tuple[str, float] | None = None  # at which revision, and until when
 
-    def is_nearly_full(self, url: str) -> bool:
-        """Return whether this member, or the one that last answered, has only its reserve left."""
+    def is_nearly_full(self, url: str, share_of_reserve: float) -> bool:
+        """Return whether this member, or the one that last answered, has only that much left."""
         if time.monotonic() - self._measured > MEASURE_SECONDS:
             self._measured = time.monotonic()
             with suppress(*_FAILURES):
@@ -56,8 +56,8 @@ class EtcdSpace:
                     metrics = self._http.get(f"{url}/metrics", timeout=_QUICK_SECONDS).text
                     self._quota = float(_QUOTA.findall(metrics)[0])
                 used = int(self._call(url, "maintenance/status")["dbSizeInUse"])
-                self._nearly_full = used > (1 - RESERVE) * self._quota
-        return self._nearly_full
+                self._free_share = 1 - used / self._quota
+        return self._free_share < share_of_reserve * RESERVE
 
     def reclaim_in_background(self, url: str) -> None:
         """Begin to end the alarm that this member has reported, unless that is under way."""

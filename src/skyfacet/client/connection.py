@@ -328,9 +328,10 @@ def escape(name: str) -> str:
 
 
 def _refuse_strangers(event: str, details: dict[str, Any]) -> None:
-    """Close a new connection, before the token is sent, if another user holds its other end.
+    """Close a new connection, before the token is sent, unless this user holds its other end.
 
-    Anyone may listen on the port of a local cluster that has stopped.
+    Anyone may listen on the port of a local cluster that has stopped, and on the same port of IPv6
+    even while it runs.
     """
     if event != "connection.connect_tcp.complete":
         return
@@ -338,8 +339,9 @@ def _refuse_strangers(event: str, details: dict[str, Any]) -> None:
     connection = stream.get_extra_info("socket")
     try:
         near, far = connection.getsockname()[1], connection.getpeername()[1]
-        ends = (each for each in loopback_sockets() if each.port == far)
-        if any(each.peer_port in (0, near) and each.owner != os.geteuid() for each in ends):
+        ends = [each for each in loopback_sockets() if each.port == far]
+        accepted = [each.owner for each in ends if each.peer_port == near]
+        if os.geteuid() not in (accepted or [each.owner for each in ends if not each.peer_port]):
             raise PermissionError(f"Another user listens on port {far}.")
     except OSError as error:
         stream.close()

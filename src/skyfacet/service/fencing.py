@@ -7,7 +7,8 @@ these keys, and each is read before the check that it stands for:
 key                     rewritten by                      what is checked after it is read
 users/NAME              any change to the user            the token and the rights still hold
 fences/NAME             each of the user's commands,      the sender's connection is still open
-                        before it reads anything
+                        before it reads anything; each
+                        of the user's reads deletes it
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
 
@@ -26,7 +27,9 @@ it was sent to, and those are the same whenever they arrive.
 """
 
 import hashlib
+import time
 from collections.abc import Callable, Collection, Iterable, Mapping
+from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 
@@ -40,6 +43,10 @@ from skyfacet.state.users import CLUSTER, Credential, User, user_key
 FULL_SECONDS = 10.0
 """The wait that is advised while the catalog is nearly full."""
 
+YIELD_SECONDS = 0.1
+"""A read waits this long for a command that another read has held up, so that none is starved."""
+
+_HELD_UP = b"held up"
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 
 
@@ -152,6 +159,9 @@ class FencedCatalog:
         if not sender.expected.keys().isdisjoint(expect):  # the user changes their own record
             sender.refresh(self._catalog)
         while True:
+            if sender.user_fence == ABSENT:  # which a later read would leave as it is
+                key = _user_fence_key(sender.credential.user)
+                sender.user_fence = self._catalog.commit({}, {key: _HELD_UP})
             if sender.user_fence is not None:
                 sender.require_waiting()
             if any(expect.get(key, version) != version for key, version in sender.expected.items()):
@@ -182,6 +192,18 @@ class FencedCatalog:
             user = sender.credential.user
             sender.subject_fence = {_subject_fence_key(user, path): fence}
             sender.user_fence = self.commit({}, {_user_fence_key(user): b""})
+
+    def begin_read(self) -> None:
+        """Fence off the commands that the sender has given up, so that what it reads stays true.
+
+        Only the first read after a command writes. A catalog that takes no writes is still read.
+        """
+        key = _user_fence_key(current_sender().credential.user)
+        if entry := self._catalog.get(key):
+            if entry.value == _HELD_UP:
+                time.sleep(YIELD_SECONDS)
+            with suppress(UnavailableError):  # if the version has changed, that is as good
+                self._catalog.commit({key: entry.version}, {}, [key])
 
     def admit(self, cost: int = 1) -> None:
         """Raise now if a commit of about `cost` bytes would. After this, none lacks room.

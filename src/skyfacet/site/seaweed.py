@@ -208,7 +208,7 @@ def _recover(directory: Path) -> None:
                 file.unlink()
     if any(directory.glob("*.dat")):
         # Rebuilds the indices. An error is a torn end, past all that was acknowledged.
-        subprocess.run([WEED, "fix", "-ignoreError", directory], check=True)
+        subprocess.run([WEED, "fix", "-ignoreError", directory.absolute()], cwd="/", check=True)
 
 
 @patiently
@@ -216,6 +216,7 @@ def _shell(masters: str, keys: Path, *commands: str, filer: str = "") -> str:
     result = subprocess.run(
         [WEED, "shell", f"-master={masters}", f"-filer={filer}"],
         input="\n".join(commands),
+        cwd="/",  # since it takes its settings, those of TLS too, from files in the working folder
         env=os.environ | _security(keys),
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,

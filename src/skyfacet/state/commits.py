@@ -21,7 +21,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog
+from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, is_nearly_full
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -57,8 +57,13 @@ from skyfacet.store import Ref, delete_many, read
 MAX_RECEIPTS = MAX_KEYS - 2
 """The most receipts in one commit, which must also expect the leader's record and the run's."""
 
+ADMINS_RESERVE = 0.5
+"""The share of the catalog's reserve that receipts leave free, since even a deletion needs room."""
+
 NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
+
+_NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
 
 class DeposedError(Exception):
@@ -92,6 +97,7 @@ class FencedRun:
     def __init__(self, runs: Runs, run: Run, fence: int) -> None:
         self.run = run
         """The run's record, as of the last commit that is known to have succeeded."""
+        self.record_bytes = 0  # as that commit wrote it
         self.store, self._runs = runs.store, runs
         self._fence = fence
         self._step = run.steps_done
@@ -159,6 +165,11 @@ class FencedRun:
         """
         id, step = self.run.id, self.run.step.name
         new = {receipt_key(id, step, unit): encode(each) for unit, each in receipts.items()}
+        if is_nearly_full(self._runs.catalog, ADMINS_RESERVE):
+            if _NO_ROOM not in self.run.warnings:
+                self.warn(_NO_ROOM)
+            self._require_step_under_way()
+            raise UnavailableError(_NO_ROOM)
         self._commit(lambda run: _with_progress(run, run.overall_progress(share)), new)
 
     def write_manifest(self, manifest: Manifest) -> Ref:
@@ -233,6 +244,18 @@ class FencedRun:
     def _ended(self, run: Run, state: RunState) -> Run:
         return with_final_state(run, state, cluster_time(self._runs.catalog))
 
+    def _require_step_under_way(self) -> tuple[Run, int]:
+        """Return the run's record and its version, unless this step of it has ended."""
+        try:
+            run, version = self._runs.versioned(self.run.id)
+        except NotFoundError:  # it was cancelled, and then deleted
+            raise RunEndedError from None
+        if run.state not in ACTIVE:
+            raise RunEndedError
+        if run.steps_done != self._step:
+            raise StepEndedError
+        return run, version
+
     def _commit(
         self,
         change: Callable[[Run], Run],
@@ -242,20 +265,13 @@ class FencedRun:
         """Commit `change` to the run's record, and create those keys of `new` that do not exist."""
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
-            try:
-                run, version = self._runs.versioned(self.run.id)
-            except NotFoundError:  # it was cancelled, and then deleted
-                raise RunEndedError from None
-            if run.state not in ACTIVE:
-                raise RunEndedError
-            if run.steps_done != self._step:
-                raise StepEndedError
+            run, version = self._require_step_under_way()
             run = change(run)
             put, delete = catalog_changes_for(run)
             delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
             if catalog.commit(expect, put | new, delete) is not None:
-                self.run = run
+                self.run, self.record_bytes = run, len(put[f"runs/{run.id}"])
                 return
             check_fence(catalog, self._fence)
             new = {key: value for key, value in new.items() if catalog.get(key) is None}

@@ -9,7 +9,6 @@ page then moves to the store, and one commit names it and closes it to further r
 holds a few pages' rows for each sender, however many chunks there are.
 """
 
-import hashlib
 import re
 import threading
 import uuid
@@ -46,6 +45,7 @@ from skyfacet.state.records import (
     StoredPage,
     decode,
     decode_readable_entries,
+    derived_id,
     encode,
 )
 from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, Replayer, SenderFiles, Senders
@@ -84,11 +84,8 @@ def copy_bytes(source: Observation) -> int:
 
 
 def copy_id(run: str, name: str, source: Observation) -> str:
-    """Give the id of the observation that a run makes by regrouping. A run's id is never reused.
-
-    The id names a folder of the store, and a user chooses the text, so the hash is cryptographic.
-    """
-    return hashlib.sha256(encode([run, name, source.id])).hexdigest()[:32]
+    """Give the id of the observation that a run makes by regrouping. A run's id is never reused."""
+    return derived_id(encode([run, name, source.id]))
 
 
 def streamed_observation(name: str, owner: str, recipe: SimulationSpec) -> Observation:

@@ -22,12 +22,13 @@ sweep/ID                (empty)      the run has ended, and its orphans are yet 
 recent/ID               Run          a copy, for as long as it is among the last to have ended
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
-fences/NAME[/SUBJECT]   (empty)      their versions fence a user's commands: see `service.fencing`
+fences/NAME[/SUBJECT]   (a mark)     their versions fence a user's commands: see `service.fencing`
 allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
 trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone
 """
 
+import hashlib
 import logging
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
@@ -460,3 +461,8 @@ def _fraction_to_text(value: object) -> str:
 
 def _fraction_from_text(kind: type, text: Any) -> Fraction:
     return Fraction(text)
+
+
+def derived_id(data: bytes) -> str:
+    """Return an id for these bytes. A user may choose them, so the hash is cryptographic."""
+    return hashlib.sha256(data).hexdigest()[:32]

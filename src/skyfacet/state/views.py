@@ -26,9 +26,9 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
-from skyfacet.state.records import Observation, encode
+from skyfacet.state.records import Observation, derived_id, encode
 from skyfacet.state.sources import ChunkSource, OpenChunk, WholeSource, whole_source
-from skyfacet.store import RangeReader, Store, checksum, read, read_ranges
+from skyfacet.store import RangeReader, Store, read, read_ranges
 
 _BLOCK_BITS = 4096
 _READERS = 16
@@ -99,7 +99,7 @@ class View(ChunkSource):
                 accepted += member.accepted
             if accepted != before:
                 pointings.append(_selected_pointing(member.pointing, source, selection))
-        identity = checksum(encode(([member.id for member in members], selection)))
+        identity = derived_id(encode(([member.id for member in members], selection)))
         pointing = _combined_pointing(pointings) if pointings else members[0].pointing
         observation = Observation(
             name=", ".join(member.name for member in members),
@@ -134,7 +134,7 @@ class View(ChunkSource):
         accepted = sum(
             (tally_of(summaries) for _, summaries in view._selected_summaries()), Tally()
         )
-        identity = checksum(self.observation.id.encode(), bits)
+        identity = derived_id(self.observation.id.encode() + bits)
         view.observation = replace(
             self.observation, id=identity, fingerprint=f"view-{identity}", accepted=accepted
         )

@@ -222,6 +222,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                     self._fenced.name_checkpoint, facet, checkpoint, facets
                 )
                 self.schedule.counts["checkpoints"] += 1
+                self.schedule.on_record_rewritten(self._fenced.record_bytes, self._now())
         await self._discard(garbage)
 
     async def _has_room_for_checkpoint(self) -> bool:

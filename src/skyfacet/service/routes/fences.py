@@ -10,6 +10,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.service.context import Shared
 
 _MAX_DIGITS = 18  # a version is a 64-bit integer
+_WITHOUT_CATALOG = "/health", "/metrics", "/whoami", "/page-token"  # they answer in an outage
 
 router = APIRouter(tags=["cluster"])
 
@@ -26,9 +27,12 @@ def take_fence(
     return context.catalog.take_fence(path)
 
 
-async def begin_command(context: Shared, request: Request) -> None:
-    """Fence the request if it is a command. Every route depends on this."""
-    if not is_command(request.method, path := request.scope["path"]):
+async def begin_request(context: Shared, request: Request) -> None:
+    """Fence off what the sender has given up, and fence a command. Every route depends on this."""
+    path = request.scope["path"]
+    if request.method == "GET" and "user" in request.scope and path not in _WITHOUT_CATALOG:
+        await run_in_threadpool(context.catalog.begin_read)
+    if not is_command(request.method, path):
         return
     text = request.headers.get(FENCE_HEADER)
     if text is not None and not (text.isdecimal() and len(text) <= _MAX_DIGITS):
