@@ -132,16 +132,17 @@ def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
     assert residual_error(shell.folder, "residual.ms", left[0, 0]) < WSCLEAN_ERROR * peak.max()
 
 
-def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
+def test_a_run_that_keeps_no_gains_flags_nothing(shell):
     write_simulation(SIMULATION, ms := shell.folder / "blank.ms")
     random = np.random.default_rng(0)
     with edit(ms) as main:
         shape = main.getcol("DATA").shape
         hit = (random.random(shape[:2]) < 0.003)[..., None] & ~main.getcol("FLAG")
         main.putcol("DATA", random.normal(size=(*shape, 2)) @ [1, 1j] + 100 * hit)
+    flags = column(ms, "FLAG")
     shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms")
-    assert not fits.getdata(shell.folder / "blank-model.fits").any()
-    assert column(ms, "FLAG")[..., [0, 3]][hit[..., [0, 3]]].mean() > 0.95
+    assert not (shell.folder / "blank-gains.h5").exists()
+    np.testing.assert_array_equal(column(ms, "FLAG"), flags)
     shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --to-column LEFT")
     left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
     assert residual_error(shell.folder, "blank.ms", left) < WSCLEAN_ERROR * left.max()

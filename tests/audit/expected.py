@@ -80,6 +80,7 @@ class Data:
         self.shifted = "centre" in request.get("selection", {})
         selfcal = request["kind"] == "selfcal"
         self.outliers = request.get("strategy", {}).get("outliers", 3.6) if selfcal else 0
+        self.weighting_of_solves = self._weighting if selfcal else {}
         weight = float(Fraction(thinned["accepted"]["exact_weight_sum"])) if thinned else 0
         self._thinned = long_nights.thinned_chunks(self.seed, weight) if thinned else []
 
@@ -114,7 +115,7 @@ class Data:
                 else values / np.nan_to_num(errors, nan=1)
             )
         residuals, doubts = values - subtracted, np.zeros(len(samples))
-        if self.outliers and step["kind"] != "psf":
+        if self.outliers and step["kind"] != "psf" and "uncalibrated" not in step["name"]:
             known = subtracted if step["name"] != "dirty" else None
             outliers = self.find_outliers(samples, residuals, known)
             residuals, doubts = residuals * ~outliers.of_images, abs(residuals) * outliers.doubtful

@@ -114,6 +114,13 @@ def weights(samples: Samples, weighting: dict[str, Any], size: int) -> np.ndarra
     return natural / divisors[weighting.get("scheme", "natural")][cell] * taper
 
 
+def solving_factors(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
+    """Self-calibration's solves have the image's taper and limits, at each sample's own place."""
+    short = np.linalg.norm(samples["metres"], axis=-1) < weighting.get("min_uvw_metres", 0)
+    reach = np.linalg.norm(_wavelengths(samples)[..., :2], axis=-1)
+    return ~short * np.exp(-((np.pi * weighting.get("taper", 0) * reach) ** 2) / (4 * np.log(2)))
+
+
 def fringes(samples: Samples, size: int, y: np.ndarray, x: np.ndarray) -> np.ndarray:
     """[sample, pixel], the visibilities of 1 Jy in each pixel."""
     return np.exp(1j * sky.phases(_wavelengths(samples), size, PIXEL, y, x))

@@ -152,7 +152,9 @@ class TeamJudge(Judge):
             elif kind == "restored":
                 self._restored_is_right(path, last, data.size)
                 self._counts_are_of(path, name, data.everything, [data.samples])
-            elif kind != "solve":
+            elif kind not in ("solve", "outliers"):
+                if name == "residual-unrejected":  # as are all that follow it
+                    data.outliers = 0
                 if model is not None:
                     table = self._pass_is_right(path, step, data, model, due)
                     self.evidence["passes with a choice of gains"] += len(due) > 1
@@ -243,6 +245,7 @@ class TeamJudge(Judge):
             if outliers.doubtful.any():
                 return
             samples["weight"] *= ~outliers.of_gains
+        samples["weight"] *= nights.solving_factors(samples, data.weighting_of_solves)
         right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]
         for figure, value in nights.significances(samples, values, solving, right).items():

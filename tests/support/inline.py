@@ -9,13 +9,15 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Input, Job, Operation, PassResults, PerFacet, Reduce
 from skyfacet.operations.solve import Solver
+from skyfacet.planning import Plan
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.gains import open_gains
 from skyfacet.state.images import read_region, write_tile
-from skyfacet.state.records import SimulationSpec, encode
-from skyfacet.store import write
+from skyfacet.state.records import Observation, SimulationSpec, encode
+from skyfacet.state.views import open_source
+from skyfacet.store import Store, write
 from skyfacet.store.memory import MemoryStore
 from skyfacet.transform import FacetModel, Workspace, join_contributions
 from skyfacet.transform.sub_bands import SubBandUnit
@@ -44,31 +46,17 @@ class _Unit(GridderUnit):
             yield chunk, predicted
 
 
-class InlineCluster:
-    """Runs operations on a simulation's chunks, which a test may replace with others."""
+class InlineWorkers:
+    """Runs operations on the `observation` in its store, as the `plan` cuts it."""
 
-    def __init__(
-        self, recipe: SimulationSpec, facets: int = 1, units: int = 1, chunks: Sequence[Chunk] = ()
-    ) -> None:
-        self.simulation, self.store = simulation_of(recipe), MemoryStore()
-        self.plan = plan_of(recipe, units, facets)
-        self.observation = observe(MemoryCatalog(), self.store, recipe)
-        self.chunks = list(chunks or map(self.simulation.chunk, range(self.simulation.chunk_count)))
+    observation: Observation
+    plan: Plan
+
+    def __init__(self, store: Store) -> None:
+        self.store = store
         self.statistics: dict[str, float] = {}
         """Those of the last step."""
         self._workspace, self._steps = Workspace(), 0
-
-    def solver(self, calibration: Calibration, **fields) -> Solver:
-        solving = GainSolveSetup.of(calibration, [self.simulation.contents])
-        return Solver(self._write(solving), 0, **fields)
-
-    def model(self, pixels: np.ndarray) -> Input:
-        """Store [y, x] pixels as a flat model."""
-        tile = write_tile(self.store, "models", pixels, len(pixels), "float32")
-        parts = self.simulation.image, self.observation.pointing, len(pixels), "float32", (tile,)
-        return Input(
-            None, self._write(Manifest(self.observation.accepted, (), StoredImage(*parts)))
-        )
 
     def pixels(self, result: Input) -> np.ndarray:
         return read_region(self.store, result.image(self.store), *WHOLE)
@@ -123,7 +111,7 @@ class InlineCluster:
                 models.append([FacetModel(layout, *each, job.slots) for each in enumerate(tiles)])
         resident = [ResidentFacet(each, None) for each in facets]
         for index in range(job.unit_count):
-            chunks = [self.chunks[member] for member in self.plan.unit(index)]
+            chunks = self._chunks_of(index)
             samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
             means = self._workspace, lambda: None, self.store, cache
             gridding = job.operation.grid(
@@ -140,3 +128,34 @@ class InlineCluster:
                     resident[facet] = ResidentFacet(facets[facet], own.snapshot().save()[0][0])
         parts, tallies = zip(*(each.finish() for each in resident), strict=True)
         return PassResults(job, self.store, list(parts), [], tallies)
+
+    def _chunks_of(self, unit: int) -> list[Chunk]:
+        source = open_source(self.store, self.observation)
+        return list(map(source.chunk, self.plan.unit_chunks_and_parts(unit)))
+
+
+class InlineCluster(InlineWorkers):
+    """Runs operations on a simulation's chunks, which a test may replace with others."""
+
+    def __init__(
+        self, recipe: SimulationSpec, facets: int = 1, units: int = 1, chunks: Sequence[Chunk] = ()
+    ) -> None:
+        super().__init__(MemoryStore())
+        self.simulation, self.plan = simulation_of(recipe), plan_of(recipe, units, facets)
+        self.observation = observe(MemoryCatalog(), self.store, recipe)
+        self.chunks = list(chunks or map(self.simulation.chunk, range(self.simulation.chunk_count)))
+
+    def solver(self, calibration: Calibration, **fields) -> Solver:
+        solving = GainSolveSetup.of(calibration, [self.simulation.contents])
+        return Solver(self._write(solving), 0, **fields)
+
+    def model(self, pixels: np.ndarray) -> Input:
+        """Store [y, x] pixels as a flat model."""
+        tile = write_tile(self.store, "models", pixels, len(pixels), "float32")
+        parts = self.simulation.image, self.observation.pointing, len(pixels), "float32", (tile,)
+        return Input(
+            None, self._write(Manifest(self.observation.accepted, (), StoredImage(*parts)))
+        )
+
+    def _chunks_of(self, unit: int) -> list[Chunk]:
+        return [self.chunks[member] for member in self.plan.unit(unit)]

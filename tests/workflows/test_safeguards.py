@@ -74,7 +74,7 @@ def test_only_large_errors_have_the_model_made_afresh(found, following):
 )
 def test_gains_are_kept_only_if_they_improve_the_image(rms, flux, kept):
     state = cleaned_without_gains().end(**SMALL_ERRORS).until("image")
-    state = state.end(rms=rms, model_flux=flux)
+    state = state.end(rms=rms, flux_lost=1 - flux, model_flux=0.5)  # which the data hardly measure
     if not kept:
         assert state.run.resolve_product("residual") == "residual-uncalibrated-3"
         assert state.run.resolve_product("model") == "model-uncalibrated-3"

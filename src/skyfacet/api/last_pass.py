@@ -12,4 +12,5 @@ class LastPass(ResponseBody):
 
     image: ImageGeometry
     has_model: bool = Field(description="It has none if the run found nothing to clean.")
+    outliers: float = Field(description="The threshold of those that it rejected, or 0 for none.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")

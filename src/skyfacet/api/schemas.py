@@ -542,7 +542,9 @@ class StepInfo(ResponseBody):
     """One step of a run, such as making the PSF or one residual. They are done in order."""
 
     name: str
-    kind: str = Field(examples=["density", "psf", "image", "predict", "solve", "model", "restored"])
+    kind: str = Field(
+        examples=["density", "psf", "image", "predict", "solve", "model", "outliers", "restored"]
+    )
     psf: str | None = Field(default=None, description="The step that makes its PSF.")
     discarded: bool = Field(default=False, description="Nothing builds on it.")
     thin: bool = Field(default=False, description="It works on a part of the data.")

@@ -374,9 +374,9 @@ class Client(Jobs):
         if product and not solved:
             raise BadInputError(f"Run {run} has no gains named {product}: leave out --product.")
         table = self.gain_table(solved, product) if solved else None
-        flag_outliers = flag_outliers and corrected.outlier_threshold(status) > 0
-        model = corrected.model_of(status) if residual or flag_outliers else None
         api, names = self.pinned(status.observations), [each.name for each in status.observations]
+        flag_outliers = flag_outliers and calibrated and api.last_pass(run, names[0]).outliers > 0
+        model = corrected.model_of(status) if residual or flag_outliers else None
         reports: dict[Path, CorrectionReport] = {}
         for name in names if residual else ():
             api.require_stokes_i(name)

@@ -104,7 +104,7 @@ def with_outliers_marked(
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    subtraction = Subtraction(last.image, table, outlier_threshold(run))
+    subtraction = Subtraction(last.image, table, last.outliers)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction
@@ -129,12 +129,6 @@ def with_outliers_marked(
                 left = subtraction.residuals(imaged.take(*place), subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
-
-
-def outlier_threshold(run: RunStatus) -> float:
-    """Return the threshold by which a run rejected outliers, or 0 if it kept every sample."""
-    settings = run.provenance.settings
-    return float(settings.get("strategy", settings).get("outliers") or 0)
 
 
 def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:

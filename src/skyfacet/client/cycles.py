@@ -81,10 +81,13 @@ def image_of(
 def _with_settings(cycle: Cycle, settings: Mapping[str, Any]) -> Cycle:
     """Return a cycle with these settings applied.
 
-    A solution interval that is asked for is kept, unless `adaptive` is asked for too.
+    A solution interval that is asked for is kept, unless `adaptive` is asked for too. So is a
+    choice of `negative`, which a model that is made afresh by default would overrule.
     """
     values = asdict(cycle)
     values["adaptive"] &= "seconds" not in settings
+    if "negative" in settings:
+        values["cleaning"]["afresh"] = bool(values["cleaning"]["afresh"])
     for name, value in settings.items():
         if name not in _GROUPS:
             raise BadInputError(f"A cycle has no setting {name}: choose from {', '.join(_GROUPS)}.")

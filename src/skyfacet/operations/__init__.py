@@ -15,6 +15,7 @@ from skyfacet.operations.copy import Copy
 from skyfacet.operations.density import Density
 from skyfacet.operations.invert import Invert, Psf
 from skyfacet.operations.minor_cycle import MinorCycle
+from skyfacet.operations.outliers import MeasureOutliers
 from skyfacet.operations.predict import Predict
 from skyfacet.operations.regroup import Gather, Scatter, SortLoads
 from skyfacet.operations.residual import Residual
@@ -28,6 +29,7 @@ OPERATIONS: list[type[Operation]] = [
     Density,
     Gather,
     Invert,
+    MeasureOutliers,
     MinorCycle,
     Predict,
     Psf,

@@ -35,6 +35,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
     far_sidelobe,
+    highest_sidelobe,
     psf_spike_height,
     widest_box,
 )
@@ -87,8 +88,9 @@ class MinorCycle(ResidualOperation):
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
         wanted = job.run, self.psf, side, (0, *materials.joined)
-        psf, sidelobe = _store_psf_centre(store, *wanted)  # type: ignore[arg-type]
-        return replace(materials, psf=psf, sidelobe=max(sidelobe, psf_spike_height(layout.image)))
+        psf, far, highest = _store_psf_centre(store, *wanted)  # type: ignore[arg-type]
+        far = max(far, psf_spike_height(layout.image))
+        return replace(materials, psf=psf, sidelobe=far, highest_sidelobe=highest)
 
     def decide(
         self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]
@@ -112,7 +114,8 @@ class MinorCycle(ResidualOperation):
         terms, total, all_reached = state.terms.copy(), 0, True
         clean = partial(self._clean_box, facet, psf, orders)
         if spectra and joined:
-            prepared = spectra.prepare(psf, state.widest_box, state.beam, self.cleaning.multiscale)
+            multiscale = bool(self.cleaning.multiscale)
+            prepared = spectra.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
         results = state.map_boxes(clean)
         for place, (components, iterations, reached) in results:
@@ -129,6 +132,7 @@ class MinorCycle(ResidualOperation):
         orders = self.decide(job, gathered.materials, reports)
         statistics = residual_statistics(job, reports) | {
             "threshold": orders.threshold,
+            "sidelobe": gathered.materials.highest_sidelobe,
             "iterations": sum(each.iterations for each in parts),
             "converged": float(orders.last and all(each.reached for each in parts)),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
@@ -193,12 +197,14 @@ def _too_slow() -> BadInputError:
 @lru_cache(maxsize=32)
 def _store_psf_centre(
     store: Store, run: str, psf: Input, side: int, planes: tuple[int, ...]
-) -> tuple[Ref, float]:
-    """Store the middle of some planes of the PSF. Return it, and the first's highest far sidelobe.
+) -> tuple[Ref, float, float]:
+    """Store the middle of some planes of the PSF.
 
-    Every round of a run wants the same.
+    Return it, with the first plane's highest far sidelobe and its highest of all. Every round
+    of a run wants the same.
     """
     image = psf.image(store)
     middle = slice((image.geometry.size - side) // 2, (image.geometry.size + side) // 2)
     pixels = np.array([read_region(store, image.plane(x), middle, middle) for x in planes], "<f4")
-    return write_document(store, run, "psf", pixels.tobytes()), far_sidelobe(pixels[0])
+    stored = write_document(store, run, "psf", pixels.tobytes())
+    return stored, far_sidelobe(pixels[0]), highest_sidelobe(pixels[0])

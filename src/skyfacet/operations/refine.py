@@ -41,7 +41,7 @@ from skyfacet.science.calibration.antenna_sums import (
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats
 from skyfacet.science.calibration.directions import Chain, Direction
-from skyfacet.science.calibration.gain_sums import find_spans
+from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
 from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, with_new_directions
 from skyfacet.science.calibration.refinement import (
@@ -175,6 +175,9 @@ class ChainRefinement:
         amplitudes = self.amplitudes or self._had_amplitudes
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
             "change": total.change,
+            "shift": total.shift,
+            "antennas": total.good / len(self.solving.intervals.times) or 1,
+            "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
@@ -219,7 +222,8 @@ class _UnitSums:
     def _add(self, rows: ResidualRows) -> None:
         self._sums.add(rows)
         if self._refinement.searches:
-            job, weights = self._refinement.job, rows.weights
+            job, solving = self._refinement.job, self._refinement.solving
+            weights = weights_for_solving(solving, rows.weights, rows.sampling)
             weights = weights * rows.corrected.good.all(axis=1, keepdims=True)
             count = job.observation.accepted.visibilities
             drawn = outside.draw_sample(

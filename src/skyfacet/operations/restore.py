@@ -5,7 +5,7 @@ from itertools import chain
 
 import numpy as np
 
-from skyfacet.operations.base import Facet, Job, PassResults, Result
+from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.survey import (
     CleaningInputs,
@@ -15,6 +15,7 @@ from skyfacet.operations.survey import (
     box_statistics,
     residual_statistics,
 )
+from skyfacet.science.calibration.safeguards import SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
@@ -35,6 +36,11 @@ class Restore(ResidualOperation):
     KIND = "restored"
     MAKES = ("image", "sources")
 
+    rival_model: Input | None = None
+    """The model of an image without gains, whose sources this one is compared with."""
+    rival_residual: Input | None = None  # of that model, if it is to be restored too
+    rival_rms: float = 0.0  # Jy/beam, which a source of that image must stand clear of
+
     @property
     def planes(self) -> int:
         return 1 + len(self.band_edges)
@@ -43,6 +49,25 @@ class Restore(ResidualOperation):
         materials, psf = super().prepare(job, store), self.psf.image(store)
         beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
         return replace(materials, band_beams=beams)
+
+    def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
+        own, found = super().survey(facet, materials)
+        if not self.rival_model:
+            return own, found
+        images = (
+            each.image(facet.store) if each else None
+            for each in (self.rival_model, self.rival_residual)
+        )
+        model, residual = map(own.read_with_margin, images)
+
+        def compare(scene: BoxImages) -> SourceSums:
+            place, inner = own.place_of(scene), scene.box.inner
+            rival = BoxImages(scene.box, residual[place], model[place], None, scene.beam)
+            return SourceSums.of(
+                own.restored(rival)[inner], own.restored(scene)[inner], self.rival_rms
+            )
+
+        return own, found._replace(compared=tuple(sums for _, sums in own.map_boxes(compare)))
 
     def decide(self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]) -> float:
         return median_noise(box_statistics(reports))
@@ -84,6 +109,9 @@ class Restore(ResidualOperation):
             has_index=bool(beams),
         )
         statistics = residual_statistics(gathered.job, gathered.reports)
+        if self.rival_model:
+            sums = (sums for each in gathered.reports for sums in each.compared)
+            statistics |= SourceSums.shares(sums)
         return Result(replace(manifest, sources=sources, sources_have_indices=True), statistics)
 
 

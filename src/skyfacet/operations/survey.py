@@ -11,6 +11,7 @@ from skyfacet.data.sky import Beam
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
+from skyfacet.science.calibration.safeguards import SourceSums
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -41,6 +42,7 @@ class CleaningInputs:
     joined: tuple[int, ...] = ()  # the planes of the residual's sub-bands, if they are needed
     psf: Ref | None = None  # its middle, as bare float32 squares as wide as the widest box
     sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
+    highest_sidelobe: float = 0.0  # of that PSF
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
 
 
@@ -49,6 +51,7 @@ class FacetStatistics(NamedTuple):
 
     boxes: list[ResidualStatistics]
     tiles_read: int  # of the residual and model, because no worker had kept them
+    compared: tuple[SourceSums, ...] = ()  # with another image, if there is one
 
 
 class FacetBoxes:
@@ -108,6 +111,18 @@ class FacetBoxes:
     def restored(self, scene: BoxImages) -> Pixels:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
+
+    def read_with_margin(self, image: StoredImage | None) -> Pixels:
+        """Read the whole band of another image in this facet and its margin, without caching it."""
+        if image is None:
+            return self._read(None, "model")
+        return read_region(self._facet.store, image, *self._box.whole).astype(
+            np.float32, copy=False
+        )
+
+    def place_of(self, scene: BoxImages) -> Region:
+        """Return where a box with its margin lies in what `read_with_margin` gives."""
+        return relative_slices(scene.box.whole, self._box.whole)
 
     def _read(self, image: StoredImage | None, cache_as: CachedAs, plane: int = 0) -> Pixels:
         if image is None:

@@ -26,7 +26,8 @@ def _cycle_info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
         **(solves[-1] if solves else {}),
         **(_residual_statistics(run, residuals) or began_with),
     }
-    thermal = _thermal_noise(run, done[-1]) if done else None
+    own = [step for step in done if step.kind != "outliers"]  # which may read other data
+    thermal = _thermal_noise(run, own[-1]) if own else None
     passes, everything = [step for step in done if step.reads_data], run.observation.accepted
     reads = {False: 0.0, True: 0.0}
     for step in passes:

@@ -40,7 +40,7 @@ from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
 from skyfacet.store import checksum
-from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate
+from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate, workflow_of
 from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
@@ -272,7 +272,8 @@ class WorkflowBuilder:
         parent = self._context.runs.get(new.parent.run) if new.parent else None
         first = new.parent.cycle + 1 if new.parent else 1
         inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
-        solvings = [self._solve_setup(each.calibration) for each in new.cycles]
+        setups = (self._solve_setup(each.calibration) for each in new.cycles)
+        solvings = [replace(each, imaging=new.weighting) for each in setups]
         sample = _thinned_data(new, inputs, solvings, self._longer)
         stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
         model = self._find_model(new.model, new.image) if new.model else None
@@ -283,11 +284,18 @@ class WorkflowBuilder:
         )
         if new.image.size * new.image.pixel >= _VERY_WIDE_FIELD:
             stages[1:-1] = [
-                each.with_cleaning(afresh=True, negative=False) for each in stages[1:-1]
+                each.with_cleaning(afresh=True, negative=False)
+                if each.cycle.cleaning.afresh is None
+                else each
+                for each in stages[1:-1]
             ]
         if extended and clean.band_edges:  # only then is it fast, and does it fit points
-            clean = replace(clean, cleaning=replace(clean.cleaning, multiscale=True))
-            stages = [each.with_cleaning(multiscale=True) for each in stages]
+            final = replace(clean.cleaning, multiscale=clean.cleaning.multiscale is not False)
+            clean = replace(clean, cleaning=final)
+            stages = [
+                each.with_cleaning(multiscale=each.cycle.cleaning.multiscale is not False)
+                for each in stages
+            ]
         thinned, comparison, max_reads = None, None, None
         visibilities = inputs.whole.observation.accepted.visibilities
         if sample:
@@ -299,7 +307,7 @@ class WorkflowBuilder:
             if stages[-1].cycle.thin:  # so it is repeated on all the data
                 cycle, series = replace(stages[-1].cycle, thin=False), str(first + len(stages))
                 stages.append(replace(stages[-1], series=series, cycle=cycle))
-        elif stages and not (parent or model) and all(c.calibration.cautious for c in new.cycles):
+        if stages and all(each.calibration.cautious for each in new.cycles):
             comparison = replace(stages[-1], series=UNCALIBRATED)
         copies = (
             self._steps_copied_from_parent(new, parent, str(first - 1), clean) if parent else {}
@@ -307,11 +315,13 @@ class WorkflowBuilder:
         return SelfCalibrate(
             **vars(clean),
             stages=tuple(stages),
-            outliers=new.strategy.outliers,
+            outliers=new.strategy.outliers if stages or parent else 0.0,
             thinned=thinned,
             max_reads=max_reads,
             limit_is_firm=bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION,
             comparison=comparison,
+            anchored=bool(model or (parent and self._is_anchored(parent))),
+            screened=bool(parent and not stages and _has_screened(parent, new.strategy.outliers)),
             branch=str(first - 1) if parent else None,
             copies=copies,
         )
@@ -384,6 +394,11 @@ class WorkflowBuilder:
             bands = max((each.intervals.bands for each in plain), key=len)
             duties = replace(duties, solving=replace(finest, bands=bands))
         return stages, duties
+
+    def _is_anchored(self, parent: Run) -> bool:
+        """Return whether a run, or one that it branched from, began with a user's model."""
+        workflow = workflow_of(self._context.store, parent)
+        return isinstance(workflow, SelfCalibrate) and (workflow.anchored or bool(workflow.model))
 
     def _inherited_gains(self, parent: Run, series: str) -> StoredGains | None:
         step = _last_gains(parent, series)
@@ -538,6 +553,12 @@ class WorkflowBuilder:
 
     def _contents(self) -> list[Contents]:
         return [self._context.source(each).contents for each in self.observation.originals]
+
+
+def _has_screened(run: Run, threshold: float) -> bool:
+    """Return whether a self-calibration has ended with these outliers rejected from its image."""
+    residuals = [step for step in run.accepted_steps if step.kind == "image"]
+    return run.state == "complete" and residuals[-1].operation.get("outliers") == threshold
 
 
 def _last_gains(run: Run, series: str) -> Step | None:

@@ -10,6 +10,7 @@ which progress and quotas are estimated. So a workflow decides only `if step.fin
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from itertools import count
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
@@ -110,6 +111,12 @@ class StepHistory:
         """Return the last step of this kind that has not been discarded."""
         alike = (each for each in reversed(self.outcomes) if each.kind == kind)
         return next((each for each in alike if not each.discarded), None)
+
+    def rename(self, step: StepOutcome, name: str) -> None:
+        """Give a step another name, with a number after it if that one is taken."""
+        taken = {each.name for each in self.outcomes if each is not step}
+        names = (f"{name}-{number}".removesuffix("-1") for number in count(1))
+        step.name = next(each for each in names if each not in taken)
 
     def discard_from(self, first: StepOutcome) -> None:
         """Discard this step and all later ones, so that the run goes back to before it."""

@@ -1,6 +1,7 @@
 """The workflow of CLEAN: major cycles of a minor cycle and a residual pass, and then restoring."""
 
 from dataclasses import dataclass, replace
+from typing import Any
 
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
@@ -71,9 +72,9 @@ class Cleaner:
         self.make_psf("psf", data, self.gains)
         self.run("dirty", self.imaging(data), data)
 
-    def major_cycles(self, series: str, chance: float = 1.0) -> None:
-        """Clean all the data with fixed gains, until the residual converges or diverges."""
-        cleaning, data = self.settings.cleaning, self.settings.data
+    def major_cycles(self, series: str, chance: float = 1.0, data: Dataset | None = None) -> None:
+        """Clean these data, or all, with fixed gains until the residual converges or diverges."""
+        cleaning, data = self.settings.cleaning, data or self.settings.data
         for place in range(cleaning.nmiter):
             if not self.may_read_again():
                 return
@@ -81,7 +82,7 @@ class Cleaner:
             likelihood = chance * CHANCE_OF_ANOTHER**place
             self.update_psf(series)
             round = self.minor_cycle(label, cleaning, series, likelihood)
-            if round.finished and self.needs_no_residual(round):
+            if round.finished and self.needs_no_residual(round, data):
                 return
             self.make_residual(f"residual-{label}", data, series, likelihood)
             if round.finished and self.is_conclusive(round) and round.statistics["converged"]:
@@ -91,13 +92,13 @@ class Cleaner:
         """Return whether the run may make another pass over all the data."""
         return True
 
-    def needs_no_residual(self, round: StepOutcome) -> bool:
+    def needs_no_residual(self, round: StepOutcome, data: Dataset) -> bool:
         """Return whether a round of minor cycles changed nothing or diverged, so needs no new
         residual.
         """
         if round.statistics.get("nothing_to_gain"):
             return True
-        if round.data.thin:  # this series has yet to see its own data
+        if round.data.thin != data.thin:  # this series has yet to see its own data
             return False
         before = self.comparable_rounds(round)[-2:][0]
         if self.discard_if_diverged(before, round):
@@ -110,19 +111,19 @@ class Cleaner:
         """
         return True
 
-    def restore(self) -> StepOutcome:
-        """Add the step that restores the image.
+    def restore(self, **rival: Any) -> StepOutcome:
+        """Add the step that restores the image, and compares it with any `rival`: see `Restore`.
 
         That step measures the last major cycle, and if that diverged, the one before is restored.
         """
         self.update_psf(None)
-        restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning)
+        restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning, **rival)
         image = self.run("image", restore, self._cleaning_dataset())
-        last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
+        last = self.last_round
         measured = image.finished and not (last.discarded or last.data.thin)
         if measured and self.discard_if_diverged(last, image):
-            image.name = "diverged-image"
-            return self.restore()
+            self.history.rename(image, "diverged-image")
+            return self.restore(**rival)
         return image
 
     def discard_if_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
@@ -168,9 +169,8 @@ class Cleaner:
             lag: After how many major cycles new gains show in the residual; 0 if none are found.
         """
         # A model that is made afresh is shallow, so its noise settles at a level of its own.
-        alike = [
-            each for each in self.rounds if minor_cycle_settings_of(each).afresh == cleaning.afresh
-        ]
+        afresh = bool(cleaning.afresh)
+        alike = [e for e in self.rounds if bool(minor_cycle_settings_of(e).afresh) == afresh]
         own, back = (each for each in self.rounds if each.series == series), max(lag, 1)
         operation = MinorCycle(
             **self._survey_of_residual(),
@@ -197,6 +197,11 @@ class Cleaner:
         latest = self.history.latest("image")
         assert latest
         return latest
+
+    @property
+    def last_round(self) -> StepOutcome:
+        """The latest round of minor cycles, even if it has been discarded."""
+        return next(each for each in reversed(self.history.outcomes) if each.kind == "model")
 
     @property
     def rounds(self) -> list[StepOutcome]:

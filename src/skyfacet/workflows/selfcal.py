@@ -3,14 +3,15 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from itertools import pairwise, takewhile
+from itertools import dropwhile, pairwise, takewhile
 from typing import Any, NamedTuple
 
-from skyfacet.operations import Copy, Density, Invert, ResidualAndSolve, Solve
-from skyfacet.operations.base import Dataset, Operation
+from skyfacet.operations import Copy, Density, Invert, MeasureOutliers, ResidualAndSolve, Solve
+from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import safeguards
 from skyfacet.science.calibration.selfcal import (
+    FEW_OUTLIERS,
     FINAL,
     UNCALIBRATED,
     WANTED_SNR,
@@ -56,6 +57,12 @@ with whole steps it would change its sign for ever."""
 
 NOISY = 1.2
 """A small observation is read beyond its limit while its residual is this far above the noise."""
+
+_UNREJECTED = "residual-unrejected"
+_SKY_AMONG_OUTLIERS = (
+    "No outliers are left out of the image, because they add up to a source, as a spectral line or "
+    "a flare does. Flag any interference first."
+)
 
 _MAX_FIRST_REFINEMENTS = 4
 _SHALLOW_GAIN, _DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
@@ -103,7 +110,9 @@ class SelfCalibrate(Clean):
     max_reads: float | None = None  # of all the visibilities, by all the passes together
     limit_is_firm: bool = True  # or else it gives way until the image has reached the noise
     comparison: SelfcalStage | None = None
-    """The solve that follows a clean without gains. Both are left out if errors are clear."""
+    """The solve that follows a clean without gains. Without one, no comparison is made."""
+    anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
+    screened: bool = False  # the outliers of its parent's last model are known to hold no source
     branch: str | None = None  # the series of another run that this one goes on from
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
     """The steps of a branched run that only copy its parent's results, by name."""
@@ -119,11 +128,15 @@ class SelfCalibrate(Clean):
                 is_last = run.has_converged(round, major_cycle)
                 if not run.solve_and_subtract(major_cycle, is_last) or is_last:
                     break
-            if run.comparison:  # the first solve found no clear errors
-                run.clean_without_gains(run.comparison)
+            if run.cleans_alone_first:  # the first solves found no clear errors
+                run.clean_without_gains()
+            elif run.is_leaving_its_sample:
+                run.screen_outliers()
+                run.keep_the_better_image(is_last=False)
+        run.screen_outliers()
         if not run.without_gains:
             run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
-        run.restore_the_better_image()
+        run.keep_the_better_image(is_last=True)
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         residuals = [each for each in history.kept_finished_steps if each.kind == "image"]
@@ -153,9 +166,23 @@ class SelfCalibrator(Cleaner):
         """The cycles that have yet to begin."""
         self.thinned = settings.thinned
         """The thinned data for early cycles, or None once every step must read all the data."""
-        self.comparison = settings.comparison
-        """The cycle that cleans without gains for comparison, or None once it has begun or is not
-        needed."""
+        self.compares = bool(settings.comparison)
+        """Whether the gains have yet to be held against cleaning alone."""
+        self.judges_sample = bool(settings.thinned) and settings.limit_is_firm
+        """Whether that is done on the thinned data, since all of them cannot be read so often."""
+        self.may_start_again = self.compares and not (
+            self.judges_sample or settings.branch or settings.model
+        )
+        """Whether the first cycle is under way, and is left out unless it finds clear errors."""
+        self.cleans_alone_first = self.may_start_again
+        """Whether cleaning alone follows the first cycle, as it does unless errors are clear."""
+        self.alone: list[StepOutcome] = []
+        """The steps of cleaning alone, once it has been done."""
+        self.warnings_of_alone: list[str] = []
+        """Its warnings, if it came after the cycles. They are given only with its image."""
+        self.outliers, self.has_screened = settings.outliers, settings.screened
+        """The threshold of outliers in images, and whether they have been searched for sky."""
+        self.max_reads = settings.max_reads or math.inf
         self.pooling = 1
         """How many solution intervals an adaptive solve joins."""
         self.without_gains = False
@@ -192,6 +219,7 @@ class SelfCalibrator(Cleaner):
 
     def next_cycle(self) -> Iterator[MajorCycle]:
         stage = self.stages.pop(0)
+        self.may_start_again &= stage is self.settings.stages[0]
         data = self._data_for(stage)
         fits = data.thin or self._may_read(2) or not self.settings.limit_is_firm
         return (MajorCycle(stage, place) for place in range(stage.cycle.cleaning.nmiter * fits))
@@ -212,7 +240,7 @@ class SelfCalibrator(Cleaner):
         found = round.statistics
         if found.get("nothing_to_gain"):
             return False
-        if _is_empty(round) and self.comparison:  # deeper cleaning may yet find a source
+        if _is_empty(round) and self.cleans_alone_first:  # deeper cleaning may yet find a source
             return self._leave_out_first_cycle()
         if _is_empty(round) and round.data.thin:  # and so may all the data
             self.stages, self.thinned = self.stages[-1:], None
@@ -270,15 +298,23 @@ class SelfCalibrator(Cleaner):
             self.make_residual(f"residual-{label}", data, stage.series, chance)
         return True
 
-    def clean_without_gains(self, stage: SelfcalStage) -> None:
+    def clean_without_gains(self) -> None:
         """Clean deeply and solve against that model, to see whether the data need gains at all."""
-        self.comparison = None
-        self.major_cycles(UNCALIBRATED, SELDOM)
-        if self.without_gains:
+        stage, first = self.settings.comparison, self._first_round
+        assert stage
+        self.cleans_alone_first = self.may_start_again = False
+        self._clean_alone(self.settings.data, SELDOM)
+        rounds = [each for each in self.alone if each.kind == "model" and each.finished]
+        if rounds and self.stages and self.outliers and _has_bright_outliers(first, rounds[0]):
+            self._switch_to([])  # the model is mostly of them, so the cycles must make their own
+            return
+        if rounds and _is_empty(rounds[-1]):
+            self._end_without_gains("no source is bright enough")
             return
         major_cycle = MajorCycle(stage, 0)
         solver = self._solver_for(major_cycle)
         solve = self._add_solve_step(major_cycle, solver, f"gains-{UNCALIBRATED}")
+        self.alone.append(solve)
         if not solve.finished:
             return
         found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
@@ -297,29 +333,147 @@ class SelfCalibrator(Cleaner):
             if not self.starts_afresh:  # so the deep model will do
                 self.stages = self.stages[-1:]
 
-    def restore_the_better_image(self) -> None:
-        """Restore. If the gains have not improved the image, restore the one without them."""
-        image, measure = self.restore(), self._round_measuring_uncalibrated()
+    def screen_outliers(self) -> None:
+        """Stop rejecting outliers if a source is among them, as a spectral line or a flare is.
+
+        Without gains nothing is rejected. The solves leave outliers out in either case.
+        """
+        if self.has_screened or self.without_gains or not self.outliers:
+            return
+        self.has_screened = True
+        if not self.history.outcomes[-1].finished:
+            return
+        if not self.gains and self.compares:  # so it will end with cleaning alone
+            return
+        if self.gains and not self._finds_sky_among_outliers():
+            return
+        self.outliers = 0.0
+        self.make_residual(_UNREJECTED, self.residual.data, self._latest_series)
+
+    def keep_the_better_image(self, is_last: bool) -> None:
+        """Restore. If the gains do not improve on cleaning alone, go back to its image.
+
+        Args:
+            is_last: Whether this ends the run, or only its cycles on thinned data.
+        """
+        if not (is_last or self.history.outcomes[-1].finished):
+            return
+        image = self._restore_beside_rival() if self.compares else self.restore()
+        if not is_last:
+            self.history.rename(image, "thin-image")
         if not image.finished:
             return
-        if measure and not measure.discarded:
-            reason = safeguards.reason_to_roll_back(measure.statistics, image.statistics)
-            if not gains_of(self.residual):
-                reason = "its last cycle had no gains worth applying"
-            if reason:
-                self._end_without_gains(reason)
-                image.name = "calibrated-image"
-                self.psfs[False] = next(
-                    each for each in self.history.kept_finished_steps if each.name == "psf"
-                )
-                self.restore_the_better_image()
-                return
-        solves = (e for e in self._finished_solves if e.result == gains_of(self.residual))
-        figures = next((each.statistics for each in solves), {}) | self.residual.statistics
+        if self.compares and not self._has_cleaned_alone and not self._is_plainly_better(image):
+            self.history.rename(image, "first-image")
+            self._clean_alone_afterwards()
+            self.keep_the_better_image(is_last)
+            return
+        if reason := self.compares and self._reason_to_roll_back(image):
+            self.history.rename(image, "calibrated-image")
+            self._end_without_gains(reason)
+            image = self.restore() if is_last else image
+        self.compares = False
+        if is_last and image.finished:
+            self._warn_if_noisy(image)
+            self.expire_old_images()
+
+    @property
+    def is_leaving_its_sample(self) -> bool:
+        """Whether thinned cycles have ended, whose gains are to be judged on the same data."""
+        more = any(self._data_for(each).thin for each in self.stages)
+        return self.compares and self.judges_sample and self.residual.data.thin and not more
+
+    def _warn_if_noisy(self, image: StepOutcome) -> None:
+        figures = self._figures_of_gains | {"rejected_fraction": 0} | self.residual.statistics
         figures |= {"thermal_noise": self._thermal_noise or 0}
         if warning := safeguards.thermal_warning(image.statistics, figures, self.out_of_reads):
             self.history.warnings.append(warning)
-        self.expire_old_images()
+
+    def _finds_sky_among_outliers(self) -> bool:
+        """Image the outliers, of the thinned data if there are any, unless they are only noise."""
+        sample = self.settings.thinned if True in self.psfs else None
+        rejected = self.residual.statistics.get("rejected_fraction", 0)
+        if not self.rounds or rejected <= (0 if sample else FEW_OUTLIERS):
+            return False
+        data, noise = sample or self.residual.data, self.rounds[-1].statistics["noise"]
+        measure = MeasureOutliers(**vars(self.imaging(data)))
+        step = self.run("outliers", measure, data, self._latest_series)
+        if step.finished and safeguards.outliers_hold_sky(step.statistics, noise, data.pixels):
+            self.history.warnings.append(_SKY_AMONG_OUTLIERS)
+            return True
+        return False
+
+    # Holding the gains against cleaning alone
+
+    def _clean_alone_afterwards(self) -> None:
+        """Set the cycles aside, clean and restore without gains, and come back to them."""
+        data, gains, calibrated = self.residual.data, self.gains, self._switch_to([])
+        warnings, self.history.warnings = self.history.warnings, self.warnings_of_alone
+        self._clean_alone(data)
+        self.history.rename(self.restore(), "uncalibrated-image")
+        self.history.warnings, self.gains = warnings, gains
+        self.alone = [each for each in self._switch_to(calibrated) if each.series == UNCALIBRATED]
+
+    def _clean_alone(self, data: Dataset, chance: float = 1.0) -> None:
+        """Clean as `Clean` does, with no gains, no outliers and no limit on reads."""
+        rejecting, limit, begun = self.outliers, self.max_reads, len(self.history.outcomes)
+        self.gains, self.outliers, self.max_reads = None, 0.0, math.inf
+        if self.settings.outliers or self.residual.data.thin != data.thin or self.model:
+            self._require_psf(data, UNCALIBRATED)
+            dirty = self.imaging(data, subtracts=False)
+            self.run(f"residual-{UNCALIBRATED}-0", dirty, data, UNCALIBRATED, chance)
+        self.major_cycles(UNCALIBRATED, chance, data)
+        self.alone = [each for each in self.history.outcomes[begun:] if not each.discarded]
+        self.outliers = rejecting
+        self.max_reads = limit if self.settings.limit_is_firm else math.inf
+
+    def _switch_to(self, steps: list[StepOutcome]) -> list[StepOutcome]:
+        """Go on from these steps, and discard all others since the dirty image. Return those."""
+        later = list(dropwhile(lambda each: not each.series, self.history.outcomes))
+        left = [each for each in later if not each.discarded]
+        for each in later:
+            each.discarded = each not in steps
+        kept = (each for each in self.history.outcomes if each.kind == "psf" and not each.discarded)
+        self.psfs = {each.data.thin: each for each in kept}
+        return left
+
+    def _restore_beside_rival(self) -> StepOutcome:
+        """Restore, and compare the sources with those of cleaning alone, or of its first round."""
+        models, residuals = ([e for e in self.alone if e.kind == k] for k in ("model", "image"))
+        first, measure = self._first_round, self._measure_of_alone
+        if self.settings.anchored:
+            return self.restore()
+        if measure and models and residuals:
+            rival = {"rival_model": models[-1].result, "rival_residual": residuals[-1].result}
+            return self.restore(**rival, rival_rms=measure.statistics["rms"])
+        if first and not self._has_cleaned_alone:
+            return self.restore(rival_model=first.result, rival_rms=0.0)
+        return self.restore()
+
+    def _is_plainly_better(self, image: StepOutcome) -> bool:
+        """Return whether the gains have corrected errors that cleaning alone could not bear."""
+        solve = self._figures_of_gains
+        if not solve or self.outliers != self.settings.outliers or self._doubt_of_positions(solve):
+            return False
+        keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
+        return keeps_sources and safeguards.errors_are_clear(solve)
+
+    def _reason_to_roll_back(self, image: StepOutcome) -> str | None:
+        solve, measure = self._figures_of_gains, self._measure_of_alone
+        if not self._has_cleaned_alone:
+            return None
+        if not (gains_of(self.residual) and measure):
+            return "its last cycle had no gains worth applying"
+        return self._doubt_of_positions(solve) or safeguards.reason_to_roll_back(
+            measure.statistics, image.statistics, solve
+        )
+
+    def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
+        if self.settings.anchored or not solve:
+            return None
+        centred = any(each.statistics.get("moved_sky") for each in self._finished_solves)
+        sidelobe = self.rounds[-1].statistics.get("sidelobe", 0) if self.rounds else 0
+        return safeguards.reason_to_doubt_positions(solve, sidelobe, centred)
 
     # What cleaning asks of self-calibration
 
@@ -328,14 +482,9 @@ class SelfCalibrator(Cleaner):
         self.out_of_reads = not (self._may_read(1) or needed)
         return not self.out_of_reads
 
-    def needs_no_residual(self, round: StepOutcome) -> bool:
-        if round.series == UNCALIBRATED and _is_empty(round):
-            self._end_without_gains("no source is bright enough")
-            return True
-        return super().needs_no_residual(round)
-
     def is_conclusive(self, round: StepOutcome) -> bool:
-        return not round.data.thin and round is not self._round_measuring_uncalibrated()
+        own_data = round.series == UNCALIBRATED or not round.data.thin
+        return own_data and round is not self._round_measuring_uncalibrated()
 
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
         """Return the evidence for skipping the next round of cleaning, or None if there is none.
@@ -344,6 +493,8 @@ class SelfCalibrator(Cleaner):
         """
         residual, rounds = self.residual, self.rounds
         if not (rounds and residual.finished and gains_of(residual)) or residual.data.thin:
+            return None
+        if residual.name == _UNREJECTED:  # it holds a source that no round has seen
             return None
         applied = {each.series for each in self._finished_solves if each is not residual}
         wanted = [series] if solves else [each.series for each in self._finished_solves[-1:]]
@@ -430,10 +581,11 @@ class SelfCalibrator(Cleaner):
         Return whether the cycle goes on.
         """
         found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
-        if self.comparison and not (usable and safeguards.errors_are_clear(found)):
+        unclear = self.cleans_alone_first and not (usable and safeguards.errors_are_clear(found))
+        if unclear or (self.may_start_again and self._doubt_of_positions(found)):
             self._lengthen_intervals(solve, stage)
             return self._leave_out_first_cycle()
-        self.comparison = None
+        self.cleans_alone_first = False
         if stage.solver.refinement and "change" not in found:  # it only gives refinement a start
             self.gains = solve.result if usable and safeguards.errors_are_clear(found) else None
             self.starts_afresh = bool(self.gains and self.rounds and found.get("moved_sky"))
@@ -480,8 +632,8 @@ class SelfCalibrator(Cleaner):
     # Going back. Each of these returns whether the present cycle goes on.
 
     def _leave_out_first_cycle(self) -> bool:
-        self.history.discard_from(self.rounds[0])
-        self.thinned = None
+        self._switch_to([])
+        self.thinned, self.cleans_alone_first, self.starts_afresh = None, True, False
         return False
 
     def _roll_back(self, first: StepOutcome, cause: str, remedy: str) -> bool:
@@ -492,9 +644,10 @@ class SelfCalibrator(Cleaner):
         last, sound = self.history.outcomes[-1], self.history.kept_finished_steps
         earlier = reversed(sound[: sound.index(first)])
         good = next(each for each in earlier if each.kind == "image" and not each.expired)
-        if not gains_of(good) and self._round_measuring_uncalibrated():
+        if not gains_of(good) and self._has_cleaned_alone:
             return self._end_without_gains(f"in cycle {last.series} {cause}")
-        self.history.discard_from(next(e for e in sound[sound.index(good) :] if e.kind == "model"))
+        models = (each for each in sound[sound.index(good) :] if each.kind == "model")
+        self.history.discard_from(next(models, first))  # a user's model is no step
         self.gains = gains_of(good)
         kept = f"the gains of {self.gains.step}" if self.gains else "no gains"
         if last.data.thin:
@@ -504,7 +657,7 @@ class SelfCalibrator(Cleaner):
                 f"Self-calibration goes on from {good.name}, with {kept} and all the data."
             )
         else:
-            self.stages, self.comparison = [], None
+            self.stages, self.cleans_alone_first = [], False
             warning = (
                 f"Self-calibration stopped in cycle {last.series}, because {cause}. The final "
                 f"clean goes on from {good.name}, with {kept}: try {remedy}."
@@ -513,13 +666,16 @@ class SelfCalibrator(Cleaner):
         return last.data.thin
 
     def _end_without_gains(self, reason: str) -> bool:
-        if measure := self._round_measuring_uncalibrated():
-            self.history.discard_from(measure)
-        self.stages, self.without_gains = [], True
+        self._switch_to(self.alone)
+        self.stages, self.gains, self.outliers, self.compares = [], None, 0.0, False
+        self.without_gains = (
+            not self.residual.data.thin
+        )  # or else all the data are yet to be cleaned
         self.history.warnings.append(
             f"Self-calibration has left the data as they are, because {reason}. "
             "The image is that of cleaning alone."
         )
+        self.history.warnings += self.warnings_of_alone
         return False
 
     # Before each step
@@ -532,7 +688,7 @@ class SelfCalibrator(Cleaner):
         return super().run(name, operation, data, series, chance)
 
     def imaging(self, data: Dataset, subtracts: bool = True) -> Invert:
-        operation = replace(super().imaging(data), outliers=self.settings.outliers)
+        operation = replace(super().imaging(data), outliers=self.outliers)
         return operation if subtracts else Invert(**vars(replace(operation, model=None)))
 
     def make_residual(self, name: str, data: Dataset, series: str, chance: float = 1.0) -> None:
@@ -558,8 +714,7 @@ class SelfCalibrator(Cleaner):
         is_final = series is None or (series == FINAL and gains == self.gains)
         weights = (each.statistics.get("gridded_weight", 0.0) for each in (psf, residual))
         if not math.isclose(*weights, rel_tol=_SAME_WEIGHT if is_final else _NEARLY_SAME_WEIGHT):
-            latest = next((each.series for each in outcomes[::-1] if each.series), "")
-            self.make_psf(self._new_psf_name, residual.data, gains, latest)
+            self.make_psf(self._new_psf_name, residual.data, gains, self._latest_series)
 
     def expire_old_images(self, series: str = "") -> None:
         """Mark the oldest images that the run can no longer need for deletion, once it holds too
@@ -574,6 +729,7 @@ class SelfCalibrator(Cleaner):
         models = [each for each in sound if each.kind == "model"]
         ends = {(each.series, each.kind): each for each in sound}.values()
         needed = {*ends, *models[-2:], *models[: models.index(self._lowest_noise_round())][-1:]}
+        needed |= set(models[:1] if self.compares else ())  # the rival of `_restore_beside_rival`
         starts = [*map(sound.index, models), len(sound)]
         held = [sound[start:stop] for start, stop in pairwise(starts) if not sound[start].expired]
         begun = {each.series for each in self.history.outcomes} | {series}
@@ -587,6 +743,16 @@ class SelfCalibrator(Cleaner):
 
     # What has been found so far
 
+    @property
+    def model(self) -> Input | None:
+        """The present model. Cleaning alone does not begin from the user's."""
+        given = not self.history.latest("model")
+        return None if given and self._has_cleaned_alone else super().model
+
+    @property
+    def _has_cleaned_alone(self) -> bool:
+        return any(each.series == UNCALIBRATED for each in self.history.outcomes)
+
     def _data_for(self, stage: SelfcalStage) -> Dataset:
         return self.thinned if self.thinned and stage.cycle.thin else self.settings.data
 
@@ -598,7 +764,7 @@ class SelfCalibrator(Cleaner):
     def _may_read(self, more: float) -> bool:
         passes = (each for each in self.history.outcomes if each.reads_visibilities)
         reads = sum(self._share(each.data) for each in passes)
-        return reads + more <= (self.settings.max_reads or math.inf)
+        return reads + more <= self.max_reads
 
     def _needs_more(self, data: Dataset) -> bool:
         """Return whether a limit on reads should give way, to bring these data to their noise."""
@@ -628,6 +794,10 @@ class SelfCalibrator(Cleaner):
         return any(each.statistics["amplitudes_applied"] for each in applied)
 
     @property
+    def _latest_series(self) -> str:
+        return next((each.series for each in self.history.outcomes[::-1] if each.series), "")
+
+    @property
     def _new_psf_name(self) -> str:
         return f"psf-{1 + sum(each.kind == 'psf' for each in self.history.outcomes)}"
 
@@ -643,6 +813,26 @@ class SelfCalibrator(Cleaner):
             for e in self.history.kept_finished_steps
             if isinstance(e.operation, Solve | ResidualAndSolve)
         ]
+
+    @property
+    def _figures_of_gains(self) -> dict[str, float]:
+        """The statistics of the solve whose gains corrected the present residual, if any."""
+        solves = (e for e in self._finished_solves if e.result == gains_of(self.residual))
+        return next((each.statistics for each in solves), {})
+
+    @property
+    def _first_round(self) -> StepOutcome | None:
+        """The run's first model, which was made without gains unless the run was given some."""
+        first = next((each for each in self.history.outcomes if each.kind == "model"), None)
+        return first if first and first.finished else None
+
+    @property
+    def _measure_of_alone(self) -> StepOutcome | None:
+        """The step that has measured the last residual of cleaning alone."""
+        last = next((each.name for each in self.alone[::-1] if each.kind == "image"), "dirty")
+        readers = (e for e in self.history.outcomes if e.operation.inputs.get("residual") == last)
+        first = next((each for each in readers if each.finished), None)
+        return self._round_measuring_uncalibrated() or first
 
     def _lowest_noise_round(self) -> StepOutcome:
         """Return the round that found the least noise, in as much of the data as the last saw."""
@@ -660,6 +850,13 @@ class SelfCalibrator(Cleaner):
 
 def _is_empty(round: StepOutcome) -> bool:
     return not (round.statistics["iterations"] or round.statistics["model_flux"])
+
+
+def _has_bright_outliers(rejecting: StepOutcome | None, keeping: StepOutcome) -> bool:
+    """Return whether outliers rule the dirty image, by first rounds without them and with them."""
+    if not rejecting or _is_empty(rejecting):
+        return False
+    return rejecting.statistics["noise"] < _SHALLOW_GAIN * keeping.statistics["noise"]
 
 
 def _has_stalled(rounds: list[StepOutcome]) -> bool:

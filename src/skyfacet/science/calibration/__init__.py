@@ -16,6 +16,7 @@ from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration, wavelengths
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError
+from skyfacet.science.weighting import NATURAL, Weighting
 
 Span = tuple[float, float]
 """A range of time or frequency, as its first and its last value, both included."""
@@ -158,6 +159,9 @@ class GainSolveSetup:
     centred: bool = False  # the model need not lie where the sky does: see `centring`
     bins: tuple[tuple[Span, ...], ...] = ()  # of a bandpass, in Hz, for each spectral window
     windows: tuple[Span, ...] = ()  # the selected part of each spectral window, in Hz
+    imaging: Weighting = NATURAL
+    """The weights of the image that gave the model. Its uv limits and its taper hold for the solve
+    too, since the model knows nothing of the baselines that they leave out."""
 
     @classmethod
     def of(

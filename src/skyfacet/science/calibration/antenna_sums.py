@@ -19,7 +19,6 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
-from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
@@ -30,7 +29,7 @@ from skyfacet.science.calibration.chain import (
     band_position,
     fast_basis,
 )
-from skyfacet.science.calibration.gain_sums import IntervalLocator
+from skyfacet.science.calibration.gain_sums import IntervalLocator, weights_for_solving
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.subtraction import ResidualRows
 
@@ -184,9 +183,7 @@ class UnitAntennaSums:
         earlier = self._open.get(block)
         if earlier and not same_rows(earlier.sampling, sampling):
             self._close_rows(self._open.pop(block))
-        if least := self._solving.calibration.min_uv:
-            lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies)
-            weights = weights * (lengths >= least * SPEED_OF_LIGHT)
+        weights = weights_for_solving(self._solving, weights, sampling)
         rest = model if corrected.patches is None else model - corrected.patches
         whole = model if corrected.added is None else model + corrected.added
         basis = fast_basis(self._table.band, sampling.frequencies).astype(np.float32)

@@ -27,6 +27,7 @@ FARTHEST = 1.0
 """The largest believable shift of the sky, as the rms phase that it gives a baseline, in
 radians."""
 
+_TRIAL_SHIFTS = np.linspace(-10, 10, 41)  # as an antenna's rms phase in radians: some four beams
 _RIDGE = 1e-9  # only differences between antennas are measured
 
 Floats = NDArray[np.float64]
@@ -92,6 +93,34 @@ def fit_phase_slopes(
     differences = both[first] - both[second]
     gram = (differences.T * weights) @ differences
     return places, PhaseSlopeSums._make(map(float, [*gram[np.triu_indices(3)], weights.sum()]))
+
+
+def shift_in_phases(phases: Floats, places: Floats, used: NDArray[np.bool_]) -> Floats:
+    """Find the part of some gains' phases that only moves the sky, even if they have wrapped.
+
+    Args:
+        phases: [interval, antenna], in radians.
+        places: [(u, v), interval, antenna], in any unit.
+        used: [interval, antenna].
+
+    Returns:
+        That part, in radians, for each phase that is used.
+    """
+    if not used.any():
+        return np.zeros(0)
+    middles = (places * used).sum(axis=2, keepdims=True) / used.sum(axis=1, keepdims=True).clip(1)
+    places = (places - middles) * used
+    variances, axes = np.linalg.eigh(places[:, used] @ places[:, used].T / used.sum())
+    scales = (variances > _RIDGE * variances.max()) / np.sqrt(variances.clip(1e-300))
+    first, second = places = np.tensordot((axes * scales).T, places, 1)  # each has an rms of 1
+    gains, along = np.exp(1j * phases) * used, np.exp(-1j * second[..., None] * _TRIAL_SHIFTS)
+    sums = (np.einsum("ta,tas->ts", gains * np.exp(-1j * first * x), along) for x in _TRIAL_SHIFTS)
+    peaks = np.array([(np.abs(each) ** 2).sum(axis=0) for each in sums])
+    best = _TRIAL_SHIFTS[[*np.unravel_index(peaks.argmax(), peaks.shape)]]
+    best *= peaks.max() * MIN_EXPLAINED > (np.abs(gains.sum(axis=1)) ** 2).sum()
+    gains *= np.exp(-1j * np.tensordot(best, places, 1))
+    left = np.angle(gains * gains.sum(axis=1, keepdims=True).conj())[used]
+    return (best + places[:, used] @ left / used.sum()) @ places[:, used]
 
 
 def gains_for_shifted_model(gains: NDArray, places: NDArray, shift: tuple[float, float]) -> NDArray:

@@ -7,6 +7,7 @@ row to a term for each band, and the shard that owns the interval adds the terms
 centres the sky has a `MOMENTS` beside them.
 """
 
+import math
 from collections.abc import Iterator
 from itertools import pairwise
 from typing import NamedTuple
@@ -15,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT
 from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals
 
 TERM = np.dtype([("cross", "<c16"), ("power", "<f8"), ("interval", "<u4"), ("baseline", "<u4")])
@@ -90,6 +91,22 @@ def find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArr
     return np.where(values <= spans[1].take(found), found, -1)
 
 
+def weights_for_solving(
+    solving: GainSolveSetup, weights: NDArray[np.float32], sampling: Sampling
+) -> NDArray[np.float32]:
+    """Apply a solve's uv limits and taper to weights, which are [row, channel] or [row, 1]."""
+    imaging, (least, most) = solving.imaging, solving.imaging.uvw_range
+    if (least, most) != (0, math.inf):
+        metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)
+        weights = weights * ((least <= metres) & (metres <= most))
+    least, most = max(imaging.uv_range[0], solving.calibration.min_uv), imaging.uv_range[1]
+    if (least, most) == (0, math.inf) and not imaging.taper:
+        return weights
+    lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
+    taper = np.exp(-((math.pi * (imaging.taper or 0) * lengths) ** 2) / HALF_POWER)
+    return weights * np.where((least <= lengths) & (lengths <= most), taper, 0).astype(np.float32)
+
+
 class UnitGainSums:
     """One work unit's contributions to the sums of a gain solve, sorted by receiving shard."""
 
@@ -141,15 +158,14 @@ class UnitGainSums:
 
         It takes a few rows at a time, so that the temporary arrays stay in the cache.
         """
-        sampling, least = chunk.sampling, self._solving.calibration.min_uv
+        sampling = chunk.sampling
         all_weights = chunk.weights[:, channels] if chunk.weights.shape[1] > 1 else chunk.weights
         waves = sampling.frequencies[channels] / SPEED_OF_LIGHT
         offsets = (waves / self._band_centre(band) - 1).astype(np.float32)
         step = max(1, BLOCK_SAMPLES // len(waves))
         for rows in (slice(start, start + step) for start in range(0, len(terms), step)):
-            weights, data = all_weights[rows], chunk.visibilities[rows, channels]
-            if least:
-                weights = weights * (np.outer(np.hypot(*sampling.uvw[rows, :2].T), waves) >= least)
+            own, data = sampling.take(rows, channels), chunk.visibilities[rows, channels]
+            weights = weights_for_solving(self._solving, all_weights[rows], own)
             cross, power = _sum_over_channels(data, model[rows, channels], weights)
             terms["cross"][rows] += cross
             terms["power"][rows] += power

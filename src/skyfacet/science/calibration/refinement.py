@@ -18,7 +18,7 @@ from skyfacet.data.linear import lstsq, pinv
 from skyfacet.science.calibration import Flag, GainSummary, Span
 from skyfacet.science.calibration import antenna_sums as columns
 from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
-from skyfacet.science.calibration.centring import FARTHEST, MIN_EXPLAINED
+from skyfacet.science.calibration.centring import FARTHEST, MIN_EXPLAINED, shift_in_phases
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -40,6 +40,7 @@ _BAND_SAMPLES = 17
 _RELIABLE_VARIANCE = 0.04  # of a step across the band, below which its logarithm can be taken
 _COHERENT_VARIANCE = 0.2  # of the phases' steps, in square radians: more would lower the amplitudes
 _MIN_AMPLITUDE_RATIO = 0.2  # in one step
+_LARGEST_LINEAR_STEP = 2.0  # of a log amplitude
 _TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in radians
 _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
@@ -76,6 +77,8 @@ class RefinementStatistics(NamedTuple):
     power_squares: float
     log_powers: float
     rows: float
+    shift_squares: float  # of the phases by which the gains move the sky
+    recentred: float  # blocks in which the delays have shown where the sky lies
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
@@ -93,6 +96,11 @@ class RefinementStatistics(NamedTuple):
     def change(self) -> float:
         """The rms change of the logarithm of G, across the band."""
         return math.sqrt(self.change_squares / (self.good or 1))
+
+    @property
+    def shift(self) -> float:
+        """How far the gains move the sky, as the rms phase that it gives a baseline, in radians."""
+        return math.sqrt(2 * self.shift_squares / (self.good or 1))
 
     @property
     def spoils_bandpass(self) -> bool:
@@ -182,9 +190,12 @@ def refine_fast_terms(
         offered, precisions[1:], inside, logarithms[1:], strict=True
     ):
         own = _centred(own + before - new[0], precision)
-        new.append(_shrunk(own, precision, None if amplitudes or not in_image else was))
+        own = _shrunk(own, precision, None if amplitudes or not in_image else was)
+        new.append(was + _no_more_than_asked(own - was))
+    hidden = np.zeros(estimate.shape)
     if model_moves and band[1] > _WIDE_BAND * band[0]:
-        new[0] = new[0] - 1j * _hidden_shift(estimate.imag, combined, shifts)
+        hidden = _hidden_shift(estimate.imag, combined, shifts)
+    new[0] = new[0] - 1j * hidden
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
     fitted = np.where(good[..., None], new + held_back, 0)
 
@@ -198,6 +209,7 @@ def refine_fast_terms(
         for now, was, own in zip(fitted, [before, *logarithms[1:]], precisions, strict=True)
     ]
     about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
+    moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
     return solutions, RefinementStatistics(
         solutions=float((flags != Flag.NO_DATA).sum()),
         good=float(good.sum()),
@@ -216,6 +228,8 @@ def refine_fast_terms(
         power_squares=float(parts[0, ..., columns.POWER_SQUARES].sum()),
         log_powers=float(sums[..., columns.LOG_POWER].sum()),
         rows=float(sums[..., columns.ROWS].sum()),
+        shift_squares=float(moving @ moving),
+        recentred=float(hidden.any()),
     )
 
 
@@ -285,6 +299,16 @@ def _as_logarithm(step: _Step, basis: Floats) -> Complex:
     change[large] += (exact - change[large]) / (1 + (variances / _RELIABLE_VARIANCE) ** 2)[:, None]
     change[..., 0] += math.log(step.scale)
     return change
+
+
+def _no_more_than_asked(change: Complex) -> Complex:
+    """Limit the changes of a faint direction's log amplitudes, as [interval, antenna, term].
+
+    Its steps are too noisy for `_as_logarithm`, and stay linear. If interference then makes one
+    large, it must multiply the gain by 1 + step, and not by exp(step).
+    """
+    sizes = np.abs(change.real).sum(axis=-1, keepdims=True).clip(_LARGEST_LINEAR_STEP)
+    return change.real * np.log1p(sizes).clip(_LARGEST_LINEAR_STEP) / sizes + 1j * change.imag
 
 
 def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray, Complex, NDArray]:

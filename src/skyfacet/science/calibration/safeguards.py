@@ -5,9 +5,16 @@ functions decide when the gains are real: which part of a solve to apply, when t
 without gains for comparison, and which of the two images to keep.
 """
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple, Self
+
+from numpy.typing import NDArray
 
 from skyfacet.science.calibration import GainSummary
+from skyfacet.science.calibration.centring import FARTHEST
+from skyfacet.science.deconvolution import SIDELOBE_MARGIN
+from skyfacet.science.deconvolution.finishing import chance_peak
 
 SIGNIFICANT = 2.0
 """Above this significance, gains remove more error than their own noise adds."""
@@ -32,14 +39,22 @@ if they then have this significance. Weaker ones may only be sky that the model 
 CLEAR_AMPLITUDES = 5.0
 
 MAX_NOISE_KEPT = 0.98
-MIN_FLUX_KEPT = 0.97
+MAX_FLUX_LOST = 0.03
 DECISIVE_NOISE = 0.5
 """The fractions of the uncalibrated image's noise and flux that `reason_to_roll_back` compares
 with."""
 
+MAX_SHIFT = 0.235
+"""A shift of a tenth of a beam, as the rms phase in radians that it gives a baseline."""
+
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
+_MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
+_SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
+_SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
+_INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
+_COHERENT = 0.7  # of 34 degrees, which a far shift passes however high the sidelobes are
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
@@ -83,12 +98,12 @@ def worth_applying(solve: Figures) -> bool:
 def calibration_may_help(solve: Figures, rms: float, thermal: float | None) -> bool:
     """Return whether a solve against a deep, uncalibrated model gives any reason to go on.
 
-    A first refinement has only chosen its directions. Their gains may yet help if the residual's
-    `rms` is above the `thermal` noise.
+    A first refinement has only chosen its directions. Their gains, or the rejection of outliers,
+    may yet help if the residual's `rms` is above the `thermal` noise.
     """
     if "change" not in solve:
         return worth_applying(solve)
-    is_noisy = bool(solve["directions"] and thermal and rms > _AT_THE_NOISE * thermal)
+    is_noisy = bool(thermal and rms > _AT_THE_NOISE * thermal)
     return solve["change_significance"] > _NO_CHANGE or bool(solve["outside_sources"]) or is_noisy
 
 
@@ -107,25 +122,92 @@ def errors_are_large(solve: Figures) -> bool:
     return bool(phases or amplitudes)
 
 
-def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures) -> str | None:
-    """Return why the calibrated image is not the better one, or None if it is.
+def reason_to_doubt_positions(solve: Figures, sidelobe: float, centred: bool) -> str | None:
+    """Return how these gains may have moved the sky, or None if they leave it in its place.
 
-    It must have a clearly lower residual, or a lower one with half the deepest negative, and keep
-    the flux. If it halves the residual, then it is the
-    uncalibrated flux that was wrong.
+    A shift of the sky is exactly a set of antenna phases, so no residual can show one. A bright
+    source on or beyond the image's edge pulls the gains towards it.
 
     Args:
-        uncalibrated: The `rms` in Jy/beam and the `model_flux` in Jy of the image without gains.
-        calibrated: The same figures of the image with gains.
+        solve: The statistics of the gains.
+        sidelobe: The PSF's highest. Phase errors leave a source exp(-variance) of its peak. If that
+            is no more than a sidelobe, the peak may have been one, of a source that is elsewhere.
+        centred: Whether the antennas' delays have shown where the sky lies: see `centring`. The
+            gains may then undo as much of a shift as errors of their size make by chance.
     """
-    rms, flux = uncalibrated["rms"], uncalibrated["model_flux"]
+    variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)
+    if math.exp(-variance) < min(max(SIDELOBE_MARGIN * sidelobe, _INCOHERENT), _COHERENT):
+        return "its gains may have moved a source from outside the image into it"
+    by_chance = _SHIFT_SIGMAS * math.sqrt(
+        max(variance - shift**2 / 2, 0) / solve.get("antennas", 1)
+    )
+    if shift > max(MAX_SHIFT, min(by_chance, FARTHEST) * centred):
+        return "its gains would have moved the sky"
+    return None
+
+
+class SourceSums(NamedTuple):
+    """Sums over the pixels of the sources in an image without gains, U, and in one with them, C.
+
+    Differences count only as far as they are beyond the errors of U, and none makes up for another.
+    """
+
+    before: float  # U^2
+    lost: float  # U (U - C)
+    after: float  # C^2
+    invented: float  # C (C - 2 U)
+
+    @classmethod
+    def of(cls, uncalibrated: NDArray, calibrated: NDArray, rms: float) -> Self:
+        """Sum over some pixels, in Jy/beam. `rms` is that of the residual without gains."""
+
+        def sums(own: NDArray, other: NDArray) -> tuple[float, float]:
+            sources = own > _SOURCE_SIGMAS * rms
+            heights = own[sources].astype(float)
+            excess = heights - other[sources] - _LOSS_SIGMAS * rms
+            return heights @ heights, heights @ excess.clip(0)
+
+        return cls(*sums(uncalibrated, calibrated), *sums(calibrated, 2 * uncalibrated))
+
+    @classmethod
+    def shares(cls, parts: Iterable["SourceSums"]) -> dict[str, float]:
+        """Return the shares of the sources' brightness that are lost, and that are invented."""
+        before, lost, after, invented = map(math.fsum, zip(*parts, strict=True))
+        return {"flux_lost": lost / (before or 1), "flux_invented": invented / (after or 1)}
+
+
+def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figures) -> str | None:
+    """Return why the calibrated image is not the better one, or None if it is.
+
+    It must have a clearly lower residual, or a lower one with half the deepest negative. Its
+    sources must keep their restored brightness, which the data measure. They hardly measure a
+    model's total flux. If the sources stand twice as far above the residual, then errors of
+    amplitude may have brightened them a little, and sources outside the image by any amount.
+    Otherwise the errors were too slight to have hidden half of any source.
+
+    Args:
+        uncalibrated: The statistics of the residual without gains.
+        calibrated: Those of the image with gains, and of its `SourceSums`.
+        solve: Those of the gains.
+    """
+    rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     fewer_rings = calibrated["deepest_negative"] > uncalibrated["deepest_negative"] / 2
     if calibrated["rms"] >= (1 if fewer_rings else MAX_NOISE_KEPT) * rms:
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
-    lost_flux = calibrated["model_flux"] < flux - (1 - MIN_FLUX_KEPT) * abs(flux)
-    if lost_flux and calibrated["rms"] > DECISIVE_NOISE * rms:
-        return f"the model had {calibrated['model_flux']:.3g} Jy with gains and {flux:.3g} without"
+    most = MAX_FLUX_LOST
+    if calibrated["rms"] < DECISIVE_NOISE * rms * (1 - lost):
+        most = 1 if solve.get("outside_sources") else _MAX_FLUX_LOST_TO_AMPLITUDES
+    elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
+        return "with gains it had sources that the data without them do not show"
+    if lost > most:
+        return f"with gains the sources lost {lost:.0%} of their brightness"
     return None
+
+
+def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
+    """Return whether the image of the outliers has a source that matters beside this `noise`."""
+    peak = outliers["outliers_peak"]
+    return peak > max(_VISIBLE_SIGMAS * noise, chance_peak(outliers["outliers_noise"], pixels))
 
 
 def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = False) -> str | None:

@@ -12,6 +12,9 @@ from skyfacet.science.deconvolution import Cleaning
 USUAL_THRESHOLD = 3.6
 """For outliers, in medians of |residual|. Gaussian noise passes it in one sample of 8,000."""
 
+FEW_OUTLIERS = 1.5 / 8000
+"""A share of outliers that noise alone would give, and in which there is therefore no source."""
+
 MAX_CYCLES = 6
 MAX_SOLVES = 80
 """The most gain solves in one run, whose record lists every step."""

@@ -46,6 +46,7 @@ class Subtraction:
     image: ImageGeometry
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
+    only_outliers: bool = False  # it is the other residuals that are set to 0
 
     def residuals(
         self,
@@ -89,7 +90,7 @@ class Subtraction:
             if observe and sky is not None:
                 observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))
             if found:
-                residuals[found.samples], residuals[found.rows] = 0, 0
+                residuals[(found.samples | found.rows[:, None]) != self.only_outliers] = 0
                 counts = found.samples.sum(axis=1)
                 counts[found.rows] += np.count_nonzero(weights[found.rows], axis=1)
                 rejected += int(counts @ corrected.good.all(axis=1))

@@ -41,7 +41,9 @@ class Cleaning:
         float | None,
         Option("Clean fainter peaks only where the model has flux.", metavar="SIGMAS"),
     ] = None
-    multiscale: Annotated[bool, Option("Clean with extended components.")] = False
+    multiscale: Annotated[
+        bool | None, Option("Clean with extended components. Default: only selfcal does.")
+    ] = None
     negative: Annotated[bool, Option("Allow negative components.")] = True
     spectral_terms: Annotated[
         int | None,
@@ -50,7 +52,9 @@ class Cleaning:
     sub_bands: Annotated[
         int | None, Option("Sub-bands to fit those terms to. Default: twice the terms.")
     ] = None
-    afresh: bool = False  # each round puts the model back and finds it again, without its mistakes
+    afresh: bool | None = None
+    """Whether each round puts the model back and finds it again, without its mistakes. As with
+    `multiscale`, None leaves the choice to self-calibration, and is otherwise False."""
 
     def __post_init__(self) -> None:
         levels = self.threshold, self.auto_threshold or 0, self.auto_mask or 0
@@ -163,7 +167,7 @@ def choose_minor_cycle_limits(
     settled = noise > _SETTLED * noise_before
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
     left, boxes = max(cleaning.niter - iterations_done, 0), sum(each > threshold for each in peaks)
-    if every_box := joined and cleaning.multiscale and left >= 3 * len(peaks):
+    if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):
         boxes = len(peaks)
     deep = bool(mask_level) and cleaning.negative and not cleaning.afresh
     deep &= joined or not cleaning.multiscale

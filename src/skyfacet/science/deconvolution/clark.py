@@ -51,6 +51,7 @@ _PATCH_BEAMS, _PATCH_SIDES = 14, (32, 96)
 _CUT_OFF = 1.6  # full widths from its centre, where a Gaussian is drawn no further: 8e-4
 _DEPTH_PER_PIXEL = 0.012  # a round leaves this much of a Gaussian's peak for each pixel of width,
 _SHALLOWEST = 0.2  # up to this much
+_CUT_EDGES = 2  # of the box, and of the PSF that is subtracted
 _PROGRESS, _MAX_STALLED_SWEEPS = 0.9, 2  # a sweep has stalled unless the peak falls this far
 _NEAR_ENOUGH = 3.0  # times the threshold, at which stalling counts as having reached it
 _ITERATIONS_AT_ONCE = 100_000  # a second or less, after which cleaning can be stopped
@@ -91,6 +92,12 @@ class JoinedPsf:
                 break
             self.scales.append(scale)
             width *= 2
+        if self.scales[1:]:
+            far = np.tensordot(np.float32(shares), psfs, 1)
+            far[: 3 * len(far) // 4, : 3 * len(far) // 4] = 0
+            spectrum = scipy.fft.rfft2(far[None], (self.size, self.size))
+            for scale in self.scales[1:]:
+                scale.leakage = float(np.abs(scale.heights(spectrum, far.shape)).max())
 
     def convolve(
         self, spectrum: Spectrum, in_bands: NDArray[np.float64], psfs: Pixels | None = None
@@ -123,7 +130,10 @@ class _Scale:
         whitening: [term, term], which makes that the identity among the polynomials.
         patch: [term, term, y, x], the middle of that PSF after whitening.
         sidelobe: The most that the patch lacks of the whole band's PSF, over its peak.
+        leakage: The height on this scale of sidelobes that an edge has cut, for a point of 1 Jy.
     """
+
+    leakage = 0.0
 
     def __init__(self, psf: JoinedPsf, width: float, psfs: Pixels | None = None) -> None:
         self.width, self._whole = width, psf.size
@@ -273,11 +283,12 @@ class ClarkCleaner:
             threshold was reached.
         """
         most, done, lowest, stalled = self._orders.iterations, 0, math.inf, 0
-        floors, failed = list[float](), False
+        floors, failed, brightest = list[float](), False, 0.0
         while done < most:
             check()
             heights = [self._heights(state) for state in self._states]
-            allowed = self._allowed(heights)
+            brightest = brightest or float(np.abs(heights[0][0]).max())
+            allowed = self._allowed(heights, brightest)
             peaks = list(map(self._peak, self._states, heights, allowed))
             floors = floors or self._floors(peaks)
             peak = max((x for x, floor in zip(peaks, floors, strict=True) if x > floor), default=0)
@@ -370,8 +381,13 @@ class ClarkCleaner:
             return self._pixels
         return state.scale.heights(self._spectrum, self._shape)
 
-    def _allowed(self, heights: list[Pixels]) -> list[Mask]:
-        """Return where each scale may be cleaned in this sweep, and widen the automatic masks."""
+    def _allowed(self, heights: list[Pixels], brightest: float) -> list[Mask]:
+        """Return where each scale may be cleaned in this sweep, and widen the automatic masks.
+
+        The edges of the box and of the PSF cut the sidelobes of the round's `brightest` point, and
+        so put power where no baseline lies. A Gaussian that was fitted to that would stay for ever,
+        since the data cannot see it. So one that is no higher waits for a later round.
+        """
         states, level, allowed = self._states, self._orders.mask_level, []
         means = [
             (np.abs(each[0]) if self._cleaning.negative else each[0]) / np.float32(state.noise)
@@ -386,7 +402,10 @@ class ClarkCleaner:
                 found &= heights[place][0] > 0
             if level:
                 state.known = state.known | (found if place else dilate(found))
-            allowed.append(np.broadcast_to(state.known & state.permitted, own.shape))
+            open_here = state.known & state.permitted
+            if place:
+                open_here &= own * state.noise > _CUT_EDGES * state.scale.leakage * brightest
+            allowed.append(np.broadcast_to(open_here, own.shape))
         rivals = [own * mask for own, mask in zip(means, allowed, strict=True)]
         for place in range(len(states) - 1):
             larger = self._on_grid_of(place, place + 1, rivals)

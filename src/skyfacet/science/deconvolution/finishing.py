@@ -12,6 +12,11 @@ _HARMLESS = 3.0  # times the highest peak of the noise: one that will not fall m
 _GAINING = 0.97  # a round that leaves less than this of the noise is worth another
 
 
+def chance_peak(noise: float, pixels: int) -> float:
+    """Return the highest peak that noise may have among so many pixels."""
+    return noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
+
+
 @dataclass(frozen=True)
 class NoiseFloor:
     """Evidence from earlier rounds of cleaning about the lowest noise that can be reached.
@@ -36,5 +41,5 @@ class NoiseFloor:
         settled = self.went_deep and _GAINING * before <= noise <= _NEAR * before
         if not (settled or noise <= _NEAR * self.thermal_noise):
             return False
-        by_chance = noise * (math.sqrt(2 * math.log(pixels)) + _NOISE_PEAK_SLACK)
+        by_chance = chance_peak(noise, pixels)
         return peak <= by_chance or _FALLING * self.peak_before < peak <= _HARMLESS * by_chance

@@ -81,6 +81,13 @@ def far_sidelobe(psf: Pixels) -> float:
     return float(np.abs(psf).max(initial=0, where=far))
 
 
+def highest_sidelobe(psf: Pixels) -> float:
+    """Return the PSF's highest local maximum, other than its central peak."""
+    maxima = psf == scipy.ndimage.maximum_filter(psf, 3)
+    maxima[len(psf) // 2, len(psf) // 2] = False
+    return float(psf.max(initial=0, where=maxima))
+
+
 def psf_spike_height(image: ImageGeometry) -> float:
     """Return the height of the spike that is added to the PSF's peak (Cornwell 1983).
 

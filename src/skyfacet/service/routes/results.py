@@ -111,6 +111,7 @@ async def get_last_pass(
 def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     run = context.runs.get(id)
     passes = [each for each in run.accepted_steps if each.reads_visibilities and not each.thin]
+    passes = [each for each in passes if each.kind == "image" or not run.cleans]
     if not passes:
         raise NotFoundError(f"Run {id} has finished no pass over all its visibilities.")
     step, plan = passes[-1], context.runs.plan(run, passes[-1])
@@ -118,6 +119,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
+        outliers=step.operation.get("outliers", 0.0),
         parts=list(map(ChunkPart.from_row, parts)),
     )
 

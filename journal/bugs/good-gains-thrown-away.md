@@ -1,0 +1,13 @@
+# Good gains were given up because the model's total flux had fallen
+
+Scripts: `science/good-gains-thrown-away`. State: fixed.
+
+**How it showed.** Gains took an image's error from 2.03 to 1.27 times the noise, and were given up "because the model had 4.89 Jy with gains and 5.19 without". The truth was 3.5 Jy.
+
+**Cause.** The safeguard compared the models' total fluxes, which an array with few short baselines hardly measures.
+
+**Fix.** Restoring compares the two restored images at the sources of the one without gains (`SourceSums`). A gain at one source does not make up for a loss at another. A halved residual used to excuse any loss, and now excuses 10%, unless sources outside the image were subtracted.
+
+**Test.** `tests/workflows/test_safeguards.py::test_gains_are_kept_only_if_they_improve_the_image`
+
+**Cost.** The last step reads up to two more images.

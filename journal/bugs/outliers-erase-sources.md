@@ -1,0 +1,13 @@
+# Self-calibration rejected spectral lines and flares as outliers
+
+Scripts: `science/outliers-erase-sources`. State: partly fixed.
+
+**How it showed.** A line or a flare of 500 sigma was absent from the image, and `--to-ms` flagged its samples, while the run said that its image was that of cleaning alone.
+
+**Cause.** Every pass set outliers to 0, also in the clean without gains. A source that was rejected never entered the model, and so stayed rejected.
+
+**Fix.** The clean without gains rejects nothing, and begins from a dirty image of its own. A run that has gains images its outliers alone before the final clean (`MeasureOutliers`), and stops rejecting them if they add up to a source. An export takes the threshold from the run's last residual pass, and no longer from its settings. Gains can still absorb part of a flare: see [the trial](../no-harm-trial.md).
+
+**Test.** `tests/test_other_programs.py::test_a_run_that_keeps_no_gains_flags_nothing`, which replaces a test that wanted such a run to flag its outliers, `tests/science/test_no_harm.py::test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line`, `tests/science/test_no_harm.py::test_interference_is_still_rejected_from_calibrated_data`, `tests/workflows/test_comparison.py::test_outliers_stay_in_the_image_if_they_add_up_to_a_source`
+
+**Cost.** One more read for a clean without gains, and one more, of the thinned data if there are any, for a run with outliers. Calibrated data with interference go through the cycles. `--cycles 0` rejects nothing. `GET /runs/ID/last-pass` has a new field, `outliers`, which the client needs.

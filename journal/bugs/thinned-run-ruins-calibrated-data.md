@@ -1,0 +1,13 @@
+# A thinned self-calibration was never compared with cleaning alone
+
+Scripts: `science/thinned-run-ruins-calibrated-data`. State: fixed.
+
+**How it showed.** On data with no errors and a bright source far outside the image, the real sources kept 28 to 40% of their flux, and a false one became the brightest.
+
+**Cause.** Only a whole run without clear errors had a comparison. Thinned runs, runs with clear errors, branches and runs with a starting model had none.
+
+**Fix.** All of them have one. `SelfCalibrator.keep_the_better_image` passes gains whose errors are clear, which leave the sky in place, and whose image keeps the sources of the first model. Otherwise it cleans without gains, before the cycles or after them, and compares the two images. Under a firm limit on reads it does so on the thinned data. [The trial](../no-harm-trial.md) has the random cases, and every miss.
+
+**Test.** `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`, `tests/workflows/test_comparison.py::test_slight_errors_are_corrected_only_if_that_beats_cleaning_alone`, `tests/workflows/test_comparison.py::test_whatever_is_found_a_run_without_gains_gives_cleaning_alone`
+
+**Cost.** A thinned run of under 1e11 visibilities that finds no clear errors reads all its data 5 to 20 times, where it read them 4 to 13 times. Under a firm limit the comparison takes some passes over the thinned data, which may leave fewer reads for the rest. It exceeds the limit if thinning has had to stop, or if the thinned data are a large part of the whole. Progress stands near its end during a comparison that comes after the cycles.

@@ -1,0 +1,50 @@
+"""The image of the outliers alone, which tells whether they are interference or sky."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.operations.base import Accumulator, Dataset, Facet, Job, PassResults, Result
+from skyfacet.operations.invert import ImageSums
+from skyfacet.operations.residual import Residual
+from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.deconvolution.minor_cycles import robust_deviation
+from skyfacet.store import Store
+
+
+@dataclass(frozen=True, kw_only=True)
+class MeasureOutliers(Residual):
+    """Image only the residuals that a `Residual` would reject, and measure that image.
+
+    The samples of a spectral line or a flare add up to a peak, and those of interference do not.
+    The image itself is not stored.
+    """
+
+    KIND = "outliers"
+    MAKES = ()
+    CACHED_AS = None
+
+    def result_bytes(self, data: Dataset) -> int:
+        return 0
+
+    def subtraction(self, job: Job, store: Store) -> Subtraction:
+        return replace(super().subtraction(job, store), only_outliers=True)
+
+    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        return _MeasuredSums(facet, sums, self)
+
+    def result(self, gathered: PassResults) -> Result:
+        peaks, noises = zip(*gathered.parts, strict=True)
+        found = {"outliers_peak": max(peaks), "outliers_noise": float(np.median(noises))}
+        return Result(gathered.manifest(), found)
+
+
+class _MeasuredSums(ImageSums):
+    def finish(self, tally: Tally) -> tuple[float, float]:  # type: ignore[override]
+        """Return the peak and the noise of the whole band's image, in Jy/beam."""
+        pixels = np.zeros(self._bands[0].shape, np.float32)
+        for band in self._bands:
+            pixels += band.finish(float(tally.gridded_weight or 1))
+        return float(np.abs(pixels).max()), robust_deviation(pixels)

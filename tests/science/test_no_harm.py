@@ -1,0 +1,144 @@
+"""Whole self-calibrations of skies that have come to harm, beside the truth and cleaning alone."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.client.cycles import cycles
+from skyfacet.science.calibration.antenna_sums import (
+    POWER,
+    POWER_SQUARES,
+    ROWS,
+    SCATTER,
+    columns_for,
+    parts_of,
+)
+from skyfacet.science.calibration.centring import shift_in_phases
+from skyfacet.science.calibration.gain_table import chain_dtype
+from skyfacet.science.calibration.refinement import refine_fast_terms
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.weighting import Weighting
+from tests.support.random_skies import PIXEL, Case, Source, harms
+
+FAINT = Source(-41, -26, 0.2), Source(30, 8, 0.137), Source(-41, -7, 0.094), Source(-2, -34, 0.064)
+BRIGHT = Source(-21, 13, 2), Source(30, 8, 0.9), Source(-40, -27, 0.4), Source(-2, -34, 0.2)
+FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size": 256}
+THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
+
+
+def beside_cleaning(case: Case):
+    """Return a self-calibration, and the run that only cleans with the same settings."""
+    run = case.service.selfcal(**case.request)
+    cleaning = run.history.outcomes[-1].operation.cleaning
+    return run, case.service.clean(**case.request, cleaning=cleaning)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case(1, (*FAINT, Source(72, 20, 5)), antennas=30),
+        Case(2, (*FAINT, Source(65, 20, 5)), "Y", antennas=30, degrees=15),
+        Case(3, (*FAINT, Source(300, 170, 5)), **THINNED),
+        Case(4, (*FAINT, Source(20, 10, 0.5, channel=9)), channels=32, degrees=20),
+        Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
+        Case.random(3051),
+        pytest.param(Case.random(1052), marks=pytest.mark.xfail(reason="gains absorb some of it")),
+        pytest.param(Case.random(1006), marks=pytest.mark.xfail(reason="it moves 0.18 beams")),
+    ],
+    ids=[
+        "beyond the edge",
+        "on the edge",
+        "far and thinned",
+        "line with errors",
+        "flare",
+        "five antennas",
+        "flare with errors",
+        "edge with a long beam",
+    ],
+)
+def test_it_is_no_worse_than_cleaning_alone(case):
+    run, cleaned = beside_cleaning(case)
+    assert not harms(case.errors(run), case.errors(cleaned))
+
+
+@pytest.mark.parametrize("shape", [{"channels": 32}, THINNED], ids=["whole", "thinned"])
+def test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line(shape):
+    run, cleaned = beside_cleaning(Case(6, (*FAINT, Source(20, 10, 0.2, channel=9)), **shape))
+    assert not run.has_gains and not run.history.latest("image").operation.outliers
+    assert np.abs(run.image - cleaned.image).max() < 1e-6 * cleaned.image.max()
+    assert run.image[64 + 10, 64 + 20] == pytest.approx(0.2, rel=0.05)
+
+
+def test_interference_is_still_rejected_from_calibrated_data():
+    case = Case(7, FAINT, interference=100)
+    run, cleaned = beside_cleaning(case)
+    assert case.errors(run).image < 1.3 and case.errors(cleaned).image > 5
+
+
+@pytest.mark.parametrize(
+    "weighting",
+    [Weighting(max_uv=0.08 / PIXEL), Weighting(taper=12 * PIXEL), Weighting(max_uvw_metres=350)],
+    ids=["wavelengths", "taper", "metres"],
+)
+def test_solves_use_only_the_baselines_that_the_image_does(weighting):
+    sky = tuple(each._replace(width=3) for each in BRIGHT)
+    case = Case(8, sky, antennas=30, degrees=20, weighting=weighting)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).flux < 0.03
+
+
+def test_sidelobes_are_not_taken_for_diffuse_emission():
+    case = Case(2, BRIGHT, "east-west", **FEW)
+    run = case.service.selfcal(**case.request)
+    assert run.model.sum() == pytest.approx(3.5, rel=0.01) and case.errors(run).image < 1.05
+
+
+@pytest.mark.parametrize("radians", [0.1, 1, 4])
+def test_a_shift_of_the_sky_is_found_in_phases_that_have_wrapped(radians):
+    dice = np.random.default_rng(1)
+    places = dice.normal(size=(2, 12, 20))
+    places -= places.mean(axis=2, keepdims=True)
+    shift = radians * (0.6 * places[0] - 0.8 * places[1])
+    phases = np.angle(np.exp(1j * (shift + 0.03 * dice.normal(size=shift.shape))))
+    found = shift_in_phases(phases, 300 * places, np.ones(shift.shape, bool))
+    assert found == pytest.approx(shift.ravel(), abs=0.05)
+
+
+def test_each_cycle_cleans_as_it_is_asked_to():
+    case = Case(9, FAINT, degrees=30)
+    final = replace(FINAL_CLEANING, multiscale=False)
+    chosen = cycles(3, final, {}, ["2:multiscale=true", "3:multiscale=none"])
+    steps = case.service.selfcal(**case.request, cycles=chosen, cleaning=final).history.outcomes
+    used = {
+        each.series: each.operation.cleaning.multiscale for each in steps if each.kind == "model"
+    }
+    assert used == {"1": False, "2": True, "3": True, "final": False}
+
+
+@pytest.mark.parametrize(
+    ("texts", "afresh", "negative"),
+    [([], True, False), (["2:afresh=false"], False, True), (["2:negative=true"], False, True)],
+)
+def test_a_wide_field_has_a_fresh_model_unless_the_cycle_says_otherwise(texts, afresh, negative):
+    case = Case(9, FAINT)
+    image = replace(case.request["image"], pixel=0.36 / case.size)
+    workflow = case.service.workflow(image=image, cycles=cycles(3, FINAL_CLEANING, {}, texts))
+    cleaning = workflow.stages[1].cycle.cleaning
+    assert (cleaning.afresh, cleaning.negative) == (afresh, negative)
+
+
+def test_interference_cannot_give_a_faint_direction_a_wild_gain():
+    """Outliers that were rejected used to hide such gains, of exp(25)."""
+    sums = np.zeros((8, 20, columns_for(1)))
+    parts, noise = parts_of(sums), np.random.default_rng(1).normal(size=(8, 20, 3, 6))
+    for part, power in enumerate([1e4, 0.05, 1e4]):
+        parts[..., part, POWER] = power * np.array([1, 0, 0, 1, 0, 1])
+        parts[..., part, :6] = noise[..., part, :] * power**0.5
+        parts[..., part, SCATTER], parts[..., part, POWER_SQUARES] = 2 * power, power**2 / 19
+    parts[3, 5, 1, 0] = 40 * 0.05
+    sums[..., ROWS] = 19
+    old = np.zeros((8, 20), chain_dtype(1))
+    old["gain"] = 1
+    new, _ = refine_fast_terms(sums, old, (1e9, 1.4e9), [False], True, False)
+    assert 2 < np.exp(new["directions"][..., 0].real).max() < 50

@@ -1,0 +1,90 @@
+"""Whole runs in this process: the service's own workflow, and real operations, with no cluster."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+
+from skyfacet.api.schemas import NewInvert, NewSelfcal
+from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import Beam, Pointing
+from skyfacet.planning import Plan, PlanOptions, WorkerResources
+from skyfacet.planning.parts import plan_with_parts
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.records import Step
+from skyfacet.store.memory import MemoryStore
+from skyfacet.workflows.base import RunDocuments, StepHistory, Workflow
+from tests.support.inline import InlineWorkers
+
+_RESOURCES = WorkerResources(1, 1, 2**32, 2**32)
+
+
+@dataclass(frozen=True)
+class Finished:
+    """What a run that cleans has given."""
+
+    history: StepHistory
+    image: np.ndarray  # restored, [y, x] in Jy/beam
+    model: np.ndarray  # [y, x] in Jy/pixel
+    beam: Beam
+    has_gains: bool
+    reads: float  # of all the visibilities
+
+
+class InlineService(InlineWorkers):
+    """Holds one observation, and cleans or self-calibrates it."""
+
+    def __init__(self, pointing: Pointing, contents: Contents, chunks: Iterable[Chunk]) -> None:
+        super().__init__(MemoryStore())
+        self._context = Context(MemoryCatalog(), self.store, Limits())
+        observations, count = self._context.observations, 0
+        observations.open("sky", "tester", pointing, "sky", contents=contents)
+        for count, chunk in enumerate(chunks, 1):
+            observations.accept("sky", count - 1, b"".join(encode_chunk(chunk)))
+        self._visibilities = observations.seal("sky", count).accepted.visibilities
+
+    def clean(self, **request: Any) -> Finished:
+        return self._finish(NewInvert(owner="tester", observation="sky", **request))
+
+    def selfcal(self, **request: Any) -> Finished:
+        return self._finish(NewSelfcal(owner="tester", observation="sky", **request))
+
+    def workflow(self, **request: Any) -> Workflow:
+        """Return the workflow of a self-calibration, without running it."""
+        return self._build(NewSelfcal(owner="tester", observation="sky", **request))[0]
+
+    def _build(self, new: NewInvert | NewSelfcal) -> tuple[Workflow, RunDocuments]:
+        def planner(source, image, duties, facets):
+            options = PlanOptions(facets=facets or new.options.facets or 1, duties=duties)
+            pages = source.footprint_pages()
+            return plan_with_parts(image, pages, _RESOURCES, options, source.sampling), _RESOURCES
+
+        builder = WorkflowBuilder(self._context, "run", planner)
+        return builder.build(new), builder.documents
+
+    def _finish(self, new: NewInvert | NewSelfcal) -> Finished:
+        (workflow, documents), finished = self._build(new), list[Step]()
+        for ref, contents in documents.contents.items():
+            self.store.put(ref.key, contents)
+        while (history := workflow.replay(finished)).forecast:
+            step, data = workflow.agenda(finished).steps[-1], history.forecast[0].data
+            self.observation = data.observation
+            self.plan = Plan.decode(documents.contents[data.plan])
+            result = self.run(history.forecast[0].operation)
+            finished.append(replace(step, manifest=result.manifest, statistics=self.statistics))
+        image, model = history.outcomes[-1].result, history.latest("model")
+        passes = (each.data.observation for each in history.outcomes if each.reads_visibilities)
+        return Finished(
+            history,
+            pixels := self.pixels(image),
+            self.pixels(model.result) if model else 0 * pixels,
+            image.image(self.store).beam,
+            "gains" in workflow.aliases(history),
+            sum(each.accepted.visibilities for each in passes) / self._visibilities,
+        )

@@ -1,0 +1,118 @@
+"""Every kind of self-calibration is held against cleaning alone, stepped through in memory."""
+
+import random
+from dataclasses import replace
+
+import pytest
+
+from skyfacet.operations.base import Input
+from skyfacet.science.calibration.selfcal import UNCALIBRATED
+from skyfacet.service.cycles import cycle_infos
+from tests.support.workflows import REF, THIN, Stepped
+from tests.workflows.test_refining import end, reads, workflow
+
+KINDS = {
+    "whole": {},
+    "thinned": {"thinned": THIN, "max_reads": 4.3, "limit_is_firm": False},
+    "firm limit": {"thinned": THIN, "max_reads": 4.3},
+    "starting model": {"model": Input(None, REF), "anchored": True},
+}
+NO_SKY = {"outliers_peak": 0, "outliers_noise": 1}
+each_kind = pytest.mark.parametrize("kind", KINDS)
+
+
+def begun(kind: str) -> Stepped:
+    plain = workflow(**KINDS[kind], outliers=3.6)
+    return Stepped(replace(plain, comparison=replace(plain.stages[-1], series=UNCALIBRATED)))
+
+
+def finished(kind: str, alone: dict[str, float], **found: float) -> Stepped:
+    """Run to the end. The steps that measure a residual without gains find `alone` instead."""
+    state = begun(kind)
+    while not state.over:
+        is_alone = UNCALIBRATED in state.operation.inputs.get("residual", "")
+        state = end(state, **NO_SKY | found | (alone if is_alone else {}))
+    return state
+
+
+def is_cleaning_alone(state: Stepped) -> bool:
+    kept = (each for each in state.history.kept_finished_steps if each.series)
+    passes = [each.operation for each in kept if each.kind == "image"]
+    untouched = not any(each.gains or each.outliers for each in passes)
+    return bool(passes) and untouched and "gains" not in state.run.agenda.aliases
+
+
+@each_kind
+def test_clear_errors_that_leave_the_sources_in_place_need_no_deep_clean_without_gains(kind):
+    state = finished(kind, {})
+    assert UNCALIBRATED not in {step.series for step in state.run.steps}
+    assert "gains" in state.run.agenda.aliases
+
+
+@each_kind
+@pytest.mark.parametrize(("rms", "kept"), [(1, False), (1.5, True)])
+def test_slight_errors_are_corrected_only_if_that_beats_cleaning_alone(kind, rms, kept):
+    state = finished(kind, {"rms": rms}, phase_rms=3)
+    assert is_cleaning_alone(state) != kept and not state.run.step.thin
+
+
+@pytest.mark.parametrize("kind", ["whole", "thinned", "firm limit"])
+@pytest.mark.parametrize(
+    ("found", "reason"),
+    [
+        ({"shift": 0.3}, "moved the sky"),
+        ({"shift": 0.8, "moved_sky": 1, "antennas": 64}, "moved the sky"),
+        ({"phase_rms": 80}, "from outside the image"),
+        ({"phase_rms": 50, "sidelobe": 0.4}, "from outside the image"),
+        ({"flux_lost": 0.2}, "lost 20%"),
+    ],
+)
+def test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources(kind, found, reason):
+    state = finished(kind, {"rms": 100}, **found)
+    assert is_cleaning_alone(state) and reason in state.run.warnings[0]
+
+
+def test_under_a_firm_limit_the_comparison_reads_only_the_thinned_data():
+    state = finished("firm limit", {"rms": 1.5}, phase_rms=3)
+    assert all(step.thin for step in state.run.steps if step.series == UNCALIBRATED)
+    assert reads(state) <= 4.3
+
+
+@each_kind
+@pytest.mark.parametrize(("peak", "rejects"), [(4, True), (20, False)])
+def test_outliers_stay_in_the_image_if_they_add_up_to_a_source(kind, peak, rejects):
+    found = {"rejected_fraction": 0.01, "outliers_peak": peak, "outliers_noise": peak**-1 * 16}
+    state = finished(kind, {"rms": 9}, **found)
+    assert bool(state.latest("image").operation.outliers) == rejects
+    assert "gains" in state.run.agenda.aliases
+
+
+FINDINGS = {
+    "rms": [0.3, 0.9, 1, 3],
+    "noise": [1] * 20 + [0.5, 9],
+    "peak": [1] * 9 + [3],
+    "iterations": [10] * 5 + [0],
+    "converged": [0, 0, 1],
+    "model_flux": [1] * 9 + [0],
+    "flagged_fraction": [0] * 20 + [1],
+    "phase_rms": [30] * 5 + [3, 80],
+    "flux_lost": [0, 0, 0.2],
+    "rejected_fraction": [0, 0.01],
+    "outliers_peak": [0, 20],
+    "outliers_noise": [1],
+    "gridded_weight": [1] * 5 + [0.9],
+}
+
+
+@each_kind
+def test_whatever_is_found_a_run_without_gains_gives_cleaning_alone(kind):
+    for seed in range(30):
+        state, dice = begun(kind), random.Random(seed)
+        while not state.over:
+            state = end(state, **{name: dice.choice(each) for name, each in FINDINGS.items()})
+            expired = {each.name for each in state.history.outcomes if each.expired}
+            assert state.over or not expired & {*state.operation.inputs.values()}, seed
+        names = [cycle.name for cycle in cycle_infos(state.run)]
+        assert len(set(names)) == len(names), seed
+        assert state.name == "image" and not state.run.step.thin, seed
+        assert "gains" in state.run.agenda.aliases or is_cleaning_alone(state), seed
