@@ -21,10 +21,10 @@ every column that the owner wrote, but for `MODEL_DATA`, must still be there und
 
 The Dysco set was also tried with "no space left" in place of each of its 388 kills, and met the same demands.
 In 54 of those tries casacore aborted the process, with the set as it was. It throws from a destructor when it cannot write
-`table.dat` on closing the draft. A first run of this form found that a failed deletion left a file behind for good, which is mended.
+`table.dat` on closing the draft, which has [since been mended](bugs/full-disk-aborts.md). A first run of this form found that a failed deletion left a file behind for good, which is mended.
 
 Tried once each, without kills: `DATA` behind CompressComplex is corrected and left alone. These are refused, and stay readable: a
 `CORRECTED_DATA` in Sisco or behind CompressComplex, and weights or a `MODEL_DATA` that share one Dysco manager with `DATA`.
 Three sets that commit 30df955 had exported to twice gave their original fingerprints, before and after a new export.
 
-Not tried: TiledDataStMan, BitFlagsEngine, LofarStMan and Adios2StMan; a real power cut; and a network file system.
+Not tried: TiledDataStMan, LofarStMan and Adios2StMan; a real power cut; and a network file system.

@@ -11,3 +11,5 @@ Scripts: `files/calibrated-column-replaced`. State: fixed.
 **Test.** `tests/formats/test_ms_originals.py::test_another_programs_column_is_kept_and_our_own_is_not`
 
 **Cost.** The old and the new column are each read once more. A kept column takes its room until the user deletes it, and a column that an earlier version wrote is kept too.
+
+**Review.** An independent review found that `tests/test_other_programs.py` changed only the option's name, and is as strict as before.

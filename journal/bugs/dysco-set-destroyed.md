@@ -11,3 +11,5 @@ Scripts: `files/dysco-set-destroyed`, `files/joined-set-destroyed`. State: fixed
 **Test.** `tests/formats/test_ms_swap.py::test_a_compressed_set_is_corrected_and_keeps_its_originals`, `tests/formats/test_ms_swap.py::test_storage_that_is_not_known_to_be_safe_is_refused_before_the_run`
 
 **Cost.** The new columns and the kept weights are not compressed. A set that `msconcat` joined, a set in one file, and a set on a file system with no symbolic links can no longer be given even `MODEL_DATA`.
+
+**Review.** An independent review tried flags behind BitFlagsEngine: a model is written, with every other column unchanged, and corrected data are refused. It could not make a set with TiledDataStMan from Python, so that is still untried. It found that [writing to a part of a joined set](part-of-a-joined-set.md) harmed the whole.

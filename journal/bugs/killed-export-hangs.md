@@ -11,3 +11,5 @@ Scripts: `files/killed-export-hangs`. State: fixed.
 **Test.** `tests/formats/test_ms_swap.py::test_the_files_of_the_columns_that_stay_are_never_written`, `tests/formats/test_ms_swap.py::test_every_new_file_is_durable_before_the_set_names_it`, `tests/formats/test_ms_model.py::test_a_kill_while_the_old_column_is_removed_leaves_a_set_that_opens`
 
 **Cost.** A replaced `MODEL_DATA` that shares its manager stays in the set, under a `SKYFACET_TEMPORARY_*` name, and keeps its room.
+
+**Review.** An independent review found the replaced tests stricter than the old ones: they kill on both sides of the rename that commits, and read the set with no repair first. The kills of `tests/audit/commands.py` had become weaker. They were timed from the first change in the set's folder, which is now a check, 0.6 s before the writing in one measurement. They are now timed from the first file of a new column.

@@ -13,3 +13,6 @@ in turn.
 
 **Cost.** The columns are written once for each field. An export that is interrupted between two fields must be
 repeated.
+
+**Review.** An independent review moved the second field's phase centre. That field was taken for another set's, and passed over without a word.
+The export is now refused if an observation that does not fit came from the same file as one that does. The test has that case too.

@@ -11,3 +11,10 @@ Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/la
 **Test.** `tests/formats/test_ms_originals.py::test_a_sample_that_both_programs_flagged_stays_flagged`, and the four tests after it. Each runs on a set with a record and on one without.
 
 **Cost.** Every command, and every shard of an ingest, that opens the uncorrected column of an exported set reads its weights and flags once more. For a set with no record it reads the data too. The export's flags become permanent once another program has written `FLAG`, and in a copy that does not keep the files' times.
+
+**Review.** An independent review ran the README's command twice on each of the four real sets, and each was still read with its originals. It found two cases in which scaled weights were read, and then scaled again. Both are fixed:
+
+- A set with no record, and with no cross hands, did not show its gains once a model had been subtracted. The difference of its two hands now does (`test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains`). With only one correlation, or two equal ones, such a set is still read as it stands.
+- Correcting another column of one field made every field's scaled weights the originals. Each field now records which kept column has its own (`test_correcting_another_column_of_one_field_leaves_the_others_their_originals`).
+
+It left two rules as they are, since neither undoes anything that a user wrote. A column of which less than half is rewritten keeps its original weights, and a copy that loses its files' times keeps the export's flags. `test_flags_that_another_program_adds_later_are_kept` still compares every flag, and is as strict as before.

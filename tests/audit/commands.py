@@ -1,7 +1,6 @@
 """The command line, on files of our own. Each finding is printed as it is made."""
 
 import json
-import os
 import shutil
 import signal
 import subprocess
@@ -174,9 +173,9 @@ class Stranger(Outsider):
     def _export_is_all_or_nothing(self, run: str) -> None:
         right = [sky.predicted(each, SIZE, PIXEL, *self._sources) for each in self._samples]
         for delay in (0.0, 0.1, 0.3, None, *(self._dice.uniform(0, 1) for _ in range(3)), None):
+            before = _column_files(self._set)
             with self.start("export", run, "--to-ms", self._set) as export:
-                before = sorted(self._set.iterdir())
-                while export.poll() is None and sorted(self._set.iterdir()) == before:
+                while export.poll() is None and _column_files(self._set) <= before:
                     time.sleep(0.002)
                 try:
                     export.wait(delay)
@@ -223,9 +222,9 @@ class Stranger(Outsider):
 
         held: str | None = ""
         for delay in (0, 0.1, None, *(self._dice.uniform(0, 0.3) for _ in range(5)), "cluster"):
-            run, before = next(each for each in gains if each != held), _stamps(path)
+            run, before = next(each for each in gains if each != held), _column_files(path)
             with self.start("export", run, "--to-ms", path) as export:
-                while export.poll() is None and _stamps(path) == before:
+                while export.poll() is None and _column_files(path) <= before:
                     time.sleep(0.002)
                 if delay == "cluster":
                     self.kill_everything()
@@ -259,8 +258,9 @@ class Stranger(Outsider):
             self.up(2)
 
 
-def _stamps(folder: Path) -> set[tuple[str, int]]:
-    """These change once something begins to write a table."""
-    with os.scandir(folder) as entries, suppress(FileNotFoundError):
-        return {(e.name, e.stat().st_mtime_ns) for e in entries if e.name != "table.lock"}
+def _column_files(folder: Path) -> set[Path]:
+    """These gain one when a column is begun, and not in the checks that come before."""
+    with suppress(FileNotFoundError):
+        files = [*folder.glob("table.f*"), *folder.glob("*/*/table.f*")]
+        return {file for file in files if not file.is_symlink() and file.exists()}
     return set()

@@ -1,5 +1,6 @@
 """A name is never trusted in place of a file, or of the observation that a run read."""
 
+import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -148,6 +149,11 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
         assert "leave out --product" in shell.refusal(
             f"export {run.id} --to-ms obs.ms --residual --product gains-7"
         )
+        moved = shutil.copytree(path, tmp_path / "moved.ms")
+        with edit(moved, "FIELD") as fields:
+            fields.putcell("PHASE_DIR", 1, fields.getcell("PHASE_DIR", 1) + 1e-3)
+        with pytest.raises(BadInputError, match="than the observation"):
+            client.export_corrected(run.id, moved, "RESIDUAL_DATA", residual=True)
         client.export_corrected(run.id, path, "RESIDUAL_DATA", residual=True)
     with edit(path) as main:
         changed = (main.getcol("RESIDUAL_DATA") != data).any(axis=(1, 2))

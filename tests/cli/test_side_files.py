@@ -18,6 +18,8 @@ from skyfacet.formats.output import UNLABELLED, check_destination
 from skyfacet.science.calibration import SolutionIntervals
 from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
 
+EARLIER = "skyfacet-earlier-1"
+
 
 def image(path, run, product):
     label = replace(UNLABELLED, provenance={"run": run, "product": product})
@@ -67,7 +69,7 @@ def test_regions_replace_only_those_that_skyfacet_wrote_and_nobody_has_edited(tm
     assert regions_beside(gains) == tmp_path / "field.h5.reg"
 
 
-def test_only_the_replaced_runs_own_files_are_removed(tmp_path, capsys):
+def test_only_the_replaced_runs_own_files_are_moved_away(tmp_path, capsys):
     sky = tmp_path / "sky.fits"
     intervals = SolutionIntervals(((0.0, 1.0),), ((1e9, 2e9),), ("a", "b"))
     table = GainTable(intervals, lambda _: np.array([(1, 9, 0)] * 2, SOLUTION))
@@ -84,6 +86,20 @@ def test_only_the_replaced_runs_own_files_are_removed(tmp_path, capsys):
         image(tmp_path / "sky-residual.fits", "new", "residual")
     strangers = {"sky-psf.fits", "sky-pb.fits", "sky-gains.reg"}
     left = {each.name for each in tmp_path.iterdir()}
-    assert left == {"sky.fits", "sky-residual.fits", "sky-model.fits", *strangers}
+    assert left == {"sky.fits", "sky-residual.fits", "sky-model.fits", EARLIER, *strangers}
     remarks = capsys.readouterr().err.splitlines()
     assert {line.split()[0] for line in remarks} == {str(tmp_path / each) for each in strangers}
+
+
+def test_side_files_that_their_owner_has_edited_are_never_lost(tmp_path):
+    sky, alpha = tmp_path / "sky.fits", tmp_path / "sky-alpha.fits"
+    for value in (1, 2):
+        image(sky, "old", "image")
+        image(alpha, "old", "alpha")
+        with fits.open(alpha, mode="update") as file:
+            file[0].data[:] = value
+        with side_files.replacing_earlier(sky, "new", []):
+            image(sky, "new", "image")
+        assert not alpha.exists()
+    kept = sorted(tmp_path.glob("*/sky-alpha.fits"))
+    assert [fits.getdata(each).max() for each in kept] == [1, 2]

@@ -37,10 +37,14 @@ def exported(request, path):
     """A set whose export flagged antenna 2."""
     write_corrected_column(path, correction(path, 2))
     if request.param != "now":
-        with edit(path) as main:
-            for name in ("CORRECTED_DATA", "SKYFACET_GAIN_FLAG"):
-                main.removecolkeyword(name, "SKYFACET_EXPORT")
+        forget_the_record(path)
     return path
+
+
+def forget_the_record(path):
+    with edit(path) as main:
+        for name in ("CORRECTED_DATA", "SKYFACET_GAIN_FLAG"):
+            main.removecolkeyword(name, "SKYFACET_EXPORT")
 
 
 def update(path, assignments):
@@ -141,6 +145,40 @@ def test_a_residual_for_one_field_leaves_another_fields_correction_known(tmp_pat
     with pytest.raises(BadInputError, match="scaled twice"):
         check_correction(path, again(field=0), with_gains=True)
     check_correction(path, again(field=1), with_gains=True)
+
+
+@pytest.mark.parametrize("spectrum", [True, False])
+def test_correcting_another_column_of_one_field_leaves_the_others_their_originals(
+    tmp_path, spectrum
+):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    with edit(path) as main:
+        main.removecols([] if spectrum else ["WEIGHT_SPECTRUM"])
+    add_column(path, "OTHER", 2 * column(path, "DATA"))
+    wanted, used = weights_read(path, field=0), column(path, "ANTENNA2") != 2
+    for field, source in [(0, "DATA"), (1, "DATA"), (1, "OTHER"), (0, "DATA"), (1, "DATA")]:
+        write_corrected_column(path, correction(path, 2, field, source=source))
+        np.testing.assert_array_equal(weights_read(path, field=0)[used], wanted[used])
+    update(path, "WEIGHT_SPECTRUM = 7")
+    write_corrected_column(path, correction(path, 2, field=1))
+    assert set(np.unique(weights_read(path, field=0))) == {0, 7}
+
+
+@pytest.mark.parametrize("hands", ["RR LL", "XX YY XY YX"])
+def test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains(tmp_path, hands):
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, hands, 1)], blemished=False)
+    with edit(path) as main:
+        main.putcol("DATA", main.getcol("DATA") * (np.arange(len(hands.split())) < 2))
+    wanted = weights_read(path)
+    peeling = partial(correction, peeling=lambda where: np.full(where.shape, 30j, np.complex64))
+    write_corrected_column(path, peeling(path, 2))
+    forget_the_record(path)
+    np.testing.assert_array_equal(weights_read(path), wanted)
+    update(path, "WEIGHT_SPECTRUM = 1.01 * WEIGHT_SPECTRUM where ROWID() == 50")
+    found = weights_read(path)
+    np.testing.assert_array_equal(
+        found, (column(path, "WEIGHT_SPECTRUM") * ~column(path, "FLAG"))[..., :2].min(axis=-1)
+    )
 
 
 def test_a_column_that_another_program_has_rewritten_is_no_longer_ours(exported):

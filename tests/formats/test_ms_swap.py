@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -108,6 +108,51 @@ def test_storage_that_is_not_known_to_be_safe_is_refused_before_the_run(tmp_path
     assert files(path) == before
 
 
+@pytest.mark.parametrize("kind", ["msconcat", "multi-MS"])
+def test_a_part_of_a_joined_set_is_refused_since_the_whole_would_not_open(tmp_path, kind):
+    whole, part = tmp_path / "whole.ms", tmp_path / "0.ms"
+    if kind == "msconcat":
+        joined(whole)
+    else:
+        with table([str(build(tmp_path / f"{n}.ms")) for n in (0, 1)], ack=False) as both:
+            both.rename(str(whole))
+        (whole / "SUBMSS").mkdir()
+        for name in ("0.ms", "1.ms"):  # as CASA lays them out
+            (tmp_path / name).rename(part := whole / "SUBMSS" / name)
+            (tmp_path / name).symlink_to(part)
+    with pytest.raises(BadInputError, match="is a part of"):
+        write_model_column(part, predictions(part))
+    table(str(whole), ack=False).close()
+    write_model_column(other := build(tmp_path / ".ms"), predictions(other))
+
+
+def test_sets_that_were_alike_can_be_joined_after_their_exports(tmp_path):
+    for path in (paths := [build(tmp_path / f"{n}.ms") for n in (0, 1)]):
+        with edit(path) as main:  # beside TIME, so that it has to stay
+            main.addcols(maketabdesc(makearrcoldesc("MODEL_DATA", 0j, ndim=2, valuetype="complex")))
+        write_model_column(path, predictions(path))
+    table(list(map(str, paths)), ack=False).close()
+
+
+def test_a_program_that_uses_no_locks_is_noticed(tmp_path, monkeypatch):
+    path = build(tmp_path / "a.ms")
+    write_model_column(path, predicted := predictions(path))
+    (tmp_path / "casarc").write_text("table.nolocking: true\n")
+    monkeypatch.setenv("CASARCFILES", str(tmp_path / "casarc"))
+    with held_open(path), pytest.raises(BadInputError, match="open in another process"):
+        check_model_target(path)
+    holder = held_open(path)
+
+    def slowly():
+        holder.__enter__()
+        yield from predicted
+
+    with pytest.raises(BadInputError, match="open in another process"):
+        write_model_column(path, slowly())
+    holder.__exit__(None, None, None)
+    assert_model(path, [PLAIN], [1])
+
+
 def test_a_set_that_another_process_has_open_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     predicted = predictions(path)
@@ -190,6 +235,37 @@ def test_a_disk_that_fills_during_the_export_gets_its_room_back(tmp_path):
     child.join()
     assert child.exitcode == 0
     assert files(path) == before
+
+
+def export_as_the_disk_fills(disk):
+    """Have another file take all the room just as the draft is closed, each time in turn."""
+    path, close = build(Path(disk, "a.ms")), table.close
+    predicted, before = predictions(path), files(path)
+    for spared in (0, 1):
+        drafts = []
+
+        def closing(self, spared=spared, drafts=drafts):
+            if self.iswritable():
+                drafts.append(self.name())
+                with suppress(OSError):
+                    Path(disk, "other").write_bytes(bytes(2**24 * (len(drafts) > spared)))
+            close(self)
+
+        table.close = closing
+        with pytest.raises(BadInputError, match="disk"):
+            write_model_column(path, predicted)
+        Path(disk, "other").unlink()
+        assert files(path) == before
+
+
+def test_a_disk_that_fills_as_the_draft_is_closed_does_not_abort_the_export(tmp_path):
+    alone = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*alone, "true"]).returncode:
+        pytest.skip("This user may make no namespaces.")
+    code = f"import tests.formats.test_ms_swap as t; t.export_as_the_disk_fills('{tmp_path}')"
+    script = 'mount -t tmpfs -o size=12m none "$0" && exec "$1" -c "$2"'
+    command = [*alone, "sh", "-c", script, tmp_path, sys.executable, code]
+    subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
 
 
 def test_every_new_file_is_durable_before_the_set_names_it(tmp_path, monkeypatch):

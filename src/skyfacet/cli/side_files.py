@@ -5,6 +5,7 @@ import sys
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from itertools import count
 from pathlib import Path
 
 from skyfacet.cli.outputs import expand_patterns, split_name
@@ -79,13 +80,15 @@ def _input_holding(path: Path, inputs: Sequence[Path]) -> Path | None:
 def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> Iterator[None]:
     """Once a run's images are written, deal with the files beside them that are not its own.
 
-    Those that Skyfacet wrote for a run whose files have just been replaced are removed, unless
-    they are inputs. Any others are left, and named.
+    Those that Skyfacet wrote for a run whose files have just been replaced are moved to a folder,
+    unless they are inputs. None is deleted: a file keeps its mark when its owner edits it, and its
+    run may be gone. Any others are left, and named.
     """
     if image is None:
         yield
         return
     from skyfacet.formats.marks import mark_of
+    from skyfacet.formats.output import reporting_write_errors
 
     before = {path: (path.lstat(), mark_of(path)) for path in found_beside(image)}
     earlier = {mark.run} if (mark := mark_of(image)) else set()
@@ -102,7 +105,11 @@ def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> I
         if (mark and mark.run == run) or _input_holding(path, inputs):
             continue
         if mark and mark.run in earlier and counts[mark] == 1 and mark_of(path) == mark:
-            path.unlink()
-            print(f"Removed {path}, which was of the earlier run {mark.run}.")
+            folders = (path.with_name(f"skyfacet-earlier-{number}") for number in count(1))
+            place = next(each for each in folders if not (each / path.name).exists()) / path.name
+            with reporting_write_errors(place):
+                place.parent.mkdir(exist_ok=True)
+                path.rename(place)
+            print(f"Moved {path}, which was of the earlier run {mark.run}, to {place.parent}.")
         else:
             print(f"{path} was there already, and was not written for this run.", file=sys.stderr)

@@ -14,7 +14,7 @@ from pydantic import TypeAdapter
 from skyfacet.api.schemas import RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
-from skyfacet.client.results import chunks_of_files, origin_of
+from skyfacet.client.results import chunks_of_files, origin_of, source_files
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
@@ -150,8 +150,11 @@ def model_of(run: RunStatus) -> str:
 
 
 def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tuple[str, range]]:
-    """Find the observation of each of a Measurement Set's fields, and which of its chunks."""
-    found, refusals = dict[int, tuple[str, range]](), []
+    """Find the observation of each of a Measurement Set's fields, and which of its chunks.
+
+    An observation that does not fit is passed over only if it came from another set.
+    """
+    found, refusals = dict[int, tuple[str, range]](), {}
     for name in names:
         try:
             count = api.observation(name).accepted.chunks
@@ -160,11 +163,17 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
             centre = api.observation(name).pointing.direction
             check_model_target(path, [sampling], column, Origin(centre))
         except BadInputError as error:
-            refusals.append(error)
+            refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves
             found.setdefault(int(sampling.rows[0]), (name, chunks))
-    if not found:
-        raise refusals[-1]
+    own = {
+        file.identity
+        for name, chunks in found.values()
+        if (file := source_files(api, name).get(chunks))
+    }
+    for name, refusal in reversed(refusals.items()):
+        if not found or any(file.identity in own for file in source_files(api, name).values()):
+            raise refusal
     return list(found.values())
 
 

@@ -242,7 +242,7 @@ def chunks_of_files(
     """Find which of an observation's chunks came from each of these Measurement Sets."""
     from skyfacet.formats.ms import identify
 
-    files = {file.identity: chunks for chunks, file in _source_files(api, name).items()}
+    files = {file.identity: chunks for chunks, file in source_files(api, name).items()}
     if len(files) < 2:  # writing will say how a wrong set differs
         return {Path(path): range(chunk_count) for path in paths}
     found = {Path(path): files.get(identify(path)) for path in paths}
@@ -258,7 +258,7 @@ def origin_of(api: Api, name: str, chunks: range) -> "Origin":
     """Return what an observation records of the file that these chunks came from."""
     from skyfacet.formats.ms import Origin
 
-    file = _source_files(api, name).get(chunks)
+    file = source_files(api, name).get(chunks)
     return Origin(api.observation(name).pointing.direction, file.column if file else None)
 
 
@@ -276,7 +276,7 @@ def model_targets(
     return targets
 
 
-def _source_files(api: Api, name: str) -> dict[range, SourceFile]:
+def source_files(api: Api, name: str) -> dict[range, SourceFile]:
     """Return the files that an observation was ingested from, by the indices of their chunks."""
     observation, files = api.observation(name), {}
     for delivery in api.ingest_progress(observation).deliveries if observation.senders else ():

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms.description import read_setup
-from skyfacet.formats.ms.swap import Draft, manager_files
+from skyfacet.formats.ms.swap import Draft, manager_files, numbered
 from skyfacet.formats.ms.tables import Table, data_columns, filled, read_column, segments, select
 
 WEIGHTS = "WEIGHT_SPECTRUM"
@@ -30,6 +30,7 @@ GAIN_FLAG = "SKYFACET_GAIN_FLAG"
 _RECORD = "SKYFACET_EXPORT"
 _CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"  # the only keyword that earlier versions wrote
 _OTHER_FIELDS = "others"
+_NO_SPECTRUM = ""  # no column's name, so that WEIGHT is read
 _PIECE_VALUES = 2**21
 _PROBED_ROWS = 64
 
@@ -54,15 +55,15 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     source = record["sources"].get(str(field)) or record["sources"].get(_OTHER_FIELDS)
     if source and (source["column"] != column or _is_rewritten(main, column, source["probes"])):
         return WeightColumns()
-    has_originals = record["has_originals"] == (ORIGINAL_WEIGHTS in main.colnames())
-    weights = has_originals and record["weights"] == checksum(main, WEIGHTS)
+    kept = (source or {}).get("kept", ORIGINAL_WEIGHTS)
+    weights = kept in (ORIGINAL_WEIGHTS, _NO_SPECTRUM, *main.colnames()) and _own_weights(main)
     # Flagging a sample that is flagged already changes no checksum, so the files' times count too.
     flags = (
         record["flag_times"] == _file_times(main, "FLAG")
         and (not source or source["times"] == _file_times(main, column))
         and record["flags"] == checksum(main, "FLAG")
     )
-    return WeightColumns(ORIGINAL_WEIGHTS if weights else WEIGHTS, GAIN_FLAG if flags else None)
+    return WeightColumns(kept if weights else WEIGHTS, GAIN_FLAG if flags else None)
 
 
 def record_weights(
@@ -80,9 +81,19 @@ def record_weights(
         {_OTHER_FIELDS: own | {"probes": {}}} if GAIN_FLAG in main.colnames() else {}
     )
     earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
+    has_originals = ORIGINAL_WEIGHTS in main.colnames()
+    if originals.spectrum != WEIGHTS:
+        own["kept"] = originals.spectrum
+    elif _own_weights(main):  # the other fields' are scaled, and their originals get a number
+        moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
+        for each in earlier.values():
+            if each.get("kept", ORIGINAL_WEIGHTS) == ORIGINAL_WEIGHTS:
+                each["kept"] = moved
+    else:
+        earlier = {key: each | {"kept": ORIGINAL_WEIGHTS} for key, each in earlier.items()}
     record = {
         "sources": earlier | {str(field): own},
-        "has_originals": originals.spectrum in main.colnames(),
+        "has_originals": has_originals or originals.spectrum in main.colnames(),
         "weights": checksum(main, WEIGHTS, draft),
         "flags": checksum(main, "FLAG", draft),
         "flag_times": _file_times(draft.table, draft.names["FLAG"]),
@@ -160,6 +171,13 @@ def _record_of(main: Table, column: str) -> dict[str, Any]:
     return {}
 
 
+def _own_weights(main: Table) -> bool:
+    """Return whether the weights are still those that the last export recorded."""
+    record = _record_of(main, GAIN_FLAG)
+    has_originals = record.get("has_originals") == (ORIGINAL_WEIGHTS in main.colnames())
+    return has_originals and record["weights"] == checksum(main, WEIGHTS)
+
+
 def _file_times(table: Table, column: str) -> list[int]:
     return [file.stat().st_mtime_ns for file in manager_files(table, column)]
 
@@ -225,19 +243,33 @@ def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
 
 def _weights_follow_gains(main: Table, source: str, corrected: str) -> bool:
     """Return whether each weight is its original, as it was or scaled as the data were."""
-    for _, rows, shape in _pieces(main):
+    for key, rows, shape in _pieces(main):
         view = select(main, rows)
         now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, ORIGINAL_WEIGHTS))
         before, after = (
-            np.abs(read_cells(view, [name], np.zeros(shape, np.complex128)))
-            for name in (source, corrected)
+            read_cells(view, [name], np.zeros(shape, np.complex128)) for name in (source, corrected)
         )
         with np.errstate(all="ignore"):
             # Any correlation may show the gain, since a model is subtracted from only some.
-            squares = (before / after)[..., None, :] ** 2
+            squares = np.abs(before / after)[..., None, :] ** 2
             scaled = np.isclose(now[..., None], kept[..., None] * squares, rtol=1e-5, atol=0)
-        unknown = ~(np.isfinite(before) & (before > 0)).any(axis=-1, keepdims=True)
+            followed = scaled.any(axis=-1)
+            if not followed.all():
+                hands = list(read_setup(main, key).hands("I")[:2])
+                gains = np.sqrt(now / kept)
+                followed |= _difference_shows(gains, before[..., hands], after[..., hands])
+        unknown = ~(np.isfinite(before) & (before != 0)).any(axis=-1, keepdims=True)
         same = (now == kept) | (np.isnan(now) & np.isnan(kept))
-        if not (same | scaled.any(axis=-1) | unknown).all():
+        if not (same | followed | unknown).all():
             return False
     return True
+
+
+def _difference_shows(gains: NDArray, before: NDArray, after: NDArray) -> NDArray[np.bool_]:
+    """Test the amplitudes of gains by the difference of two hands, which a model does not alter."""
+    old, new = (np.abs(np.diff(each)) for each in (before, after))
+    rounding = 1e-6 * (np.abs(before) + np.abs(after) * gains[..., :1]).sum(axis=-1, keepdims=True)
+    # Among many samples, a few have equal hands by chance. If many do, they prove nothing.
+    telling = old > rounding
+    by_chance = np.count_nonzero(~telling & (rounding > 0)) < 0.01 * np.count_nonzero(telling)
+    return (telling | by_chance) & (gains > 0) & (np.abs(new * gains - old) <= rounding)

@@ -36,6 +36,7 @@ _SCRATCH = "skyfacet.partial"
 _MOVING = "moving"  # a list of the files that a commit adds or deletes
 _LOCK = "table.lock"  # use casacore's descriptor of it: closing another would release the lock
 _LOCK_HEADER_BYTES = 260
+_HEAD_BYTES = 64  # of table.dat, which name the kind of table before any of its parts
 _RESERVE = "reserve"
 _RESERVE_BYTES = 2**20
 _COPIED_SAMPLES = 2**22
@@ -83,6 +84,11 @@ def open_for_swap(path: Path) -> Iterator[Table]:
         gc.collect()
         if _is_open_here(path):
             raise BadInputError(f"{path} is open in this program: close its table and try again.")
+    if whole := _joined_set_with(path):
+        raise BadInputError(
+            f"{path} is a part of {whole}, which would not open once their columns differed: "
+            "write to a deep copy."
+        )
     with open_main(path) as main:
         forwarded = any(each["TYPE"].startswith("Forward") for each in main.getdminfo().values())
         if forwarded or main.partnames() != [main.name()]:
@@ -92,7 +98,7 @@ def open_for_swap(path: Path) -> Iterator[Table]:
         writable = all(os.access(path / name, os.W_OK) for name in ("", "table.dat", _LOCK))
         if not (writable and _LOCK in _descriptors_in(path)):
             raise BadInputError(f"{path} is read-only: make it writable, or use a copy.")
-        if main.ismultiused():
+        if main.ismultiused() or _is_open_elsewhere(path):
             raise _in_use_error(path)
         try:
             yield main
@@ -143,9 +149,10 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
     with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
         (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
         folder = _link_draft(main, scratch)
-        _open_draft(folder).close()  # which puts the number of rows in table.dat: see `_commit`
+        with _open_draft(folder):
+            pass  # which puts the number of rows in table.dat: see `_commit`
         shutil.copyfile(folder / "table.dat", scratch / "table.dat")
-        with closing(_open_draft(folder)) as table:
+        with _open_draft(folder) as table:
             draft = Draft(table, columns, scratch)
             try:
                 yield draft
@@ -176,8 +183,7 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
     table, unwanted = draft.table, set(filter(is_temporary, main.colnames()))
     for name, kept in columns.items():
         if kept in table.colnames():
-            numbered = (f"{kept}_{number}" for number in count(1))
-            table.renamecol(kept, next(each for each in numbered if each not in table.colnames()))
+            table.renamecol(kept, numbered(table, kept))
         if name not in main.colnames():
             continue
         if main.getdminfo(name)["TYPE"] not in _RENAMING_MANAGERS:
@@ -187,7 +193,7 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
         elif kept:
             table.renamecol(name, kept)
         else:
-            table.renamecol(name, superseded := _temporary_name())
+            table.renamecol(name, superseded := numbered(table, _TEMPORARY + name))
             unwanted.add(superseded)
     for manager in table.getdminfo().values():
         # A column that shares its manager has to stay, or that one's files would be rewritten.
@@ -198,6 +204,12 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
             table.removecols(manager["COLUMNS"])
     for name, temporary in draft.names.items():
         table.renamecol(temporary, name)
+
+
+def numbered(table: Table, name: str) -> str:
+    """Choose an unused name, the same in sets that are alike, so that they can still be joined."""
+    names = (f"{name}_{number}" for number in count(1))
+    return next(each for each in names if each not in table.colnames())
 
 
 def _copy_column(main: Table, name: str, draft: Draft, copy: str) -> None:
@@ -229,6 +241,8 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     tables = [scratch / "table.dat", draft / "table.dat"]
     make_durable([*added, *tables])
     lock = _descriptors_in(folder)[_LOCK]
+    if _is_open_elsewhere(folder):
+        raise _in_use_error(folder)
     _lock_alone(folder, lock)
     try:
         (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in [*added, *removed]))
@@ -283,8 +297,27 @@ def _link_draft(main: Table, scratch: Path) -> Path:
     return draft
 
 
-def _open_draft(folder: Path) -> Table:
-    return Table(str(folder), readonly=False, lockoptions="permanent", ack=False)
+@contextmanager
+def _open_draft(folder: Path) -> Iterator[Table]:
+    """Open a draft for writing, and close it in a way that a full disk cannot abort.
+
+    Casacore's destructor writes `table.dat_tmp` and renames it, and ends the process if it cannot.
+    So that name is made a link to memory, which is then saved.
+    """
+    saved, link = folder / "table.dat", folder / "table.dat_tmp"
+    with os.fdopen(os.memfd_create(saved.name), "rb") as memory:
+        table = Table(str(folder), readonly=False, lockoptions="permanent", ack=False)
+        try:
+            yield table
+        finally:
+            try:
+                with closing(table):
+                    link.unlink(missing_ok=True)
+                    link.symlink_to(f"/proc/self/fd/{memory.fileno()}")
+            finally:
+                link.unlink(missing_ok=True)
+                saved.unlink()
+        saved.write_bytes(memory.read())
 
 
 def _tidy(folder: Path, numbers: set[int]) -> None:
@@ -325,18 +358,37 @@ def _drop_views(error: BaseException | None) -> None:
         error = error.__context__
 
 
+def _joined_set_with(path: Path) -> Path | None:
+    """Find a table that joins this one to others, if it lies around it or beside it."""
+    path = path.resolve()
+    for folder in (*path.parents[:2], *path.parent.glob("*/")):
+        with suppress(OSError, RuntimeError), (folder / "table.dat").open("rb") as file:
+            if b"ConcatTable" in file.read(_HEAD_BYTES) and os.fsencode(path.name) in file.read():
+                with closing(Table(str(folder), lockoptions="autonoread", ack=False)) as whole:
+                    if path in (Path(part).resolve() for part in whole.partnames(True)):
+                        return folder
+    return None
+
+
 def _is_open_here(path: Path) -> bool:
     """Return whether this process has the table open, which casacore's locks do not show."""
-    return any(name.startswith("table.") for name in _descriptors_in(path))
+    return bool(_descriptors_in(path))
 
 
-def _descriptors_in(folder: Path) -> dict[str, int]:
-    """Find the files of a folder that this process has open, by name."""
-    found, folder = {}, folder.resolve()
-    for link in Path("/proc/self/fd").iterdir():
-        with suppress(OSError):
-            if (file := link.readlink()).parent == folder:
-                found[file.name] = int(link.name)
+def _is_open_elsewhere(path: Path) -> bool:
+    """Return whether another process that /proc shows has the table open, with a lock or none."""
+    others = {each.name for each in Path("/proc").iterdir()} - {Path("/proc/self").resolve().name}
+    return any(_descriptors_in(path, each) for each in others if each.isdigit())
+
+
+def _descriptors_in(folder: Path, process: str = "self") -> dict[str, int]:
+    """Find the files of a table that a process has open, by name."""
+    found, start = {}, str(folder.resolve() / "table.")
+    with suppress(OSError), os.scandir(f"/proc/{process}/fd") as links:  # it may be another user's
+        for link in links:
+            with suppress(OSError):
+                if (file := os.readlink(link)).startswith(start):  # noqa: PTH115
+                    found[Path(file).name] = int(link.name)
     return found
 
 
