@@ -1,6 +1,6 @@
 # An export to a part of a joined set left the whole impossible to open
 
-Scripts: none; an independent review found it. State: fixed.
+Scripts: none, since an independent review found it. State: fixed.
 
 **How it showed.** The guide told the owner of a multi-MS, or of a set from `msconcat`, to write to its parts. The whole would not open after the first part. In two trials it would not open after the last either.
 
