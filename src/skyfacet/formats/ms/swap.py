@@ -182,7 +182,7 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
     """Give the new columns their names, and keep or remove the old ones."""
     table, unwanted = draft.table, set(filter(is_temporary, main.colnames()))
     for name, kept in columns.items():
-        if kept in table.colnames():
+        if kept and kept in table.colnames():
             table.renamecol(kept, numbered(table, kept))
         if name not in main.colnames():
             continue
