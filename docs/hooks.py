@@ -19,7 +19,8 @@ from skyfacet.state.backends import open_catalog, open_store
 
 ROOT = Path(__file__).parent.parent
 PUBLISHED = (
-    *("README.md", "LICENSE", "docs/**/*.md", "docs/figures/*.py", "docs/**/*.png", "journal/*.md"),
+    *("README.md", "LICENSE", "docs/**/*.md", "docs/figures/*.py", "docs/**/*.png"),
+    "journal/**/*.md",
     *("SECURITY.md", "CONTRIBUTING.md", "CHANGELOG.md", "examples/*.yml"),
     *(
         "src/skyfacet/site/templates/**/*.*",

@@ -6,8 +6,9 @@ Scripts: `cluster/run-without-gridders-blocks-all`. State: fixed.
 
 **Cause.** Admission counted drained gridders, and a run that had begun no unit was never asked to make way.
 
-**Fix.** Only gridders that are staying count, and a run that none can take uses up its turn like any other.
+**Fix.** Only gridders that are staying count. A pass that has begun no unit, and that none can take, is suspended, and waits for
+a gridder while it holds nothing.
 
-**Test.** `tests/scheduler/test_sharing.py::test_a_run_that_no_gridder_can_take_makes_way`
+**Test.** `tests/simulation/test_waiting.py::test_a_run_that_no_gridder_can_take_holds_no_memory`
 
 **Cost.** None.

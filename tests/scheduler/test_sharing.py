@@ -1,7 +1,5 @@
 """Times here are simulated. A run of 4 units of a second takes about 3 s on an idle cluster."""
 
-from dataclasses import replace
-
 import pytest
 
 from skyfacet.coordinator.passes.report import PassProgressReport
@@ -200,11 +198,3 @@ def test_brief_pauses_do_not_keep_a_run_from_making_way():
         cluster.amend(large, paused=paused)
         cluster.sharing.tick(cluster.active, cluster.gridders, cluster.now + 1)
     assert cluster.sharing._turns._holding == held_since != {}
-
-
-def test_a_run_that_no_gridder_can_take_makes_way():
-    cluster = SimulatedCluster()
-    large = cluster.jobs[cluster.submit("bob", **DAY_LONG)]
-    large.plan = replace(large.plan, gridder_bytes=2**50, facet_bytes=100)
-    cluster.advance(1)
-    cluster.finish(cluster.submit("ann", **SMALL), within=120)

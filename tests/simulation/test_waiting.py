@@ -12,6 +12,8 @@ from skyfacet.node import engine, supervisor
 from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.runtime import PendingCalls
 from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.state.records import Drain, encode
+from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.simulation.scenarios import Desk, play
@@ -44,7 +46,7 @@ def test_a_leader_that_has_no_coordinator_gives_way(broken, how):
 
 
 def a_node_comes_back_with_no_cores(desk: Desk) -> None:
-    node = desk.cluster.nodes[desk.followers[0]]
+    node = desk.cluster.nodes[desk.leader]
     node.settings = replace(node.settings, cores=0)
     node.supervisor.kill()  # and it is started again
     time.sleep(40)
@@ -54,7 +56,26 @@ def a_node_comes_back_with_no_cores(desk: Desk) -> None:
 
 
 def test_a_node_with_no_cores_awaits_no_workers_of_its_earlier_life():
-    play(a_node_comes_back_with_no_cores, 2)
+    play(a_node_comes_back_with_no_cores, [{}, {"may_lead": False}])
+
+
+def the_only_large_gridder_is_drained(desk: Desk) -> None:
+    runs, large = desk.judge.runs, desk.followers[0]
+    plan = Runs.plan
+    Runs.plan = lambda self, run: replace(plan(self, run), gridder_bytes=3 * GIB)
+    runs.amend(desk.submit("invert", "run"), paused=True)
+    time.sleep(10)
+    runs.catalog.commit({}, {f"drains/{large}": encode(Drain())})
+    time.sleep(10)
+    runs.amend("run", paused=False)
+    time.sleep(30)
+    live = desk.status("run").live
+    assert not live.placement and "--gridder-memory" in live.waiting_for
+
+
+def test_a_run_that_no_gridder_can_take_holds_no_memory():
+    large = {"may_lead": False, "gridder_memory": 4 * GIB}
+    play(the_only_large_gridder_is_drained, [{"gridder_memory": 2 * GIB}, large])
 
 
 def test_a_node_makes_its_folder_of_logs_again(tmp_path):

@@ -432,7 +432,7 @@ class Coordinator:
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
         """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""
         told = False
-        while not any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders)):
+        while not self._has_gridder(size):
             if self._fleet.gridders and not (told or self._fleet.adopting):
                 wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
                 await self._say_waiting(fenced, wanted)
@@ -530,6 +530,13 @@ class Coordinator:
         gridders = self._sound(self._fleet.gridders) or self._drainer.staying(self._fleet.gridders)
         for id in self._sharing.tick(schedules, gridders, self._clock.now()):
             self._suspend(id, "to pause it or to make way")
+        for id, schedule in schedules.items():
+            is_idle = schedule.first_begun is None and self._queue[id].active
+            if is_idle and gridders and not self._has_gridder(schedule.plan.gridder_bytes):
+                self._suspend(id, "because no gridder is large enough for it")
+
+    def _has_gridder(self, size: int) -> bool:
+        return any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders))
 
     def _admit(self) -> None:
         now = self._clock.now()

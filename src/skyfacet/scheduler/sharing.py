@@ -121,12 +121,7 @@ class ClusterSharingPolicy:
         self.shares.charge_core_usage(self.tickets, cores, elapsed)
         self._timers = {run: self._timers.get(run) or _Timers() for run in self.tickets}
         self._small &= self.tickets.keys()
-        largest = max((each.memory for each in gridders), default=0)
-        streaming = {  # one that no gridder can take uses its turn too, or it would never make way
-            run
-            for run, each in schedules.items()
-            if each.first_begun is not None or 0 < largest < each.plan.gridder_bytes
-        }
+        streaming = {run for run, each in schedules.items() if each.first_begun is not None}
         unpaused = {run for run, ticket in self.tickets.items() if not ticket.paused}
         # A paused run's turn lasts until it has given up its memory.
         self._turns.follow(unpaused | schedules.keys(), streaming, now)
