@@ -14,7 +14,9 @@ from casacore.tables import table
 from skyfacet import reference
 from skyfacet.client import Cleaning, Client, RunOptions, Weighting
 from skyfacet.client.models import Model
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry
+from skyfacet.data.spectra import TaylorTerms, fit_terms
+from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.simulate import Simulation
 from tests.support.clusters import kill_as_steps_begin, local_cluster
@@ -199,3 +201,25 @@ def test_gaussians_recover_diffuse_flux_that_points_leave_behind(client):
         assert not client.wait(run.id).warnings
         verdicts.append(truth.judge(client.image(run.id), client.manifest(run.id).image.beam))
     assert "diffuse_flux" in verdicts[0].misses and not verdicts[1].misses
+
+
+def test_a_dirty_image_that_is_not_square_is_no_model(client):
+    image = ImageGeometry.rectangle(SIZE, 32, SKY.image.pixel)
+    run = client.wait(client.invert("points", image).id)
+    with pytest.raises(BadInputError, match="not square"):
+        client.predict("points", run.id)
+
+
+@pytest.mark.parametrize("form", ["logarithmic", "steps"])
+def test_cleaning_can_begin_from_a_model_of_any_form(client, cleaned, form):
+    pixels, ordinary = model_of(client, cleaned[0])
+    edges = np.linspace(SKY.frequencies.min(), SKY.frequencies.max(), 21)
+    terms = TaylorTerms(ordinary.reference, 5, logarithmic=True)
+    if form == "steps":
+        terms = TaylorTerms(ordinary.reference, 20, edges=tuple(edges))
+    middles = (edges[1:] + edges[:-1]) / 2
+    planes = fit_terms(np.tensordot(ordinary.powers(middles).T, pixels, 1), middles, terms)
+    model = Model(SKY.image, lambda y, x: planes[:, y, x], "float64", terms=terms)
+    run = client.invert("points", SKY.image, FOUR, weighting=BRIGGS, cleaning=DEEP, subtract=model)
+    client.wait(run.id)
+    assert client.image(run.id, "residual").std() < 1.2 * client.image(cleaned[0], "residual").std()

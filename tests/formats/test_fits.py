@@ -1,5 +1,6 @@
 import math
 import os
+import shutil
 import tracemalloc
 from dataclasses import replace
 
@@ -9,6 +10,7 @@ from astropy.io import fits
 from astropy.wcs import WCS
 
 from skyfacet.client.models import Model
+from skyfacet.data.directions import direction_cosines
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel, write_image
@@ -185,16 +187,69 @@ def test_a_truncated_file_is_refused(path, length):
         FitsModel(path)
 
 
-def test_planes_that_lie_on_no_polynomial_are_smoothed_and_the_user_is_told(path, capsys):
+def spectrum_of(model, frequencies):
+    return model.read(slice(7, 8), slice(9, 10)).ravel() @ model.terms.powers(frequencies)
+
+
+@pytest.mark.parametrize(
+    ("first", "step", "spectrum"),
+    [
+        (230e9, 1e6, [1.0, 1.3, 0.9, 1.1]),
+        (1.42e9, 3.3e3, [1.0, 1.3, 0.9, 1.1]),
+        (150e6, 195e3, 1 + 0.3 * np.linspace(-1, 1, 10) ** 6),
+        (1.42e9, 10.0, 1 + 0.3 * np.linspace(-1, 1, 10) ** 8),
+    ],
+)
+def test_planes_that_are_close_in_frequency_are_matched(path, first, step, spectrum):
+    planes = np.multiply.outer(spectrum, PIXELS)[None]
+    model = Model.from_fits(rewrite(path, planes, CRVAL3=first, CDELT3=step))
+    found = spectrum_of(model, first + step * np.arange(len(spectrum)))
+    np.testing.assert_allclose(found, planes[0, :, 7, 9], rtol=1e-9)
+
+
+@pytest.mark.parametrize("blank", [np.nan, 0.0])
+def test_a_sub_band_that_had_no_data_is_left_out(path, blank):
+    paths = [shutil.copy(path, path.with_name(f"{number}.fits")) for number in range(4)]
+    for number, each in enumerate(paths):
+        plane = np.full_like(PIXELS, blank) if number == 2 else PIXELS
+        rewrite(each, plane[None, None], CRVAL3=1e9 + 1e8 * number, WSCIMGWG=float(number != 2))
+    found = spectrum_of(Model.from_sub_bands(paths), np.linspace(1e9, 1.3e9, 7))
+    np.testing.assert_allclose(found, PIXELS[7, 9])
+
+
+def test_a_model_that_is_all_nan_is_refused(path):
+    with pytest.raises(BadInputError, match="NaN"):
+        Model.from_fits(rewrite(path, PIXELS * np.nan))
+    with pytest.raises(BadInputError, match="No plane"):
+        Model.from_fits(rewrite(path, np.full((1, 2, 50, 50), np.nan)))
+
+
+@pytest.mark.parametrize("role", ["model", "mask"])
+@pytest.mark.parametrize("pole", [90.0, -90.0])
+@pytest.mark.parametrize("keywords", [{"CRVAL1": 70.0}, {"CRVAL1": 0.0, "LONPOLE": 30.0}])
+def test_an_image_that_is_turned_about_a_pole_suits_only_data_that_are_too(
+    path, role, pole, keywords
+):
+    model = FitsModel(rewrite(path, CRVAL2=pole, **keywords), role)
+    pointing = POINTING.at((0.0, math.radians(pole)))
+    with pytest.raises(BadInputError, match="--centre"):
+        model.check_pointing(pointing)
+    model.check_pointing(pointing.at(model.centre))
+    place = np.radians(WCS(fits.getheader(path)).celestial.pixel_to_world_values(20, 32))
+    l, m, _ = direction_cosines(*place, model.centre)
+    np.testing.assert_allclose([l, m], np.array([5, 7]) * GEOMETRY.pixel)
+
+
+def test_planes_that_lie_on_no_polynomial_each_hold_throughout_their_sub_band(path):
     planes = np.random.default_rng(0).normal(size=(1, 9, 50, 50))
     axis = {"CRVAL3": POINTING.frequency / 1e6, "CRPIX3": 5.0, "CDELT3": 50.0, "CUNIT3": "MHz"}
     model = Model.from_fits(rewrite(path, planes, **axis))
-    offsets = 5e7 * np.arange(-4, 5) / POINTING.frequency
-    fitted = np.polynomial.polynomial.polyfit(offsets, planes[0, :, 7, 9], 3)
-    assert model.terms.reference == pytest.approx(POINTING.frequency)
-    np.testing.assert_allclose(model.read(slice(7, 8), slice(9, 10)).ravel(), fitted)
-    assert "4 terms in frequency, which changes its pixels by 7" in capsys.readouterr().err
+    for within in (-0.49, 0, 0.49):
+        found = spectrum_of(model, POINTING.frequency + 5e7 * (np.arange(-4, 5) + within))
+        np.testing.assert_allclose(found, planes[0, :, 7, 9])
     with pytest.raises(BadInputError, match="too little of the data's band"):
         model.check_pointing(replace(POINTING, frequency=POINTING.frequency + 7e8))
     with pytest.raises(BadInputError, match="a frequency of their own"):
         Model.from_sub_bands([path, path])
+    with pytest.raises(BadInputError, match="give at most 64"):
+        Model.from_fits(rewrite(path, np.random.default_rng(0).normal(size=(1, 65, 50, 50))))

@@ -128,6 +128,13 @@ def check_refusals(folder, monkeypatch):
     zarr.open_array(copy / "plain_0/VISIBILITY")[2, 3] = 1
     with pytest.raises(ConflictError, match="was written to"):
         all_chunks(recording)
+    for name in ("VISIBILITY", "WEIGHT", "UVW"):
+        aside = (copy / "plain_1" / name / "c").rename(copy.with_name("set aside"))
+        refused(f"lacks the file {name}/c/0/0", copy)
+        aside.rename(copy / "plain_1" / name / "c")
+    zarr.open_array(copy / "plain_1/FLAG")[...] = True
+    shutil.rmtree(copy / "plain_1/VISIBILITY/c")
+    open_chunked_file(copy)  # since nothing that is missing would be used
     (copy / "plain_0/WEIGHT/c/0/0/0/0").write_bytes(b"cut short")
     refused("is damaged", copy)
     monkeypatch.setattr(partitions, "LARGEST_ZARR_CHUNK", 1000)

@@ -8,10 +8,11 @@ from astropy import units
 from astropy.coordinates import SkyCoord
 
 from skyfacet import reference
-from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
+from skyfacet.data.directions import direction_at
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.formats.rendering import DrawnSources, geometry_for
-from skyfacet.formats.source_lists import read_source_list
+from skyfacet.formats.rendering import Baselines, DrawnSources, geometry_for
+from skyfacet.formats.source_lists import ListedSource, read_source_list
 
 POINTING = Pointing(0.01, -1.2, 1.2e9, 8e8)
 CENTRE = SkyCoord(*POINTING.direction, unit="rad")
@@ -32,7 +33,10 @@ def sources_of(tmp_path, *lines):
 def drawn_visibilities(sources):
     """Draw the model in four uneven regions, and predict it with the reference."""
     geometry = geometry_for(sources, POINTING, LONGEST)
-    model, size = DrawnSources(sources, geometry, POINTING), geometry.size
+    model, size = (
+        DrawnSources(sources, geometry, POINTING, Baselines(*[LONGEST] * 3)),
+        geometry.size,
+    )
     planes = np.zeros((model.terms.count if model.terms else 1, size, size))
     for y, x in np.ndindex(2, 2):
         region = [(slice(0, 37), slice(37, size))[each] for each in (y, x)]
@@ -94,3 +98,89 @@ def test_a_gaussian_of_any_width_has_the_visibilities_of_its_points(tmp_path, ma
 def test_a_list_that_cannot_be_drawn_is_refused(tmp_path, line, message):
     with pytest.raises(BadInputError, match=message):
         geometry_for(sources_of(tmp_path, line), POINTING, LONGEST)
+
+
+IMAGE = ImageGeometry(256, 1e-5)
+
+
+def source_at(x, y=100.4, sigma=0.0, index=0.0):
+    """A source of 1 Jy at a place in `IMAGE`, with its width in pixels."""
+    place = direction_at((128 - x) * IMAGE.pixel, (y - 128) * IMAGE.pixel, POINTING.direction)
+    width = sigma * IMAGE.pixel * math.sqrt(8 * math.log(2))
+    return ListedSource("s", place, (1.0, 0, 0, 0), 1e8, (index,), True, width, width)
+
+
+def drawn_on_image(source, share, pointing=POINTING):
+    """Draw for baselines that reach this share of the way to the uv grid's edge."""
+    reach = share / 2 / IMAGE.pixel
+    return DrawnSources([source], IMAGE, pointing, Baselines(reach, 0, 2 * reach))
+
+
+@pytest.mark.parametrize(
+    ("x", "y", "sigma", "share"),
+    [
+        (10.5, 100.4, 0, 0.5),
+        (3.5, 251.2, 0, 0.5),
+        (0.001, 100.4, 0, 0.5),
+        (70.5, 100.4, 0, 0.9),
+        (9.3, 100.4, 0.7, 0.5),
+        (70.5, 100.4, 1.65, 0.94),
+        (0, 255, 0, 2),
+    ],
+)
+def test_a_source_is_right_near_the_edges_of_the_image_and_of_the_grid(x, y, sigma, share):
+    pixels = drawn_on_image(source_at(x, y, sigma), share).read(slice(0, 256), slice(0, 256))
+    rates = np.linspace(-np.pi, np.pi, 101) * min(share, 1)
+    along_y, along_x = (np.exp(1j * np.outer(rates, np.arange(256) - each)) for each in (y, x))
+    envelope = np.exp(-((rates * sigma) ** 2) / 2)
+    assert np.abs(along_y @ pixels @ along_x.T - np.outer(envelope, envelope)).max() < 5e-7
+
+
+@pytest.mark.parametrize(
+    ("x", "sigma", "share", "message"),
+    [(0.5, 0, 0.8, "too near"), (20, 6, 0.5, "too near"), (70.5, 0, 2, "scale of at most")],
+)
+def test_a_source_that_would_be_drawn_wrongly_is_refused(x, sigma, share, message):
+    with pytest.raises(BadInputError, match=message):
+        drawn_on_image(source_at(x, sigma=sigma), share)
+
+
+@pytest.mark.parametrize("index", [-2.5, -0.8, 2])
+@pytest.mark.parametrize(("low", "high"), [(5e7, 3.5e8), (1e7, 9e7), (1e9, 12e9)])
+def test_a_power_law_is_fitted_over_a_wide_band(low, high, index):
+    pointing = Pointing(*POINTING.direction, (low + high) / 2, high - low)
+    model = drawn_on_image(source_at(70, 100, index=index), 0.5, pointing)
+    hertz = np.linspace(low, high, 999)
+    found = model.read(slice(100, 101), slice(70, 71)).ravel() @ model.terms.powers(hertz)
+    assert reference.error(found, (hertz / 1e8) ** index) < 1e-7
+
+
+def test_a_spectrum_that_cannot_be_fitted_is_refused():
+    with pytest.raises(BadInputError, match="change too much"):
+        drawn_on_image(source_at(70, index=-9), 0.5, Pointing(*POINTING.direction, 5e9, 9.99e9))
+
+
+def read_columns(tmp_path, heads, cells):
+    text = f"Format = Name, Type, Ra, Dec, {heads}\ns, POINT, 0deg, 0deg, {cells}"
+    (tmp_path / "list.txt").write_text(text)
+    return read_source_list(tmp_path / "list.txt")[0]
+
+
+def test_the_older_form_of_a_spectrum_is_read(tmp_path):
+    heads = "I, Dummy, Dummy, ReferenceFrequency, SpectralIndex:0, SpectralIndex:1='0.1'"
+    assert read_columns(tmp_path, heads, "1, a, b, 1e8, -0.8").terms == (-0.8, 0.1)
+
+
+@pytest.mark.parametrize(
+    ("heads", "cells", "message"),
+    [
+        ("Flux", "1", "unknown column, Flux"),
+        ("Patch", "a", "no column of fluxes"),
+        ("I, I", "1, 2", "two columns I"),
+        ("I", "1, [-0.8]", "more fields"),
+        ("I, LogarithmicSI", "1, yes", "neither true nor false"),
+    ],
+)
+def test_a_list_is_refused_if_any_of_it_would_be_ignored(tmp_path, heads, cells, message):
+    with pytest.raises(BadInputError, match=message):
+        read_columns(tmp_path, heads, cells)

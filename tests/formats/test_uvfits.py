@@ -132,3 +132,16 @@ def test_an_image_and_a_file_that_is_cut_short_are_refused(tmp_path):
     path.write_bytes(path.read_bytes()[:7000])
     with pytest.raises(BadInputError, match="truncated"):
         open_chunked_file(path)
+
+
+@pytest.mark.parametrize("rows", [0, 1])
+def test_a_table_of_flags_is_refused_unless_it_is_empty(tmp_path, rows):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    column = fits.Column("ANTS", "2J", array=np.full((rows, 2), 2))
+    with fits.open(path, mode="append") as hdus:
+        hdus.append(fits.BinTableHDU.from_columns([column], name="AIPS FG"))
+    if rows:
+        with pytest.raises(BadInputError, match="table of flags"):
+            open_chunked_file(path)
+    else:
+        assert open_chunked_file(path).visibilities

@@ -85,6 +85,26 @@ def test_each_channel_is_predicted_at_its_own_frequency(case, count, kind, metho
     assert reference.error(predicted, true_visibilities(samples, pixels, terms)) <= BOUND
 
 
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("form", ["logarithmic", "steps"])
+@pytest.mark.parametrize("case", ["wide band", "descending, off the grid", "shuffled"])
+def test_spectra_that_are_no_ordinary_polynomial_are_predicted_too(case, form, method) -> None:
+    samples = CASES[case]
+    hertz, size = samples.frequencies, samples.image.size
+    low, middle, high = np.quantile(hertz, [0.3, 0.5, 0.8]) + 1
+    terms = TaylorTerms(middle, 3, logarithmic=True)
+    factors = [np.log(hertz / middle) ** power for power in range(3)]
+    if form == "steps":
+        terms = TaylorTerms(middle, 3, edges=(low - 1, low, high, high + 1))
+        factors = [hertz < low, (low <= hertz) & (hertz < high), high <= hertz]
+    pixels, layout = noise(3, size, size, seed=3).real.astype(float), samples.plan().layout
+    with forced(method):
+        unit = Unit(layout, [samples.chunk().sampling], "predict", terms=terms)
+        (predicted,) = degridded(layout, unit, pixels)
+    each = (reference.predict(samples.uvw, hertz, term, samples.image.pixel) for term in pixels)
+    assert reference.error(predicted, sum(map(np.multiply, factors, each))) <= BOUND
+
+
 @pytest.mark.parametrize("power", [1, 3, 5])
 def test_terms_are_summed_at_the_steps_of_rays_that_are_long_enough(power: int) -> None:
     """The worst case: the highest term alone, in a corner, with rays either side of the limit."""

@@ -120,8 +120,9 @@ class Api:
         answer = self._request("GET", f"{_observation(name)}/contents{self._pin(name)}", LABORIOUS)
         return TypeAdapter(Contents).validate_json(answer.content)
 
-    def extent(self, name: str) -> ImagingLimits:
-        answer = self._request("GET", f"{_observation(name)}/extent", LABORIOUS)
+    def extent(self, name: str, flagged: bool = False, band: bool = False) -> ImagingLimits:
+        query = f"?flagged={flagged:d}&band={band:d}" if flagged or band else ""
+        answer = self._request("GET", f"{_observation(name)}/extent{query}", LABORIOUS)
         return TypeAdapter(ImagingLimits).validate_json(answer.content)
 
     def open(self, name: str, new: NewObservation) -> ObservationInfo:

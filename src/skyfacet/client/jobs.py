@@ -37,12 +37,13 @@ from skyfacet.machine import usable_memory
 from skyfacet.science.calibration import Calibration, Refinement, SkyCircle
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.science.suggestion import ImageSuggestion, suggest
+from skyfacet.science.suggestion import ImageSuggestion, ImagingLimits, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
 
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel, Model
     from skyfacet.client.parallel import Progress
+    from skyfacet.formats.rendering import Baselines
 
 
 class Jobs(Api):
@@ -129,7 +130,7 @@ class Jobs(Api):
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
         with self._model_uploader(
-            [name, *combined], options, progress, image, selection.centre
+            [name, *combined], options, progress, image, selection.centre, weighting.max_uv
         ) as stored:
             new = NewInvert(
                 owner=self.owner,
@@ -225,7 +226,7 @@ class Jobs(Api):
         are always for the observation's own phase centre.
         """
         options = options or RunOptions()
-        with self._model_uploader([name], options, progress, None, centre) as stored:
+        with self._model_uploader([name], options, progress, None, centre, flagged=True) as stored:
             new = NewPredict(
                 owner=self.owner,
                 observation=name,
@@ -330,10 +331,13 @@ class Jobs(Api):
         progress: Progress | None,
         image: ImageGeometry | None,
         centre: Direction | None,
+        max_uv: float | None = None,
+        flagged: bool = False,
     ) -> Iterator[Callable[[AnyModel], str]]:
         """Yield a function that uploads a model and returns its id.
 
-        The model must have the pixels of `image`, if that is given.
+        The model must have the pixels of `image`, if that is given. A source list is drawn
+        for the baselines up to `max_uv` wavelengths, and for `flagged` samples too if asked.
 
         What it uploads is deleted again if the run is refused.
         """
@@ -344,16 +348,17 @@ class Jobs(Api):
                 return model
             from skyfacet.client.models import SourceList  # which loads NumPy
 
+            found = self.find(names)
+            pointing = found[0].pointing.at(centre)
+            if isinstance(model, SourceList) or (model.terms and model.check_pointing):
+                extents = [self.extent(each.name, flagged, band=True) for each in found]
+                pointing = _with_whole_band(pointing, extents)
             if isinstance(model, SourceList):
-                found = self.find(names)
-                model = model.drawn(
-                    _whole_band([each.pointing for each in found]).at(centre),
-                    image,
-                    lambda: max(self.extent(each.name).longest for each in found),
-                )
+                baselines = _baselines(found, extents, pointing.direction, max_uv, flagged)
+                model = model.drawn(pointing, image, baselines)
             if image:
                 image.require_pixels_of(model.geometry)
-            sent.append(self._upload(names[0], model, options, progress, centre))
+            sent.append(self._upload(names[0], model, options, progress, pointing))
             return sent[-1]
 
         try:
@@ -372,16 +377,15 @@ class Jobs(Api):
         model: Model,
         options: RunOptions,
         progress: Progress | None,
-        centre: Direction | None,
+        pointing: Pointing,
     ) -> str:
         from skyfacet.client.models import upload_model
 
-        pointing = self.observation(name).pointing.at(centre)
         if model.check_pointing:
             model.check_pointing(pointing)
         self.plan(name, model.geometry, options)  # to be refused before anything is stored
         self.nodes()
-        return upload_model(self, model, pointing, progress)
+        return upload_model(self, model, pointing.at(model.centre), progress)
 
     def _queue(self, new: NewRun) -> RunStatus:
         id, imaging = new_id(), new if isinstance(new, PlanRequest) else None
@@ -396,7 +400,27 @@ class Jobs(Api):
             raise type(error)(sentence, error.retry_after) from error
 
 
-def _whole_band(pointings: Sequence[Pointing]) -> Pointing:
-    """Return the first of some observations' pointings, with a band that covers all of theirs."""
-    middle, width = band_centre_and_width((each.frequency, each.bandwidth) for each in pointings)
-    return replace(pointings[0], frequency=middle, bandwidth=width)
+def _with_whole_band(pointing: Pointing, extents: Sequence[ImagingLimits]) -> Pointing:
+    """Give a pointing the band of some observations' channels, whatever they declare."""
+    middle, width = band_centre_and_width((end, 0) for each in extents for end in each.band or ())
+    return replace(pointing, frequency=middle, bandwidth=width)
+
+
+def _baselines(
+    found: Sequence[ObservationInfo],
+    extents: Sequence[ImagingLimits],
+    centre: Direction,
+    max_uv: float | None,
+    flagged: bool,
+) -> Baselines:
+    """Bound some observations' baselines, about a phase centre."""
+    from skyfacet.data.directions import PhaseShift
+    from skyfacet.formats.rendering import Baselines
+
+    bounds = []
+    for each, extent in zip(found, extents, strict=True):
+        sides = (extent.longest,) * 2 if flagged else (1.01 * extent.reach, extent.depth)
+        shift = PhaseShift(each.pointing.direction, centre)
+        bounds.append(Baselines(*sides, extent.longest).shifted(shift))
+    reach, depth, longest = map(max, zip(*bounds, strict=True))
+    return Baselines(min(reach, max_uv or reach), depth, longest)

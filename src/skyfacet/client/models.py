@@ -2,7 +2,6 @@
 
 import glob
 import math
-import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -18,7 +17,7 @@ from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
 from skyfacet.data.quantities import Written, angle, frequency
-from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.data.sky import Direction, ImageGeometry, Pointing
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.output import read_padded
@@ -26,6 +25,7 @@ from skyfacet.store import checksum
 
 if TYPE_CHECKING:
     from skyfacet.formats.fits import FitsModel, Role
+    from skyfacet.formats.rendering import Baselines
     from skyfacet.formats.source_lists import ListedSource
 
 _TILES_AT_ONCE = 4
@@ -44,6 +44,7 @@ class Model:
     dtype: PixelType = "float32"
     check_pointing: Callable[[Pointing], None] | None = None  # if it knows where it is centred
     terms: TaylorTerms | None = None
+    centre: Direction | None = None  # if it may be a fraction of a pixel from the data's
 
     @classmethod
     def from_array(
@@ -80,25 +81,20 @@ class Model:
         fits = FitsModel(path, role)
         if fits.frequencies[1:]:
             return cls.from_sub_bands([fits])
-        return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing)
+        return cls(fits.geometry, fits.read, fits.dtype, fits.check_pointing, centre=fits.centre)
 
     @classmethod
     def from_sub_bands(cls, files: Sequence["str | Path | FitsModel"]) -> Self:
-        """Make a model with a spectrum, by fitting a polynomial to planes at several frequencies.
-
-        Warns if they do not lie on one.
-        """
-        from skyfacet.formats.cubes import EXACT, SpectralModel
+        """Make a model whose spectrum passes through planes at several frequencies."""
+        from skyfacet.formats.cubes import SpectralModel
         from skyfacet.formats.fits import FitsModel
 
-        cube = SpectralModel([f if isinstance(f, FitsModel) else FitsModel(f) for f in files])
-        if cube.misfit > EXACT:
-            print(
-                f"The model's planes are smoothed by a polynomial of {cube.terms.count} terms in "
-                f"frequency, which changes its pixels by {100 * cube.misfit:.2g}%.",
-                file=sys.stderr,
-            )
-        return cls(cube.geometry, cube.read, "float64", cube.check_pointing, cube.terms)
+        cube = SpectralModel(
+            [f if isinstance(f, FitsModel) else FitsModel(f, sub_band=True) for f in files]
+        )
+        return cls(
+            cube.geometry, cube.read, "float64", cube.check_pointing, cube.terms, cube.centre
+        )
 
 
 @dataclass(frozen=True)
@@ -115,16 +111,13 @@ class SourceList:
         return cls(read_source_list(Path(path)))
 
     def drawn(
-        self, pointing: Pointing, image: ImageGeometry | None, longest: Callable[[], float]
+        self, pointing: Pointing, image: ImageGeometry | None, baselines: "Baselines"
     ) -> Model:
-        """Draw the sources on an image, or else on one that suits them and the data.
-
-        `longest` gives the length of the data's longest baseline, in wavelengths.
-        """
+        """Draw the sources on an image, or else on one that suits them and the baselines."""
         from skyfacet.formats.rendering import DrawnSources, geometry_for
 
-        geometry = image or geometry_for(self.sources, pointing, longest())
-        drawing = DrawnSources(self.sources, geometry, pointing)
+        geometry = image or geometry_for(self.sources, pointing, baselines.longest)
+        drawing = DrawnSources(self.sources, geometry, pointing, baselines)
         return Model(geometry, drawing.read, "float64", terms=drawing.terms)
 
 

@@ -19,6 +19,15 @@ SAFE_FIELD_DEGREES = 63  # size times scale, for any size; most sizes can be som
 _LATEST_START = 5e10  # seconds, either side of MJD 0: further dates cannot be written in FITS
 _SAME_SCALE = 1e-12  # more than a header's degrees lose of a pixel's radians
 
+DIRECTION_ROUNDING = 4e-15
+"""Radians: what writing a direction in degrees and reading it again may lose."""
+
+NEARLY_CENTRED = 0.01
+"""Pixels: enough for a header that rounds its degrees. A mask may be so far off, and data are
+shifted so far to meet a model."""
+
+_SAME_CENTRE = 5e-8  # pixels, which turns a phase by up to 2e-7
+
 SAME_POINTING = 1e-6
 """Antennas whose directions differ by fewer radians than this have the same primary beam."""
 
@@ -203,6 +212,18 @@ def check_direction(direction: Direction | None) -> None:
 def direction_text(direction: Sequence[float]) -> str:
     """Format a direction as the option --centre takes it, with every digit that it has."""
     return " ".join(f"{math.degrees(each)!r}deg" for each in direction)
+
+
+def same_centre(
+    one: Direction, other: Direction, image: ImageGeometry, pixels: float = _SAME_CENTRE
+) -> bool:
+    """Return whether an image's pixels lie in the same places about either centre.
+
+    Near a pole, centres that are very close may still have different norths.
+    """
+    turn = abs(math.remainder(one[0] - other[0], math.tau) * math.sin(one[1]))
+    moved = separation(one, other) + turn * image.size * image.pixel / math.sqrt(2)
+    return moved <= max(pixels * image.pixel, DIRECTION_ROUNDING)
 
 
 def separation(one: Sequence[float], other: Sequence[float]) -> float:

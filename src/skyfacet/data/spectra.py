@@ -19,11 +19,13 @@ if TYPE_CHECKING:
     from numpy.typing import ArrayLike, NDArray
 
 MAX_TERMS = 16
+MAX_STEPS = 64
 MAX_SUB_BANDS = 32
 
 MOMENTS = 6
 """How many moments of frequency describe a sub-band's weights, counting their sum as the first."""
 
+_TERMS_FOR_STEPS = 4  # more would swing between them
 _WIDEST_PIECE = 1.25  # the ratio of its edges, so that its moments serve for any smooth function
 _NARROW = 0.005, 0.06  # rms widths, as shares of the frequency, for which 1 and 2 points will do
 
@@ -33,22 +35,45 @@ class TaylorTerms:
     """The form of a model's spectrum: I(f) = sum over k of M[k] (f / reference - 1)^k.
 
     This is the ordinary polynomial of WSClean's source lists. Each M[k] is an image in Jy/pixel.
+
+    Two other forms serve for uploaded models that no such polynomial fits. If it is `logarithmic`,
+    M[k] is multiplied by ln(f / reference)^k. If it has `edges`, M[k] alone holds from the edge k
+    to the next, and the outer two also beyond.
     """
 
     reference: float  # Hz
     count: int
+    logarithmic: bool = False
+    edges: tuple[float, ...] = ()  # Hz, ascending
 
     def __post_init__(self) -> None:
-        if not 1 <= self.count <= MAX_TERMS:
-            raise BadInputError(f"Give a model's spectrum 1 to {MAX_TERMS} terms.")
+        most = MAX_STEPS if self.edges else MAX_TERMS
+        if not 1 <= self.count <= most:
+            raise BadInputError(f"Give a model's spectrum 1 to {most} terms.")
         if not 0 < self.reference < math.inf:
             raise BadInputError("Give a model's reference frequency as a positive number of hertz.")
+        ascending = all(a < b for a, b in pairwise((0, *self.edges, math.inf)))
+        if self.edges and (self.logarithmic or len(self.edges) != self.count + 1 or not ascending):
+            raise BadInputError("Give ascending edges, one more than the terms, and no logarithm.")
+
+    @property
+    def is_ordinary(self) -> bool:
+        return not (self.logarithmic or self.edges)
+
+    @property
+    def ordinary_count(self) -> int:
+        """The terms of the ordinary polynomial that stands for it where the model is changed."""
+        return min(self.count, _TERMS_FOR_STEPS) if self.edges else self.count
 
     def powers(self, frequencies: ArrayLike) -> NDArray[np.float64]:
         """Return the factor of each term at these frequencies in Hz, as [term, channel]."""
         import numpy as np
 
-        offsets = np.asarray(frequencies, float) / self.reference - 1
+        hertz = np.asarray(frequencies, float)
+        if self.edges:
+            return np.eye(self.count)[:, band_of(self.edges, hertz)]
+        ratios = hertz / self.reference
+        offsets = np.log(ratios) if self.logarithmic else ratios - 1
         return np.vander(offsets, self.count, increasing=True).T
 
     def mean_powers(self, bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
@@ -64,13 +89,23 @@ class TaylorTerms:
                 row[term] = coefficients @ own[: len(coefficients)]
         return out
 
-    def conversion_to(self, other: TaylorTerms) -> NDArray[np.float64]:
-        """Return the matrix that gives the same spectrum in other terms, as [other's, own].
+    def conversion_to(
+        self, other: TaylorTerms, band: tuple[float, float] | None = None
+    ) -> NDArray[np.float64]:
+        """Return the matrix that gives the same spectrum in ordinary terms, as [other's, own].
 
-        If those are fewer, the highest powers are dropped.
+        If those are fewer, the highest powers are dropped. A form that is not ordinary is fitted
+        over a `band`, between two frequencies in Hz.
         """
         import numpy as np
 
+        if not self.is_ordinary:
+            assert band
+            count = min(self.ordinary_count, other.count) if band[0] < band[1] else 1
+            frequencies = frequencies_across(*band)
+            form = TaylorTerms(other.reference, count)
+            fitted = fit_terms(self.powers(frequencies).T, frequencies, form)
+            return np.pad(fitted, [(0, other.count - count), (0, 0)])
         ratio, size = other.reference / self.reference, max(self.count, other.count)
         out = np.zeros((size, self.count))
         for term in range(self.count):
@@ -185,10 +220,21 @@ def even_band_edges(frequencies: ArrayLike, count: int) -> tuple[float, ...]:
     return (float(channels[0]), *inner, float(channels[-1])) if inner else ()
 
 
+def frequencies_across(low: float, high: float) -> NDArray[np.float64]:
+    """Return frequencies in Hz at which to fit spectra, so that the fit holds between them too.
+
+    They crowd towards the ends, as Chebyshev's nodes do, in both frequency and its logarithm.
+    """
+    import numpy as np
+
+    shares = (1 - np.cos(np.linspace(0, math.pi, 2 * MAX_TERMS))) / 2
+    return np.r_[low + (high - low) * shares, low * (high / low) ** shares]
+
+
 def fit_terms(
     planes: NDArray[np.floating], frequencies: ArrayLike, terms: TaylorTerms
 ) -> NDArray[np.float64]:
-    """Fit a polynomial in frequency to every pixel, by least squares.
+    """Fit a spectrum to every pixel, by least squares.
 
     Args:
         planes: [plane, ...], the model at each frequency.
@@ -200,4 +246,8 @@ def fit_terms(
     """
     import numpy as np
 
-    return np.tensordot(np.linalg.pinv(terms.powers(frequencies).T), planes, 1)
+    # In a narrow band the higher powers are so small that they would be taken for rounding.
+    powers = terms.powers(frequencies)
+    scales = np.abs(powers).max(axis=1, keepdims=True)
+    scales[scales == 0] = 1
+    return np.tensordot(np.linalg.pinv((powers / scales).T) / scales, planes, 1)

@@ -1,4 +1,4 @@
-"""A model that has planes at several frequencies, as a polynomial in frequency at each pixel."""
+"""A model that has planes at several frequencies, as a spectrum at each pixel."""
 
 import math
 from collections.abc import Sequence
@@ -6,37 +6,41 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import Pointing
-from skyfacet.data.spectra import TaylorTerms, fit_terms
+from skyfacet.data.sky import Pointing, same_centre
+from skyfacet.data.spectra import MAX_STEPS, TaylorTerms, fit_terms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import FitsModel
 
-EXACT = 1e-6
-"""The misfit that is put down to the rounding of single precision."""
-
+_EXACT = 5e-7  # the misfit that is put down to the rounding of single precision
 _MAX_EXACT_TERMS = 10
-_SMOOTHING_TERMS = 4
+_MAX_INTERPOLATED_PLANES = 4  # a polynomial through more would swing between them
+_MAX_CANCELLATION = 30  # how many times larger than the planes a polynomial's terms may be
+_MAX_TERM = 1e30  # in Jy/pixel: cleaning keeps the terms in single precision
 _PIXELS_AT_ONCE = 2**24
 
 
 class SpectralModel:
-    """The planes of a cube, or of several FITS files, fitted by a polynomial in frequency.
+    """The planes of a cube, or of several FITS files, as a spectrum that passes through them all.
 
-    Planes that lie on a polynomial, as those of WSClean's -fit-spectral-pol do, give it back. Any
-    others are smoothed by one of at most four terms, because more would swing between the planes.
+    Planes that lie on a polynomial, as those of WSClean's -fit-spectral-pol do, give it back, and
+    so do up to four of any kind. Otherwise each holds throughout its sub-band, as in WSClean.
+    The planes of sub-bands that had no data are left out.
 
     Attributes:
-        terms: The form of the polynomial.
-        misfit: The root of the planes' power that it leaves out, as a share of theirs.
+        terms: The form of the spectrum.
     """
 
     def __init__(self, files: Sequence[FitsModel]) -> None:
-        self._files, self.geometry = files, files[0].geometry
+        self._files, self.geometry, self.centre = files, files[0].geometry, files[0].centre
         for each in files:
             same_scale = math.isclose(each.geometry.pixel, self.geometry.pixel, rel_tol=1e-12)
             if each.geometry.sides != self.geometry.sides or not same_scale:
                 raise BadInputError(
                     f"{each.path} has other pixels than {files[0].path}: give one model's files."
+                )
+            if not same_centre(each.centre, self.centre, self.geometry):
+                raise BadInputError(
+                    f"{each.path} has another centre than {files[0].path}: give one model's files."
                 )
         self._frequencies = np.array([own for each in files for own in each.frequencies or [0]])
         distinct = len(np.unique(self._frequencies))
@@ -45,13 +49,19 @@ class SpectralModel:
                 f"The planes of {files[0].path} and its siblings do not each have a frequency of "
                 "their own: give one model's sub-bands."
             )
-        self.terms, self.misfit = self._choose_terms()
+        self._span = self._frequencies.min(), self._frequencies.max()
+        widths = np.array([each.channel_width for each in files for _ in each.frequencies])
+        self._kept = ~np.concatenate([each.blank for each in files])
+        if not self._kept.any():
+            raise BadInputError(f"No plane of {files[0].path} has data: give a model that has.")
+        self._frequencies, self._widths = self._frequencies[self._kept], widths[self._kept]
+        self.terms = self._choose_terms()
 
     def check_pointing(self, pointing: Pointing) -> None:
         """Raise unless the model suits the data, which must not reach far beyond its planes."""
         for each in self._files:
             each.check_pointing(pointing)
-        low, high = self._frequencies.min(), self._frequencies.max()
+        low, high = self._span
         beyond = pointing.bandwidth / 2 + abs(pointing.frequency - (low + high) / 2)
         if self.terms.count > 1 and beyond > 1.5 * (high - low):
             raise BadInputError(
@@ -68,9 +78,10 @@ class SpectralModel:
         return np.concatenate(list(fits), axis=1)
 
     def _planes(self, y: slice, x: slice) -> NDArray[np.floating]:
-        return np.concatenate([np.array(each.read(y, x), ndmin=3) for each in self._files])
+        planes = np.concatenate([np.array(each.read(y, x), ndmin=3) for each in self._files])
+        return planes[self._kept]
 
-    def _choose_terms(self) -> tuple[TaylorTerms, float]:
+    def _choose_terms(self) -> TaylorTerms:
         count, size = len(self._frequencies), self.geometry.size
         step, products = max(1, _PIXELS_AT_ONCE // (count * size)), np.zeros((count, count))
         for top in range(0, size, step):
@@ -78,14 +89,35 @@ class SpectralModel:
             spectra = spectra[:, spectra.any(axis=0)].astype(float)
             products += spectra @ spectra.T
 
-        def fitted(terms: int) -> tuple[TaylorTerms, float]:
-            form = TaylorTerms(float(self._frequencies.mean()), terms)
-            basis = np.linalg.qr(form.powers(self._frequencies).T)[0]
-            left = np.eye(count) - basis @ basis.T
-            return form, math.sqrt(abs(np.trace(left @ products @ left)) / (products.trace() or 1))
+        def is_exact(form: TaylorTerms) -> bool:
+            """Judge the very fit that `read` makes, and whether its terms survive rounding."""
+            powers = form.powers(self._frequencies)
+            fit = fit_terms(np.eye(count), self._frequencies, form)
+            left = np.eye(count) - powers.T @ fit
+            sizes = np.einsum("kp,pq,kq->k", fit, products, fit)
+            return bool(
+                np.trace(left @ products @ left.T) <= _EXACT**2 * products.trace()
+                and sizes @ (powers**2).sum(axis=1) <= _MAX_CANCELLATION**2 * products.trace()
+                and sizes.max() <= _MAX_TERM**2
+            )
 
         # With as many terms as planes, any planes would seem to lie on a polynomial.
-        for terms in range(1, min(count - 1, _MAX_EXACT_TERMS) + 1):
-            if (found := fitted(terms))[1] <= EXACT:
-                return found
-        return fitted(min(count, _SMOOTHING_TERMS))
+        most = count if count <= _MAX_INTERPOLATED_PLANES else min(count - 1, _MAX_EXACT_TERMS)
+        forms = (TaylorTerms(float(self._frequencies.mean()), 1 + each) for each in range(most))
+        return next(filter(is_exact, forms), None) or self._steps()
+
+    def _steps(self) -> TaylorTerms:
+        """Return the form in which each plane holds throughout its own sub-band."""
+        if (count := len(self._frequencies)) > MAX_STEPS:
+            raise BadInputError(
+                f"The {count} planes of {self._files[0].path} lie on no polynomial in frequency: "
+                f"give at most {MAX_STEPS}, or fit their spectra first."
+            )
+        order = np.argsort(self._frequencies)
+        middles, widths = self._frequencies[order], self._widths[order]
+        gaps = np.diff(middles)
+        # Halfway between the sub-bands' edges, unless their widths are plainly not meant.
+        shifts = -np.diff(widths) / 4
+        inner = middles[:-1] + gaps / 2 + np.where(np.abs(shifts) < gaps / 2, shifts, 0)
+        edges = np.r_[middles[0], inner, middles[-1]]
+        return TaylorTerms(float(middles.mean()), count, edges=tuple(edges.tolist()))

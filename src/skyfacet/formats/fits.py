@@ -17,7 +17,14 @@ from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
 from skyfacet.data.quantities import frequency
-from skyfacet.data.sky import STOKES, ImageGeometry, Pointing, direction_text, separation
+from skyfacet.data.sky import (
+    NEARLY_CENTRED,
+    STOKES,
+    ImageGeometry,
+    Pointing,
+    direction_text,
+    same_centre,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits_axes import Axes
 from skyfacet.formats.output import (
@@ -34,7 +41,6 @@ Role = Literal["model", "mask"]
 _RECORD_BYTES = 2880
 _MJD_ZERO = datetime(1858, 11, 17)
 _PIXELS_PER_READ = 2**22
-_CENTRE_TOLERANCE = 0.01  # pixels: enough for a header that rounds its degrees
 _SCALE_TOLERANCE = 1e-9
 _FLUX_UNIT = re.compile(r"(|m|u|k)(?:Jy|JY|jy)(?i:\s*/\s*pix(?:el)?|[ .]pix(?:el)?\^?-1)?")
 _JANSKYS = {"": 1.0, "m": 1e-3, "u": 1e-6, "k": 1e3}
@@ -129,11 +135,13 @@ class FitsModel:
     """A model image whose header and pixels have all been checked. It is read in Jy/pixel.
 
     A cube has one plane for each of its `frequencies`, and is read as [plane, y, x].
+    A plane is `blank` if its sub-band had no data: it is all NaN, or all 0 with WSClean's weight 0.
 
     A mask is read in the same way, but may have any unit, and serves for any Stokes parameter.
     """
 
-    def __init__(self, path: str | Path, role: Role = "model") -> None:
+    def __init__(self, path: str | Path, role: Role = "model", sub_band: bool = False) -> None:
+        """A file that is one `sub_band` among others may be wholly blank."""
         self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             sides, axes = self._width_and_height(hdu.shape), Axes.read(hdu.header)
@@ -143,10 +151,17 @@ class FitsModel:
             self.dtype: Literal["float32", "float64"] = (
                 "float32" if hdu.header["BITPIX"] == -32 and self._janskys == 1 else "float64"
             )
-            self._centre = np.radians(axes.values[:2]).tolist()
+            if axes.centre is None:
+                raise self._refusal(
+                    "is at the north pole, and does not say which way up it is",
+                    "set LONPOLE, which is 180 in most radio images",
+                )
+            self.centre = axes.centre
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
-            self._planes, self.frequencies = self._find_planes(hdu, axes)
-            self._check_pixels()
+            self._planes, self.frequencies, self.channel_width = self._find_planes(hdu, axes)
+            self.blank = self._find_blank_planes(hdu.header.get("WSCIMGWG") == 0)
+            if not (sub_band or self.frequencies[1:]) and self.blank[0]:
+                self._require_finite([0])
 
     def check_pointing(self, pointing: Pointing) -> None:
         if self._role == "model" and self._stokes not in (None, _stokes_code(pointing)):
@@ -154,11 +169,11 @@ class FitsModel:
                 f"is not Stokes {pointing.stokes}", f"give a Stokes {pointing.stokes} image"
             )
         wanted = pointing.direction
-        if separation(self._centre, wanted) > _CENTRE_TOLERANCE * self.geometry.pixel:
+        if not same_centre(self.centre, wanted, self.geometry, NEARLY_CENTRED):
             raise self._refusal(
-                f"is centred on {_format_direction(self._centre)}",
+                f"is centred on {_format_direction(self.centre)}",
                 f"regrid it to the observation's phase centre, {_format_direction(wanted)}, "
-                f"or give --centre {direction_text(self._centre)}",
+                f"or give --centre {direction_text(self.centre)}",
             )
 
     def read(self, y: slice, x: slice) -> NDArray[np.floating]:
@@ -195,18 +210,18 @@ class FitsModel:
 
     def _find_planes(
         self, hdu: fits.PrimaryHDU, axes: Axes
-    ) -> tuple[list[tuple[int, ...]], list[float]]:
-        """Return the index of each plane, and their frequencies in Hz if the header gives any."""
+    ) -> tuple[list[tuple[int, ...]], list[float], float]:
+        """Return the index of each plane, and any frequencies and their width, in Hz."""
         planes, axis = list(np.ndindex(hdu.shape[:-2])), axes.frequency_axis
         channels = hdu.header.get(f"NAXIS{axis + 1}", 1) if axis else 1
         if len(planes) != (channels if self._role == "model" else 1):
             wanted = "along an axis FREQ" if self._role == "model" else "at one frequency"
             raise self._refusal(f"has {len(planes)} planes", f"give one Stokes parameter {wanted}")
         if not axis:
-            return planes, []
+            return planes, [], 0.0
         values = axes.first_pixel[axis] + axes.matrix[axis, axis] * np.arange(channels)
         hertz = frequency.spellings.get(str(hdu.header.get(f"CUNIT{axis + 1}", "")).strip(), 1.0)
-        return planes, (values * hertz).tolist()
+        return planes, (values * hertz).tolist(), abs(axes.matrix[axis, axis]) * hertz
 
     def _pixel_scale(self, axes: Axes, sides: tuple[int, int]) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
@@ -257,12 +272,32 @@ class FitsModel:
             name = f"{frame} (B1950)" if frame.startswith("FK4") else name
             raise self._refusal(f"has coordinates in {name}", "regrid it to J2000")
 
-    def _check_pixels(self) -> None:
+    def _strips(self) -> Iterator[tuple[int, NDArray[np.floating]]]:
+        """Yield all the pixels as [plane, y, x], in strips, each with its first y."""
         height, width = self.geometry.sides
         step = max(1, _PIXELS_PER_READ // (width * len(self._planes)))
         for top in range(0, height, step):
-            finite = np.isfinite(self._read_pixels(slice(top, top + step), slice(None)))
-            if not finite.all():
+            yield (
+                top,
+                np.array(
+                    self._read_pixels(slice(top, top + step), slice(None)), ndmin=3, copy=None
+                ),
+            )
+
+    def _find_blank_planes(self, unweighted: bool) -> NDArray[np.bool_]:
+        """Return which planes are blank, or raise if any other has a pixel that is not finite."""
+        finite, nan, zero = np.ones((3, len(self._planes)), bool)
+        for _, pixels in self._strips():
+            finite &= np.isfinite(pixels).all(axis=(1, 2))
+            nan &= np.isnan(pixels).all(axis=(1, 2))
+            zero &= ~pixels.any(axis=(1, 2))
+        if not (finite | nan).all():
+            self._require_finite(np.flatnonzero(~nan).tolist())
+        return nan | (zero & unweighted)
+
+    def _require_finite(self, planes: list[int]) -> None:
+        for top, pixels in self._strips():
+            if not (finite := np.isfinite(pixels[planes])).all():
                 y, x = np.unravel_index(finite.argmin(), finite.shape)[-2:]
                 raise self._refusal(
                     f"has NaN or infinite pixels, the first at x = {x}, y = {top + y}",

@@ -30,6 +30,9 @@ class Axes:
     matrix: NDArray[np.float64]
     slanted: bool
     north_up: bool
+    centre: tuple[float, float] | None
+    """Radians. At a pole, it has the right ascension that makes the image's up its north, and
+    is None if programs would disagree about that."""
 
     @classmethod
     def read(cls, header: Header) -> Self:
@@ -44,7 +47,9 @@ class Axes:
         degrees = np.ones(len(numbers))
         degrees[:2] = [_in_degrees(header.get(f"CUNIT{n}")) for n in (1, 2)]
         values = each("CRVAL", 0) * degrees
-        pole = header.get("PV1_3", header.get("LONPOLE", 180))
+        given = header.get("PV1_3", header.get("LONPOLE"))
+        pole, side = 180 if given is None else given, np.sign(values[1]) * (abs(values[1]) == 90)
+        ra, dec = np.radians([np.fmod(values[0] + side * (180 - pole), 360), values[1]]).tolist()
         moved = header.get("PV1_1", 0) != 0 or header.get("PV1_2", 90) != 90
         return cls(
             types=[str(header.get(f"CTYPE{n}", "")) for n in numbers],
@@ -52,7 +57,9 @@ class Axes:
             values=values,
             matrix=_pixel_to_world_matrix(header, each("CDELT", 1)) * degrees[:, None],
             slanted=moved or any(header[key] for key in header if _SLANT_KEY.fullmatch(key)),
-            north_up=pole % 360 == 180 or abs(values[1]) == 90,
+            north_up=bool(pole % 360 == 180 or side),
+            # There the standard's default is 0, and many imagers mean 180.
+            centre=None if given is None and side > 0 else (ra, dec),
         )
 
     @property

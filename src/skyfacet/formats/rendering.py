@@ -1,36 +1,65 @@
 """Drawing a list of sources as a model image that has the same visibilities.
 
-A source between pixels is drawn as a windowed sinc, 48 pixels wide. Its visibilities are then right
-to 1e-7 over the inner 80% of the uv grid. Spectra become a polynomial in frequency.
+A point between pixels is spread over the nearest ones, by the interpolation that best keeps its
+fringes on the data's baselines. The error of that, and of the fit of the spectra, is measured, and
+a list is refused if it would be drawn wrongly.
 """
 
 import math
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import i0
+from scipy.special import ndtr
 
-from skyfacet.data.directions import direction_cosines, north_at
+from skyfacet.data.contents import LOWEST_FREQUENCY
+from skyfacet.data.directions import PhaseShift, direction_cosines, north_at
 from skyfacet.data.sky import (
+    DIRECTION_ROUNDING,
     HALF_POWER,
     SAFE_FIELD_DEGREES,
     SMALLEST_IMAGE,
     ImageGeometry,
     Pointing,
 )
-from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, fit_terms
+from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, fit_terms, frequencies_across
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
 
 Floats = NDArray[np.float64]
 
-_HALF_WIDTH = 25  # pixels
-_PASSED = 0.4  # the greatest frequency that is drawn accurately, in turns for each pixel
+_HALF_WIDTH = 25  # pixels: the room that a chosen image leaves around each source
+_PASSED = 0.4  # the fastest fringe on a chosen image, in turns for each pixel
+_SHARPNESS = 2.5  # an interpolation's half width, times the gap from its fastest fringe to 0.5
+_MAX_HALF_WIDTH = 128
 _SIGMAS = 6.0  # beyond which a Gaussian is left out
-_SMOOTH = 1.6  # pixels: a Gaussian of so many sigmas can be sampled as it is
+_SMOOTH = 0.96  # a Gaussian's sigma times the frequency of its nearest alias, if that is harmless
+_PIXEL_ERROR = 2e-7  # of each pixel's own visibilities, which large weights magnify
+_ON_PIXEL = 1e-8  # pixels
+_DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
-_FREQUENCIES = 64
+_MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
+_POINTS_AT_ONCE = 2**12
+
+
+class Baselines(NamedTuple):
+    """Bounds on the baselines for which a model must be right, in wavelengths."""
+
+    reach: float  # on |u| and |v|
+    depth: float  # on |w|
+    longest: float  # on |(u, v, w)|
+
+    def shifted(self, shift: PhaseShift) -> "Baselines":
+        """Return the bounds about another phase centre."""
+        u, v, w = np.abs(shift.uvw(np.diag([self.reach, self.reach, self.depth]))).sum(axis=0)
+        return Baselines(min(max(u, v), self.longest), min(w, self.longest), self.longest)
+
+    def fastest_fringe(self, radius: float, pixel: float) -> float:
+        """Bound the turns for each pixel along l or m, within `radius` of the phase centre."""
+        n = math.sqrt(max(1 - radius**2, 0.01))
+        rate = min(self.reach + self.depth * radius / n, self.longest / n)
+        return pixel * (rate + math.sqrt(self.depth))  # the w term's curvature spreads a fringe
 
 
 def geometry_for(
@@ -63,31 +92,81 @@ class DrawnSources:
 
     Args:
         sources: The list.
-        geometry: The image, which must hold every source. One within 25 pixels of its edge is drawn
-            with a narrower sinc, and so less accurately unless it lies on a pixel.
+        geometry: The image, which must hold every source.
         pointing: The phase centre, the band and the Stokes parameter.
+        baselines: Those on which the visibilities must be right.
+
+    Raises:
+        BadInputError: If the visibilities would not be right to 1e-6.
     """
 
     def __init__(
-        self, sources: Sequence[ListedSource], geometry: ImageGeometry, pointing: Pointing
+        self,
+        sources: Sequence[ListedSource],
+        geometry: ImageGeometry,
+        pointing: Pointing,
+        baselines: Baselines,
     ) -> None:
         l, m, drop = _cosines(sources, pointing)
         self._places = geometry.size / 2 + np.column_stack([m, -l]) / geometry.pixel  # y, x
+        nearest = np.rint(self._places)
+        rounding = max(DIRECTION_ROUNDING / geometry.pixel, _ON_PIXEL)
+        on_pixel = np.abs(self._places - nearest) <= rounding
+        self._places[on_pixel] = nearest[on_pixel]
         margins = np.minimum(self._places, geometry.size - 1 - self._places)
         if len(outside := np.flatnonzero((margins.min(axis=1) < -0.5) | (drop <= -1))):
             raise BadInputError(
                 f"{len(outside):,} of the sources, such as {sources[outside[0]].name}, lie outside "
                 "the image: make it larger, or remove them from the list."
             )
-        self._half_widths = np.clip(np.floor(margins) + 1, 1, _HALF_WIDTH)  # [source, 2]
         self._sigmas = _sigmas(sources).T / geometry.pixel  # [source, (major, minor)]
         self._angles = [
             each.angle + (north_at(each.direction, pointing.direction) if each.own_north else 0)
             for each in sources
         ]
-        self._reaches = np.ceil(_HALF_WIDTH + _SIGMAS * self._sigmas.max(axis=1))[:, None]
-        self._size = geometry.size
-        self.terms, self._fluxes = _fit_spectra(sources, pointing)
+        widths, self._size = _SIGMAS * self._sigmas.max(axis=1), geometry.size
+        radius = (np.hypot(l, m) + (widths + _HALF_WIDTH) * geometry.pixel).max()
+        self._passed = min(baselines.fastest_fringe(radius, geometry.pixel), 0.5)
+        self._interpolation = _Interpolation(self._passed, geometry.size)
+        # Near an edge, all of a point's pixels may lie to one side of it.
+        taps, whole = self._interpolation.width, on_pixel.all(axis=1) & (widths == 0)
+        spreads = np.where(margins < widths[:, None] + taps / 2, taps, taps / 2)
+        self._reaches = np.ceil(spreads + widths[:, None]) * ~whole[:, None]
+        self.terms, self._fluxes, strengths = _fit_spectra(sources, pointing)
+        errors = self._errors() * strengths
+        if np.linalg.norm(errors) > _DRAWING_ERROR * np.linalg.norm(strengths):
+            worst = int(errors.argmax())
+            raise self._refusal(sources[worst].name, geometry, baselines)
+
+    def _errors(self) -> Floats:
+        """Return the error of each source's visibilities, as a share of its flux."""
+        errors, extended = np.zeros(len(self._places)), self._sigmas.any(axis=1)
+        errors[~extended] = self._interpolation.errors(self._places[~extended])
+        for index in np.flatnonzero(extended).tolist():
+            place = self._places[index]
+            if self._is_smooth(index):
+                sigmas = np.linalg.norm(self._axes(index) * self._sigmas[index, :, None], axis=0)
+                errors[index] = ndtr(
+                    -np.array([place + 0.5, self._size - 0.5 - place]) / sigmas
+                ).sum()
+            else:
+                points, fluxes = self._points(index)
+                errors[index] = self._interpolation.errors(points) @ fluxes
+        return errors
+
+    def _refusal(self, name: str, geometry: ImageGeometry, baselines: Baselines) -> BadInputError:
+        if self._passed <= 0.49 and self._interpolation.width < self._size:
+            return BadInputError(
+                f"The source {name} is too near the image's edge to be drawn accurately: "
+                "make the image larger, or remove it from the list."
+            )
+        arcseconds = math.degrees(geometry.pixel) * 3600
+        fastest = baselines.fastest_fringe(geometry.size * geometry.pixel / 2**0.5, geometry.pixel)
+        return BadInputError(
+            f"The source {name} lies between pixels, which are too few or too coarse to draw it on "
+            f"the longest baselines: give a larger image with a scale of at most "
+            f"{arcseconds * min(_PASSED / fastest, 1):.3g}asec, or leave those baselines out."
+        )
 
     def read(self, y: slice, x: slice) -> Floats | None:
         """Draw a region as [y, x], or as [term, y, x] if there are `terms`. None is all zeros."""
@@ -99,67 +178,141 @@ class DrawnSources:
         out = np.zeros((len(self._fluxes), *(stops - starts)))
         for index in near.tolist():
             (top, left), (bottom, right) = lows[index] - starts, highs[index] - starts
-            offsets = (
-                np.arange(lows[index, k], highs[index, k]) - self._places[index, k] for k in (0, 1)
-            )
-            shape = self._shape(index, *offsets)
+            pixels = (np.arange(lows[index, k], highs[index, k]) for k in (0, 1))
+            shape = self._shape(index, *pixels)
             out[:, top:bottom, left:right] += self._fluxes[:, index, None, None] * shape
         return out if self.terms else out[0]
 
-    def _shape(self, index: int, y: Floats, x: Floats) -> Floats:
-        """Draw a source of 1 Jy as [y, x], at these offsets from it in pixels."""
-        sigmas, angle = self._sigmas[index], self._angles[index]
-        axes = np.array([[math.cos(angle), -math.sin(angle)], [math.sin(angle), math.cos(angle)]])
-        if sigmas.min() >= _SMOOTH:
-            major, minor = (np.add.outer(a * y, b * x) for a, b in axes / sigmas[:, None])
+    def _shape(self, index: int, y: NDArray[np.intp], x: NDArray[np.intp]) -> Floats:
+        """Draw a source of 1 Jy as [y, x], on these consecutive rows and columns."""
+        if not self._reaches[index].any():
+            return np.ones((1, 1))
+        if self._is_smooth(index):
+            sigmas, (y0, x0) = self._sigmas[index], self._places[index]
+            scaled = self._axes(index) / sigmas[:, None]
+            major, minor = (np.add.outer(a * (y - y0), b * (x - x0)) for a, b in scaled)
             return np.exp(-(major**2 + minor**2) / 2) / (math.tau * sigmas.prod())
-        (along, first), (across, second) = map(_as_points, sigmas)
-        points = (along[:, None, None] * axes[0] + across[:, None] * axes[1]).reshape(-1, 2)
-        rows, columns = (
-            _sinc(offsets - points[:, k, None], self._half_widths[index, k])
-            for k, offsets in enumerate((y, x))
+        points, fluxes = self._points(index)
+        rows, columns = map(self._interpolation.weights_on, points.T, (y, x))
+        return (rows.T * fluxes) @ columns
+
+    def _is_smooth(self, index: int) -> bool:
+        """Return whether a source is a Gaussian so wide that it can be sampled as it is."""
+        return bool(self._sigmas[index].min() * (1 - self._passed) >= _SMOOTH)
+
+    def _axes(self, index: int) -> Floats:
+        """Return the directions of a source's axes, as [(major, minor), (y, x)]."""
+        cos, sin = math.cos(self._angles[index]), math.sin(self._angles[index])
+        return np.array([[cos, -sin], [sin, cos]])
+
+    def _points(self, index: int) -> tuple[Floats, Floats]:
+        """Return the places [point, (y, x)] and the fluxes of points that stand for a source."""
+        major, minor = self._axes(index)
+        (along, first), (across, second) = (
+            _as_points(sigma, self._passed) for sigma in self._sigmas[index]
         )
-        return (rows.T * np.outer(first, second).ravel()) @ columns
+        offsets = (along[:, None, None] * major + across[:, None] * minor).reshape(-1, 2)
+        return self._places[index] + offsets, np.outer(first, second).ravel()
 
 
-def _as_points(sigma: float) -> tuple[Floats, Floats]:
+class _Interpolation:
+    """The weights that spread a point over pixels along one axis, and keep its fringes.
+
+    They are a least-squares fit, on the pixels that are nearest to the point within the image.
+    Far from an edge they are much like a windowed sinc.
+
+    Args:
+        passed: The fastest fringe to keep, in turns for each pixel.
+        size: The image's width in pixels.
+    """
+
+    def __init__(self, passed: float, size: int) -> None:
+        half = math.ceil(_SHARPNESS / max(0.5 - passed, _SHARPNESS / _MAX_HALF_WIDTH))
+        self.width, self._size = min(2 * max(half, _HALF_WIDTH), size), size
+        self._rates = math.tau * passed * np.cos(np.linspace(0, math.pi / 2, 2 * self.width))
+        self._fringes = self._fringes_of(np.arange(self.width, dtype=float))
+        self._left, singular, self._right = np.linalg.svd(self._fringes.T, full_matrices=False)
+        self._gains = singular / (singular**2 + len(self._rates) * (_PIXEL_ERROR / 10) ** 2)
+
+    def weights_on(self, places: Floats, pixels: NDArray[np.intp]) -> Floats:
+        """Return the weights of points at `places` on these pixels, as [point, pixel]."""
+        firsts, weights, _ = self._fit(places)
+        columns = pixels - firsts[:, None]
+        inside = (columns >= 0) & (columns < self.width)
+        return np.take_along_axis(weights, columns * inside, axis=1) * inside
+
+    def errors(self, places: Floats) -> Floats:
+        """Return the greatest error of the fringes of points at [point, (y, x)]."""
+        flat, out = places.ravel(), np.zeros(places.size)
+        between = np.flatnonzero((flat != np.rint(flat)) | (flat < 0) | (flat >= self._size))
+        for start in range(0, len(between), _POINTS_AT_ONCE):
+            some = between[start : start + _POINTS_AT_ONCE]
+            _, weights, wanted = self._fit(flat[some])
+            misses = np.hypot(*np.split(weights @ self._fringes - wanted, 2, axis=1)).max(axis=1)
+            out[some] = misses + _PIXEL_ERROR * (np.linalg.norm(weights, axis=1) - 1).clip(0)
+        return out.reshape(-1, 2).sum(axis=1)
+
+    def _fit(self, places: Floats) -> tuple[NDArray[np.intp], Floats, Floats]:
+        """Return each point's first pixel, its weights from there on, and its true fringes."""
+        firsts = (np.floor(places) + 1 - self.width // 2).clip(0, self._size - self.width)
+        wanted = self._fringes_of(places - firsts)
+        # What is fitted is the change from the nearest pixel, so a point on a pixel stays there.
+        nearest = np.rint(places - firsts).clip(0, self.width - 1).astype(int)
+        weights = ((wanted - self._fringes[nearest]) @ self._left * self._gains) @ self._right
+        weights[np.arange(len(places)), nearest] += 1
+        return firsts.astype(np.intp), weights, wanted
+
+    def _fringes_of(self, places: Floats) -> Floats:
+        """Return the cosines and then the sines of points' phases, as [point, 2 * rate]."""
+        phases = np.outer(places, self._rates)
+        return np.hstack([np.cos(phases), np.sin(phases)])
+
+
+def _as_points(sigma: float, passed: float) -> tuple[Floats, Floats]:
     """Return the offsets and fluxes of points that stand for a Gaussian along one axis.
 
-    They are so close that its aliases, which their spacing causes, miss the accurate frequencies.
+    They are so close that its aliases, which their spacing causes, miss the fringes up to `passed`.
     """
     if not sigma:
         return np.zeros(1), np.ones(1)
-    step = 1 / (math.sqrt(2) * _PASSED + 1 / sigma)
+    step = 1 / (math.sqrt(2) * passed + 1 / sigma)
     count = math.ceil(_SIGMAS * sigma / step)
     offsets = np.linspace(-step * count, step * count, 2 * count + 1, dtype=np.float64)
     fluxes = np.exp(-((offsets / sigma) ** 2) / 2)
     return offsets, fluxes / fluxes.sum()
 
 
-def _sinc(offsets: Floats, half_width: float) -> Floats:
-    """Evaluate a sinc in Kaiser's window, at offsets in pixels."""
-    inside = (1 - (offsets / half_width) ** 2).clip(0)
-    steepness = 0.97 * math.tau * (0.5 - _PASSED) * half_width
-    return np.sinc(offsets) * i0(steepness * np.sqrt(inside)) / i0(steepness) * (inside > 0)
-
-
 def _fit_spectra(
     sources: Sequence[ListedSource], pointing: Pointing
-) -> tuple[TaylorTerms | None, Floats]:
-    """Fit the fewest terms that give the sources' spectra, and return them as [term, source]."""
-    nodes = np.cos(np.linspace(0, math.pi, _FREQUENCIES))
-    frequencies = (pointing.frequency + nodes * pointing.bandwidth / 2).clip(1)
+) -> tuple[TaylorTerms | None, Floats, Floats]:
+    """Fit the fewest terms that give the sources' spectra, in an ordinary polynomial if one will.
+
+    Returns:
+        The form, the terms as [term, source], and each source's greatest |flux| in the band.
+    """
+    half = abs(pointing.bandwidth) / 2
+    low, high = (max(pointing.frequency + each, LOWEST_FREQUENCY) for each in (-half, half))
+    frequencies = frequencies_across(low, high)
     with np.errstate(over="ignore"):
         spectra = np.column_stack([each.flux(pointing.stokes, frequencies) for each in sources])
     if not np.isfinite(spectra).all():
         raise BadInputError("A source's spectrum overflows in this band: check its SpectralIndex.")
-    for count in range(1, MAX_TERMS + 1):
-        terms = TaylorTerms(pointing.frequency, count)
-        fluxes = fit_terms(spectra, frequencies, terms)
-        misfits = np.linalg.norm(terms.powers(frequencies).T @ fluxes - spectra, axis=1)
-        if misfits.max() <= _SPECTRAL_ERROR * np.linalg.norm(spectra, axis=1).max():
-            break
-    return terms if count > 1 else None, fluxes
+    # A steep spectrum's faint end may be all that there is of it in most channels.
+    sizes = np.linalg.norm(spectra, axis=1)
+    typical = np.maximum(sizes, np.median(sizes))
+    for reference, logarithmic in (((low + high) / 2, False), (math.sqrt(low * high), True)):
+        for count in range(1, MAX_TERMS + 1):
+            terms = TaylorTerms(reference, count, logarithmic)
+            fluxes, powers = fit_terms(spectra, frequencies, terms), terms.powers(frequencies).T
+            misfits = np.linalg.norm(powers @ fluxes - spectra, axis=1)
+            summed = np.sqrt(powers**2 @ (fluxes**2).sum(axis=1))
+            is_stable = np.linalg.norm(summed) <= _MAX_CANCELLATION * np.linalg.norm(sizes)
+            if is_stable and (misfits <= _SPECTRAL_ERROR * typical).all():
+                return terms if count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
+    raise BadInputError(
+        f"The sources' spectra change too much from {low / 1e6:.6g} to {high / 1e6:.6g} MHz to be "
+        "fitted accurately: check their SpectralIndex, or ingest parts of the band apart."
+    )
 
 
 def _cosines(sources: Sequence[ListedSource], pointing: Pointing) -> Floats:

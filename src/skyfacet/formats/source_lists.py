@@ -16,6 +16,13 @@ from skyfacet.errors import BadInputError
 
 _FORMAT = re.compile(r"format\s*=\s*(.*)|#\s*\((.*)\)\s*=\s*format\s*", re.IGNORECASE)
 _FIELD = re.compile(r"""((?:\[[^\]]*\]|'[^']*'|"[^"]*"|[^,\['"])*),""")
+_NUMBERED_TERM = re.compile(r"spectralindex:(\d{1,2})")  # the older form of BBS, and Tigger's
+_COLUMNS = {
+    *("name", "type", "patch", "category", "ra", "dec", "i", "q", "u", "v"),
+    *("referencefrequency", "spectralindex", "spectralindexdegree", "logarithmicsi"),
+    *("majoraxis", "minoraxis", "orientation", "orientationisabsolute"),
+    *("rotationmeasure", "polarizedfraction", "polarizationangle", "ishapelet", "dummy", ""),
+}
 _ARCSECOND = math.pi / 648_000
 _LONGEST_LINE = 2**16
 
@@ -69,18 +76,20 @@ def is_source_list(path: Path) -> bool:
 
 def read_source_list(path: Path) -> list[ListedSource]:
     """Read every source of a list. Patches are only labels, and are passed over."""
-    sources, defaults = [], dict[str, str]()
+    sources, columns = [], list[tuple[str, str]]()
     with path.open(errors="replace") as file:
         for number, line in enumerate(map(str.strip, file), 1):
             if match := _FORMAT.fullmatch(line):
-                columns = (each.partition("=") for each in _fields(match[1] or match[2] or ""))
-                defaults = {name.strip().lower(): _bare(value) for name, _, value in columns}
+                columns = _columns(match[1] or match[2] or "", path)
             elif line and not line.startswith("#"):
-                given = dict(zip(defaults, map(_bare, _fields(line)), strict=False))
-                cells = {name: given.get(name) or value for name, value in defaults.items()}
+                fields = list(map(_bare, _fields(line)))
+                given = {name: cell for (name, _), cell in zip(columns, fields, strict=False)}
+                cells = {name: given.get(name) or value for name, value in columns}
                 if not given.get("name") and not given.get("type") and cells.get("patch"):
                     continue
                 try:
+                    if any(fields[len(columns) :]):
+                        raise ValueError("it has more fields than the format has columns")
                     sources.append(_source(cells))
                 except ValueError as error:
                     raise BadInputError(
@@ -91,12 +100,49 @@ def read_source_list(path: Path) -> list[ListedSource]:
     return sources
 
 
+def _columns(text: str, path: Path) -> list[tuple[str, str]]:
+    """Return the name and default of each column of a format, unless one would be misread."""
+    parts = [each.partition("=") for each in _fields(text)]
+    names = [name.strip().lower() for name, _, _ in parts]
+    for name, (written, _, _) in zip(names, parts, strict=True):
+        if name not in _COLUMNS and not _NUMBERED_TERM.fullmatch(name):
+            raise BadInputError(
+                f"{path} has an unknown column, {written.strip()[:40]}: correct its name, or "
+                "call it Dummy to have it passed over."
+            )
+        if name not in ("dummy", "") and names.count(name) > 1:
+            raise BadInputError(f"{path} has two columns {written.strip()}: remove one.")
+    if not set("iquv") & set(names):
+        raise BadInputError(f"{path} has no column of fluxes: give them in Jy, in a column I.")
+    return [(name, _bare(value)) for name, (_, _, value) in zip(names, parts, strict=True)]
+
+
+def _spectral_terms(cells: Mapping[str, str]) -> tuple[float, ...]:
+    """Read a source's spectral terms, from a list in one column or from a column for each."""
+    listed = tuple(
+        map(_finite, cells.get("spectralindex", "").strip("[] ").replace(",", " ").split())
+    )
+    matches = filter(None, map(_NUMBERED_TERM.fullmatch, cells))
+    numbered = {int(match[1]): _finite(cells[match[0]] or "0") for match in matches}
+    if not any(numbered.values()):
+        return listed if any(listed) else ()
+    if any(listed):
+        raise ValueError("it has a SpectralIndex in two forms")
+    last = max(power for power, term in numbered.items() if term)
+    if last > _finite(cells.get("spectralindexdegree") or str(last)):
+        raise ValueError("it has spectral terms beyond its SpectralIndexDegree")
+    return tuple(numbered.get(power, 0.0) for power in range(last + 1))
+
+
 def _source(cells: Mapping[str, str]) -> ListedSource:
     def number(name: str) -> float:
         return _finite(cells.get(name) or "0")
 
     def is_true(name: str, default: str) -> bool:
-        return (cells.get(name) or default).lower() in ("true", "t", "1")
+        text = (cells.get(name) or default).lower()
+        if text not in ("true", "t", "1", "false", "f", "0"):
+            raise ValueError(f"{text[:20]} is neither true nor false")
+        return text in ("true", "t", "1")
 
     kind = (cells.get("type") or "point").lower()
     if kind not in ("point", "gaussian"):
@@ -106,10 +152,7 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
         raise ValueError("its Ra and Dec are not like 12:30:49.4 and +12.23.28.0, or 187.7deg")
     if number("rotationmeasure") or number("polarizedfraction"):
         raise ValueError("rotation measures are not supported")
-    terms = tuple(
-        map(_finite, cells.get("spectralindex", "").strip("[] ").replace(",", " ").split())
-    )
-    terms = terms if any(terms) else ()
+    terms = _spectral_terms(cells)
     if terms and not number("referencefrequency") > 0:
         raise ValueError("it has a spectrum, but no ReferenceFrequency")
     widths = [

@@ -150,6 +150,11 @@ class UvFits(VisibilityReader):
 
     def _read_tables(self, hdus: fits.HDUList, wanted_field: int | str | None) -> None:
         """Choose the source, and read its position, the antennas and the frequencies."""
+        if any(hdu.name == "AIPS FG" and hdu.header["NAXIS2"] for hdu in hdus):
+            raise BadInputError(
+                f"{self.path} has a table of flags (FG), which Skyfacet cannot apply: apply it "
+                "with SPLIT or UVCOP in AIPS, and write the file without it."
+            )
         header, found = hdus[0].header, dict[tuple[int, int], int]()
         for span in self.segments(0):
             rows = np.arange(span.start, span.stop)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
 from skyfacet.killable import StoppedError
@@ -378,6 +379,10 @@ class _FacetSums:
         planes = [
             self._facet.read(model, (y, x), "model", each) for each in (0, *model.term_planes)
         ]
+        if model.terms and not model.terms.is_ordinary:
+            form = TaylorTerms(model.terms.reference, model.terms.ordinary_count)
+            conversion = model.terms.conversion_to(form, self._table.band)
+            planes[1:] = np.tensordot(conversion, planes[1:], 1)
         margins = [(max(reach - each, 0), max(each + reach + 1 - size, 0)) for each in place]
         return np.pad(np.array(planes, float), [(0, 0), *margins])
 

@@ -136,7 +136,10 @@ class FacetBoxes:
         planes = model.term_planes if model else range(1)
         given = np.array([self._read(model, "model", plane) for plane in planes])
         form = (model and model.terms) or replace(spectra.terms, count=1)
-        return given if form == spectra.terms else mix(form.conversion_to(spectra.terms), given)
+        if form == spectra.terms:
+            return given
+        band = min(each.low for each in spectra.bands), max(each.high for each in spectra.bands)
+        return mix(form.conversion_to(spectra.terms, band), given)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -169,7 +172,7 @@ class ResidualOperation(PerFacet):
         pairs = enumerate(zip(residual.sub_bands, psf.sub_bands, strict=True), 1)
         weighted = {plane: band for plane, (band, other) in pairs if band.weight and other.weight}
         wanted = self.cleaning.terms_for(self.band_edges)
-        count = max(wanted, len(model.term_planes) if model else 1)
+        count = max(wanted, model.terms.ordinary_count if model and model.terms else 1)
         if count == 1 and not weighted:
             return CleaningInputs(residual, model and model.term(0), mask, beam)
         pointing = residual.pointing

@@ -32,7 +32,9 @@ class ImagingLimits:
     channel_width: float  # the greatest, as a share of its frequency; 0 if it is not known
     dish: float  # the smallest diameter, in metres; 0 if it is not known
     visibilities: int = 0
-    longest: float = 0.0  # a bound on |(u, v, w)|, with flagged samples too, unless they are wild
+    longest: float = 0.0  # a bound on |(u, v, w)| of the unflagged samples, or of all if asked
+    depth: float = 0.0  # a bound on |w| of the unflagged samples
+    band: tuple[float, float] | None = None  # the lowest and highest channels in Hz, if known
 
 
 @dataclass(frozen=True)

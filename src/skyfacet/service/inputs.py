@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import STOKES, Pointing, Stokes, separation
+from skyfacet.data.sky import STOKES, Stokes, same_centre
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
@@ -15,7 +15,8 @@ from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import View
 
 LARGEST_OFFSET = 1e-3
-"""The largest distance in pixels between two phase centres that still count as the same."""
+"""The largest distance in pixels between two phase centres that need no --centre. The data of
+the second are shifted to the first."""
 
 
 class ImageData(NamedTuple):
@@ -78,7 +79,8 @@ class InvertInputs:
     def _require_one_centre(self) -> None:
         first, *others = self._members
         for other in others:
-            if not same_centre(first.pointing, other.pointing, self._request.image.pixel):
+            centres = first.pointing.direction, other.pointing.direction
+            if not same_centre(*centres, self._request.image, LARGEST_OFFSET):
                 raise BadInputError(
                     f"{first.name} and {other.name} have different phase centres: "
                     "image them apart, or give both the same one with --centre."
@@ -100,7 +102,3 @@ class InvertInputs:
         if absent := sorted(set(wanted) - there):
             listing = ", ".join(map(str, sorted(there)))
             raise BadInputError(f"There is no spectral window {absent[0]}: choose from {listing}.")
-
-
-def same_centre(one: Pointing, other: Pointing, pixel: float) -> bool:
-    return separation(one.direction, other.direction) <= LARGEST_OFFSET * pixel

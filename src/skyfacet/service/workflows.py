@@ -9,7 +9,7 @@ from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, Pl
 from skyfacet.data.chunks import Tally
 from skyfacet.data.contents import MAX_DUMPS, Contents
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import ImageGeometry, direction_text
+from skyfacet.data.sky import NEARLY_CENTRED, Direction, ImageGeometry, direction_text, same_centre
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
@@ -33,7 +33,7 @@ from skyfacet.science.calibration.thinning import (
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.context import Context
-from skyfacet.service.inputs import ImageData, InvertInputs, same_centre
+from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
 from skyfacet.state.gains import gains_of
 from skyfacet.state.records import Observation, Run, Step, encode
@@ -112,8 +112,8 @@ class WorkflowBuilder:
         observation = self._context.observations.get(new.observation)
         source = self._context.source(observation)
         whole = ImageData(observation, source)
-        if new.centre:
-            view = View.choose([observation], [source], Selection(centre=new.centre))
+        if centre := self._centre_for(new.model, observation, new.centre):
+            view = View.choose([observation], [source], Selection(centre=centre))
             whole = ImageData(view.observation, view, view.picks)
         self.observation = whole.observation
         model = self._find_model(new.model)
@@ -124,12 +124,11 @@ class WorkflowBuilder:
 
     def _solve_workflow(self, new: NewSolve) -> Calibrate:
         observation = self._context.observations.get(new.observation)
-        self.observation = replace(
-            observation, pointing=observation.pointing.at(new.selection.centre)
-        )
-        model = self._find_model(new.model)
+        centre = self._centre_for(new.model, observation, new.selection.centre)
+        self.observation = replace(observation, pointing=observation.pointing.at(centre))
+        model, selection = self._find_model(new.model), replace(new.selection, centre=centre)
         request = PlanRequest(
-            observation=new.observation, image=model.geometry, selection=new.selection
+            observation=new.observation, image=model.geometry, selection=selection
         )
         whole = InvertInputs(self._context, request).whole
         self.observation = whole.observation
@@ -475,6 +474,12 @@ class WorkflowBuilder:
         A run's dirty image may serve as a model, since predict is the adjoint of invert.
         """
         model = self._find_image(id, geometry)
+        self._require_centred(model)
+        if model.unit != "Jy/pixel" and model.geometry.shape:  # it holds the whole square's pixels
+            raise BadInputError(
+                f"Run {id} made a dirty image that is not square, which cannot be a model: "
+                "name a run that has cleaned, or give its pixels in a FITS file in Jy/pixel."
+            )
         tiles = [tile and tile.checksum for tile in model.tiles]
         self.fingerprints[f"model {id}"] = checksum(encode(tiles))
         if model.unit != "Jy/pixel":
@@ -484,13 +489,26 @@ class WorkflowBuilder:
             )
         return model
 
-    def _find_image(self, id: str, geometry: ImageGeometry | None) -> StoredImage:
-        """Return an upload or a run's image, if it suits the observation and has these pixels."""
-        model, runs, observation = (
-            self._context.models.find(id),
-            self._context.runs,
-            self.observation,
-        )
+    def _centre_for(
+        self, id: str, observation: Observation, asked: Direction | None
+    ) -> Direction | None:
+        """Return a model's centre if it is all but the data's, and otherwise what was asked for."""
+        model = self._stored_image(id)
+        centres = model.pointing.direction, asked or observation.pointing.direction
+        is_near = same_centre(*centres, model.geometry, NEARLY_CENTRED)
+        return centres[0] if is_near and not same_centre(*centres, model.geometry) else asked
+
+    def _require_centred(self, image: StoredImage, *pixels: float) -> None:
+        centres = image.pointing.direction, self.observation.pointing.direction
+        if not same_centre(*centres, image.geometry, *pixels):
+            raise BadInputError(
+                f"The model is not centred on the phase centre of {self.observation.name}: "
+                f"use one that is, or give --centre {direction_text(centres[0])}."
+            )
+
+    def _stored_image(self, id: str) -> StoredImage:
+        """Return the upload, or the image of the complete run, that has this id."""
+        model, runs = self._context.models.find(id), self._context.runs
         if model is None:
             with suppress(NotFoundError):
                 run = runs.complete(id)
@@ -499,15 +517,16 @@ class WorkflowBuilder:
             raise NotFoundError(
                 f"There is no model {id}: name a FITS file or a complete invert run."
             )
-        if model.pointing.stokes != (stokes := observation.pointing.stokes):
+        return model
+
+    def _find_image(self, id: str, geometry: ImageGeometry | None) -> StoredImage:
+        """Return an upload or a run's image, if it suits the observation and has these pixels."""
+        model = self._stored_image(id)
+        if model.pointing.stokes != (stokes := self.observation.pointing.stokes):
             raise BadInputError(
                 f"The model is of Stokes {model.pointing.stokes}: give one of {stokes}."
             )
-        if not same_centre(model.pointing, observation.pointing, model.geometry.pixel):
-            raise BadInputError(
-                f"The model is not centred on the phase centre of {observation.name}: "
-                f"use one that is, or give --centre {direction_text(model.pointing.direction)}."
-            )
+        self._require_centred(model, NEARLY_CENTRED)
         if geometry:
             geometry.require_pixels_of(model.geometry)
         return model

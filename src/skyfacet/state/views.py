@@ -23,7 +23,7 @@ from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.records import Observation, derived_id, encode
@@ -84,8 +84,13 @@ class View(ChunkSource):
     ) -> "View":
         """Build the view of the chunks that hold selected samples, from the observations' tables.
 
-        Nothing is stored. The view may be empty.
+        Nothing is stored. The view may be empty. Unless the selection has a centre, it has the
+        first observation's.
         """
+        centres = np.array([member.pointing.direction for member in members])
+        apart = np.abs(np.sin((centres - centres[0]) / 2)).max() > DIRECTION_ROUNDING / 2
+        if apart and not selection.centre:
+            selection = replace(selection, centre=members[0].pointing.direction)
         picks, accepted, pointings = list[NDArray[np.bool_]](), Tally(), list[Pointing]()
         for member, source in zip(members, sources, strict=True):
             before = accepted

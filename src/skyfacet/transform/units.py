@@ -369,19 +369,38 @@ class Unit:
     ) -> NDArray[np.complex64]:
         """Fill `out` with one chunk's degridded samples: the adjoint of `_load_samples`."""
         visibilities = band.room_in_ascending_order(out)
-        rows, reference = self._sets[index], self._reference
-        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
-            where = rays, rows.waves, band.channels.start, visibilities
-            spectrum = self._term_count, reference, self._reach
-            self._resampler.from_rays(self._stores.ravel(), *where, *spectrum)
-        for points in self._methods.points[index]:
-            points.copy_degridded_to_chunk(band, self._stores, visibilities, reference)
-        rows.clear_ungridded(band, visibilities)
+        if self._terms and not self._terms.is_ordinary:
+            self._sum_terms(index, band, self._terms, visibilities)
+        else:
+            self._copy_polynomial(index, band, self._stores, visibilities)
         band.restore_order(visibilities, out)
         # Finite pixels can add up to more than single precision holds.
         if not _native.all_finite(out.view(np.float32)):
             raise BadInputError("The model's visibilities overflow: give a model in Jy/pixel.")
         return out
+
+    def _copy_polynomial(
+        self, index: int, band: SubBand, stores: NDArray[np.float64], out: NDArray[np.complex64]
+    ) -> None:
+        """Fill [row, ascending channel] with the ordinary polynomial whose terms are `stores`."""
+        rows, reference = self._sets[index], self._reference
+        if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
+            where = rays, rows.waves, band.channels.start, out
+            self._resampler.from_rays(stores.ravel(), *where, len(stores), reference, self._reach)
+        for points in self._methods.points[index]:
+            points.copy_degridded_to_chunk(band, stores, out, reference)
+        rows.clear_ungridded(band, out)
+
+    def _sum_terms(
+        self, index: int, band: SubBand, terms: TaylorTerms, out: NDArray[np.complex64]
+    ) -> None:
+        """Fill [row, ascending channel] with a spectrum of any form, one term at a time."""
+        own, factors = np.empty_like(out), terms.powers(band.waves * SPEED_OF_LIGHT)
+        out[:] = 0
+        for term in np.flatnonzero(factors.any(axis=1))[::-1]:  # the smallest first
+            self._copy_polynomial(index, band, self._stores[term : term + 1], own)
+            own *= factors[term]
+            out += own
 
 
 def _planes_reached(layout: Layout, sets: Sequence[RowSet]) -> range:

@@ -129,6 +129,42 @@ class Partition:
                     "write it again in chunks of about 128 MB, cut along time."
                 )
 
+    def has_visibilities(self) -> bool:
+        return self.array("correlated_data").nchunks_initialized > 0
+
+    def check_complete(self, roles: Iterable[str]) -> None:
+        """Raise if one of these arrays lacks a chunk in which there are samples to be used.
+
+        Zarr leaves out a chunk that holds only the fill value, so absence alone proves nothing.
+        """
+        for role in roles:
+            for key, region in self._absent_chunks(role):
+                place = region[:2] if role == "uvw" else region
+                uvw = np.nan_to_num(self.array("uvw")[region[:2]])
+                used = ~np.asarray(self.array("flag")[place], bool)
+                if role != "uvw":
+                    used &= np.any(uvw, axis=-1, keepdims=True)[..., None]
+                if role != "weight":
+                    used &= np.asarray(self.array("weight")[place]) > 0
+                if used.any():
+                    raise BadInputError(
+                        f"{self.path} lacks the file {self.variables[role]}/{key}, whose samples "
+                        "are not flagged: copy it again from its source, or flag them."
+                    )
+
+    def _absent_chunks(self, role: str) -> Iterator[tuple[str, tuple[slice, ...]]]:
+        """Yield the name and the region of each of an array's files that is not there."""
+        array = self.array(role)
+        sides = array.shards or array.chunks
+        counts = (math.ceil(whole / side) for whole, side in zip(array.shape, sides, strict=True))
+        for index in np.ndindex(*counts):
+            key = array.metadata.encode_chunk_key(index)
+            if not (self.path / self.variables[role] / key).exists():
+                yield (
+                    key,
+                    tuple(slice(i * n, (i + 1) * n) for i, n in zip(index, sides, strict=True)),
+                )
+
 
 def chunk_bytes(array: zarr.Array) -> int:
     return math.prod(array.chunks) * array.dtype.itemsize

@@ -65,6 +65,10 @@ class ProcessingSet(VisibilityReader):
                 if self._field in own
             }
             self.setups = self._read_setups()
+            # A set whose visibilities are all 0 is a template for a predict.
+            is_empty = not any(each.has_visibilities() for each in partitions)
+            for key in self.setups:
+                partitions[key].check_complete(["weight", "uvw", "correlated_data"][: 3 - is_empty])
             antennas = (each.values("antenna_xds/antenna_name").tolist() for each in partitions)
             self._antennas = tuple(dict.fromkeys(name for own in antennas for name in own))
         field = self.field()

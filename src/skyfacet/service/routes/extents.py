@@ -2,78 +2,119 @@
 are suggested.
 """
 
-from functools import partial
+import math
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 
 import numpy as np
 from fastapi import APIRouter
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
 from skyfacet.errors import ConflictError
 from skyfacet.science.suggestion import ImagingLimits
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.sources import WholeSource
 
 MAX_READS = 32
-_WILD = 4  # times the reach in u and v
+_READERS = 16
+_CLOSE_ENOUGH = 1.01
+_EARTH = 1.3e7  # metres across. A flagged baseline is wild if it is longer than that,
+_WILD = 4  # and than so many times the longest unflagged one
 
 router = APIRouter(prefix="/observations", tags=["observations"])
 
 
 @router.get("/{name}/extent")
-async def get_extent(context: Shared, name: str) -> ImagingLimits:
+async def get_extent(
+    context: Shared, name: str, flagged: bool = False, band: bool = False
+) -> ImagingLimits:
     """Get the longest baseline, the widest channel and the smallest dish of a sealed
-    observation.
+    observation. With `flagged`, `longest` covers flagged samples too, unless they are wild. With
+    `band`, that is found even if the observation lists no contents, from every chunk.
     """
     return await context.planning.run(
-        partial(context.run_in_child_process, partial(_measure, context, name))
+        partial(context.run_in_child_process, partial(_measure, context, name, flagged, band))
     )
 
 
-def _measure(context: Context, name: str) -> ImagingLimits:
+def _measure(context: Context, name: str, flagged: bool, band: bool) -> ImagingLimits:
     observation = context.observations.get(name)
-    source = context.source(observation)
-    reach, count = _longest_baseline(source), observation.accepted.visibilities
-    longest = min(max(map(_longest_corner, source.footprint_pages())), _WILD * reach)
+    source, count = context.source(observation), observation.accepted.visibilities
+    reach, depth, longest = _unflagged_extent(source)
+    depth, longest = _CLOSE_ENOUGH * depth, _CLOSE_ENOUGH * longest
+    if flagged:
+        longest = max(longest, _longest_of_all(source, observation.pointing, _WILD * longest))
     try:
         contents = source.contents
     except ConflictError:  # it was stored without them
-        return ImagingLimits(reach, 0.0, 0.0, 0.0, count, longest)
+        ends = _band_of_chunks(source, observation.accepted.chunks) if band else None
+        return ImagingLimits(reach, 0.0, 0.0, 0.0, count, longest, depth, ends)
     channels = [channel for window in contents.windows for channel in window.channels]
     widest = max(width / frequency for frequency, width in channels)
-    return ImagingLimits(
-        reach, SPEED_OF_LIGHT / min(channels)[0], widest, contents.dish, count, longest
-    )
+    ends = min(channels)[0], max(channels)[0]
+    wavelength = SPEED_OF_LIGHT / ends[0]
+    return ImagingLimits(reach, wavelength, widest, contents.dish, count, longest, depth, ends)
 
 
-def _longest_baseline(source: WholeSource) -> float:
-    """Find the longest unflagged baseline, in wavelengths along u or v.
+def _band_of_chunks(source: WholeSource, count: int) -> tuple[float, float]:
+    low, high = math.inf, 0.0
+    with ThreadPoolExecutor(_READERS, "band") as threads:
+        for first in range(0, count, 16 * _READERS):
+            for each in threads.map(source.sampling, range(count)[first : first + 16 * _READERS]):
+                low, high = min(low, each.frequencies.min()), max(high, each.frequencies.max())
+    return float(low), float(high)
+
+
+def _unflagged_extent(source: WholeSource) -> list[float]:
+    """Find the greatest of each of the unflagged samples' `_sizes`, in wavelengths.
 
     A footprint includes flagged rows, whose uvw may be wild, so the farthest chunks are read.
     """
-    bounds = np.concatenate(list(map(_baseline_bounds, source.summaries())))
-    found = 0.0
-    for reads, index in enumerate(np.argsort(-bounds)[: MAX_READS + 1].tolist()):
-        if bounds[index] <= 1.01 * found:
-            break
-        if reads == MAX_READS:
-            return float(bounds[index])
-        found = max(found, _longest_unflagged_baseline(source.chunk(index, visibilities=False)))
-    return found
+    pages = (
+        _sizes(_corners(page["footprint"])).astype(np.float32) * (page["weight_sum"] > 0)
+        for page in source.summaries()
+    )
+    read = cache(lambda index: _unflagged_sizes(source.chunk(index, visibilities=False)))
+
+    def greatest(measure: int, bounds: np.ndarray) -> float:
+        found = 0.0
+        for reads, index in enumerate(np.argsort(-bounds)[: MAX_READS + 1].tolist()):
+            if bounds[index] <= _CLOSE_ENOUGH * found:
+                break
+            if reads == MAX_READS:
+                return float(bounds[index])
+            found = max(found, float(read(index)[measure]))
+        return found
+
+    return [greatest(*each) for each in enumerate(np.concatenate(list(pages), axis=1))]
 
 
-def _longest_corner(footprints: np.ndarray) -> float:
-    corners = np.maximum(-footprints["low"], footprints["high"]).astype(float)
-    return float(np.linalg.norm(corners, axis=1).max(initial=0))
+def _longest_of_all(source: WholeSource, pointing: Pointing, sound: float) -> float:
+    """Bound |(u, v, w)| in wavelengths, with the flagged samples, but not those that are wild.
+
+    Chunks that may hold wild rows are read. No baseline up to `sound` wavelengths is wild.
+    """
+    lengths = np.concatenate([_sizes(_corners(page))[2] for page in source.footprint_pages()])
+    suspect = lengths > max(sound, _EARTH * pointing.frequency / SPEED_OF_LIGHT)
+    longest = lengths[~suspect].max(initial=0)
+    for sampling in map(source.sampling, np.flatnonzero(suspect).tolist()):
+        metres, waves = _sizes(sampling.uvw)[2], sampling.frequencies.max() / SPEED_OF_LIGHT
+        longest = (metres[metres <= max(_EARTH, sound / waves)] * waves).max(initial=longest)
+    return float(longest)
 
 
-def _baseline_bounds(summaries: np.ndarray) -> np.ndarray:
-    boxes = summaries["footprint"]
-    farthest = np.maximum(-boxes["low"], boxes["high"])[:, :2].max(axis=1)
-    return farthest * (summaries["weight_sum"] > 0)
+def _corners(footprints: np.ndarray) -> np.ndarray:
+    return np.maximum(-footprints["low"], footprints["high"]).astype(float)
 
 
-def _longest_unflagged_baseline(chunk: Chunk) -> float:
+def _sizes(uvw: np.ndarray) -> np.ndarray:
+    """Return the greater of |u| and |v|, then |w|, and then |(u, v, w)|, as [3, row]."""
+    u, v, w = np.abs(uvw).T
+    return np.array([np.maximum(u, v), w, np.linalg.norm(uvw, axis=1)])
+
+
+def _unflagged_sizes(chunk: Chunk) -> np.ndarray:
     sampling = chunk.sampling
     highest = ((chunk.weights > 0) * sampling.frequencies).max(axis=1)
-    return float((np.abs(sampling.uvw[:, :2]).max(axis=1) * highest).max() / SPEED_OF_LIGHT)
+    return (_sizes(sampling.uvw) * highest).max(axis=1) / SPEED_OF_LIGHT
