@@ -157,3 +157,18 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
         small.setattr(reading, "_SEGMENT_ROWS", 170)
         check_the_same_samples(tmp_path / "mosaic", "DATA", 0)
     check_refusals(tmp_path, monkeypatch)
+
+
+@pytest.mark.xfail(strict=True, reason="Zarr stores a chunk without flags by leaving it out.")
+def test_a_missing_chunk_of_flags_is_noticed(tmp_path):
+    roles = "weight", "uvw", "correlated_data"
+    for role in (*roles, "flag"):
+        ones = np.ones(
+            (2, 2, 3) if role == "uvw" else (2, 2, 2, 2), bool if role == "flag" else float
+        )
+        zarr.create_array(tmp_path / role, data=ones)
+    shutil.rmtree(tmp_path / "flag/c")
+    with pytest.raises(BadInputError):
+        partitions.Partition(tmp_path, {role: role for role in (*roles, "flag")}).check_complete(
+            roles
+        )
