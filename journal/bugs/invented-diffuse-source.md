@@ -8,6 +8,6 @@ Scripts: `science/invented-diffuse-source`. State: partly fixed.
 
 **Fix.** `JoinedPsf` measures, for each scale, how high the cut sidelobes of a point stand. A Gaussian is cleaned only where it is above what the round's brightest point can give. The two models now have 3.50 Jy. On data with slow errors and under ten antennas, the clean without gains still fits a faint halo to those errors, which stays in the model.
 
-**Test.** `tests/science/test_no_harm.py::test_sidelobes_are_not_taken_for_diffuse_emission`
+**Test.** `tests/science/test_no_harm.py::test_sidelobes_are_not_taken_for_diffuse_emission`, and as an expected failure `test_slow_errors_on_few_antennas_leave_no_halo_in_the_model`
 
 **Cost.** Faint diffuse emission beside a bright point may enter the model one round later.

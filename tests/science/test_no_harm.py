@@ -94,6 +94,12 @@ def test_sidelobes_are_not_taken_for_diffuse_emission():
     assert run.model.sum() == pytest.approx(3.5, rel=0.01) and case.errors(run).image < 1.05
 
 
+@pytest.mark.xfail(reason="the clean without gains fits a halo to the errors, which stays")
+def test_slow_errors_on_few_antennas_leave_no_halo_in_the_model():
+    case = Case(6, BRIGHT, antennas=8, degrees=4, amplitude=0.04, steady=0.9, **FEW)
+    assert case.service.selfcal(**case.request).model.sum() == pytest.approx(3.5, rel=0.05)
+
+
 @pytest.mark.parametrize("radians", [0.1, 1, 4])
 def test_a_shift_of_the_sky_is_found_in_phases_that_have_wrapped(radians):
     dice = np.random.default_rng(1)
