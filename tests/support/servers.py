@@ -277,7 +277,8 @@ def _command(*arguments: object) -> list[str]:
 
 def _is_running(process: psutil.Process) -> bool:
     with suppress(psutil.NoSuchProcess):
-        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
+        has_ended = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
+        return not has_ended and process.is_running()  # or else another has taken its id
     return False
 
 
