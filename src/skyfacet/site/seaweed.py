@@ -160,31 +160,30 @@ def repair(masters: Masters, keys: KeysFolder) -> None:
     # Bringing back a deleted object's bytes wastes space, but no key names them.
     catch_up = "volume.check.disk -slow -resurrectMissingNeedles -nonRepairThreshold=1 -apply"
     _shell(masters, keys, "lock", "volume.fix.replication -apply", catch_up, "unlock")
-    _confirm_copies(masters, keys)
-
-
-def _confirm_copies(masters: str, keys: Path) -> None:
-    """The commands that repair also succeed when they have declined to.
-
-    A put that is under way makes its volume's copies differ for a moment, so on a busy store some
-    volume differs at nearly every look. Only one that differs at every look lacks something.
-    """
-    behind = _volumes_behind(masters, keys)
-    for _ in range(LOOKS):
-        if behind:
-            time.sleep(3)
-            behind &= _volumes_behind(masters, keys)
-    if behind:
+    # Those commands also succeed when they have declined to.
+    if behind := volumes_behind(masters, keys, "volume.fix.replication"):
         raise RuntimeError(
             f"Volumes {sorted(behind)} still lack a copy: add a volume server, or empty the disk "
             "of the one that is behind, and repair again."
         )
 
 
-def _volumes_behind(masters: str, keys: Path) -> set[int]:
-    report = _shell(
-        masters, keys, "lock", "volume.fix.replication", "volume.check.disk -slow", "unlock"
-    )
+def volumes_behind(masters: str, keys: Path, *checks: str) -> set[int]:
+    """Return the volumes whose copies hold different objects, or that these further checks name.
+
+    A put that is under way makes its volume's copies differ for a moment, so on a busy store some
+    volume differs at nearly every look. Only one that differs at every look lacks something.
+    """
+    behind = _look_at_volumes(masters, keys, *checks)
+    for _ in range(LOOKS):
+        if behind:
+            time.sleep(3)
+            behind &= _look_at_volumes(masters, keys, *checks)
+    return behind
+
+
+def _look_at_volumes(masters: str, keys: Path, *checks: str) -> set[int]:
+    report = _shell(masters, keys, "lock", *checks, "volume.check.disk -slow", "unlock")
     trouble = r"volume (\d+).*(?:under replicated|divergence|not resurrecting|missed [1-9])"
     return set(map(int, re.findall(trouble, report)))
 

@@ -1,6 +1,9 @@
 """The `[seaweed]` table of a site's file: which machine runs which of SeaweedFS's servers."""
 
+import io
+from collections import Counter
 from collections.abc import Iterator, Sequence
+from contextlib import redirect_stdout
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -15,6 +18,7 @@ from skyfacet.site.etcd import Member
 from skyfacet.store.s3 import S3Store
 
 _IS_FOLDER = 2**31  # in Go's file modes
+_LOST = "No server has SeaweedFS's volumes {}, which hold objects: check that each disk is mounted"
 
 
 class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -82,11 +86,32 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 ) from None
 
     def problems(self, keys: Keys) -> list[str]:
-        """It cannot tell: only `repair` finds missing copies."""
+        """Ask each server itself, and then compare the copies as `repair` does."""
+        try:
+            with _client(keys, 10) as http:
+                if found := self._absent_servers(http):
+                    return found
+                copies = self._count_copies(http)
+            if lost := sorted(volume for volume in copies if not copies[volume]):
+                return [_LOST.format(lost)]
+            behind = {volume for volume in copies if copies[volume] < self.copies}
+            with redirect_stdout(io.StringIO()):
+                behind = behind or seaweed.volumes_behind(self._master_addresses, keys.folder)
+        except (httpx.HTTPError, OSError, RuntimeError) as error:
+            return [f"SeaweedFS's copies cannot be checked: {error}"]
+        if behind:
+            return [f"SeaweedFS's volumes {sorted(behind)} lack a copy: run `skyfacet site repair`"]
         return []
 
     def repair(self, keys: Keys) -> None:
         seaweed.repair(self._master_addresses, keys.folder)
+        try:
+            with _client(keys, 60) as http:
+                copies = self._count_copies(http)
+        except httpx.HTTPError as error:
+            raise UnavailableError(f"SeaweedFS's copies cannot be checked: {error}") from None
+        if lost := sorted(volume for volume in copies if not copies[volume]):
+            raise UnavailableError(_LOST.format(lost))
 
     def reconcile(self, keys: Keys) -> None:
         """The names went back in time with etcd, so some are of bytes that were deleted since.
@@ -97,7 +122,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """
         filer = f"https://{self.gateways[0]}:{self.port + 2}"
         lookup = f"https://{self.masters[0]}:{self.port}/dir/lookup"
-        with httpx.Client(verify=keys.client_context(), timeout=60, trust_env=False) as http:
+        with _client(keys, 60) as http:
 
             @cache
             def servers(volume: int) -> list[str]:
@@ -116,6 +141,38 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                     print(f"Dropping {entry['FullPath']}, which was deleted after the backup")
                     http.delete(filer + entry["FullPath"]).raise_for_status()
 
+    def _absent_servers(self, http: httpx.Client) -> list[str]:
+        """A sentence for each server that is silent, or that the masters have not heard from."""
+        pages = [("master", host, f"{self.port}/cluster/status") for host in self.masters]
+        pages += [("volume server", host, f"{self.port + 1}/status") for host in self.volumes]
+        pages += [("gateway", host, f"{self.port + 3}/status") for host in self.gateways]
+        if silent := [
+            f"SeaweedFS's {role} on {host} does not answer"
+            for role, host, page in pages
+            if not _answers(http, f"https://{host}:{page}")
+        ]:
+            return silent
+        known = http.get(f"https://{self.masters[0]}:{self.port}/dir/status").raise_for_status()
+        return [
+            f"SeaweedFS's volume server on {host} has not joined"
+            for host in self.volumes
+            if f'"{host}:{self.port + 1}"' not in known.text
+        ]
+
+    def _count_copies(self, http: httpx.Client) -> dict[int, int]:
+        """Count the servers that hold each volume in which an object is said to be.
+
+        Only the objects' names still tell of a volume that has lost every copy.
+        """
+        filer = f"https://{self.gateways[0]}:{self.port + 2}"
+        files = _files(http, filer, f"/buckets/{self.bucket}")
+        chunks = (chunk for file in files for chunk in file.get("chunks", []))
+        named, held = {chunk["fid"]["volume_id"] for chunk in chunks}, Counter[int]()
+        for host in self.volumes:
+            status = http.get(f"https://{host}:{self.port + 1}/status").raise_for_status().json()
+            held.update(volume["Id"] for volume in status["Volumes"] or [])
+        return {volume: held[volume] for volume in named}
+
     @property
     def _master_addresses(self) -> str:
         return ",".join(f"{host}:{self.port}" for host in self.masters)
@@ -132,14 +189,26 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return next((each for each in members if each.host == gateway), in_turn).client
 
 
+def _client(keys: Keys, seconds: float) -> httpx.Client:
+    return httpx.Client(verify=keys.client_context(), timeout=seconds, trust_env=False)
+
+
+def _answers(http: httpx.Client, url: str) -> bool:
+    try:
+        return http.get(url).is_success
+    except httpx.HTTPError:
+        return False
+
+
 def _files(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
     """The filer's entry for every file below a folder."""
     page: dict[str, Any] = {"ShouldDisplayLoadMore": True, "LastFileName": ""}
     while page["ShouldDisplayLoadMore"]:
         after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
-        page = (
-            http.get(f"{filer}{folder}/", params=after, headers=as_json).raise_for_status().json()
-        )
+        answer = http.get(f"{filer}{folder}/", params=after, headers=as_json)
+        if answer.status_code == httpx.codes.NOT_FOUND:  # not made yet, or deleted meanwhile
+            return
+        page = answer.raise_for_status().json()
         for entry in page["Entries"] or []:
             if entry["Mode"] & _IS_FOLDER:
                 yield from _files(http, filer, entry["FullPath"])

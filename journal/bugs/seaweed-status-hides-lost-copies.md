@@ -1,0 +1,13 @@
+# With SeaweedFS, `site status` succeeded whatever had been lost
+
+Scripts: `site/seaweed-status-hides-lost-copies`. State: fixed.
+
+**How it showed.** It succeeded with a volume server dead, and again when that was back with an empty disk. Replacing the next machine then lost 11 of 60 objects, and `site repair` exited 0.
+
+**Cause.** It asked nothing of the store.
+
+**Fix.** It asks every server, lists the objects to learn which volumes must exist, counts each one's copies on the servers themselves, and compares their contents as `repair` does. `repair` fails if a volume that holds objects is on no server. Reads of such objects are still an outage, because a disk that is not mounted looks the same.
+
+**Test.** `tests/site/test_seaweed_status.py`
+
+**Cost.** The command lists every object, needs the program `weed`, and waits for a repair that is under way.
