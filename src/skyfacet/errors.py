@@ -66,6 +66,10 @@ class UnavailableError(SkyfacetError):
         self.retry_after = retry_after
 
 
+class StoreFullError(UnavailableError):
+    """The store has no room, by whichever route it is asked."""
+
+
 def require_zarr_extra() -> None:
     """Refuse to go on without the optional packages for Zarr files and xarray datasets."""
     if not (find_spec("xarray") and find_spec("zarr")):

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
-from skyfacet.errors import SkyfacetError, UnavailableError
+from skyfacet.errors import SkyfacetError, StoreFullError, UnavailableError
 
 Route = TypeVar("Route")
 T = TypeVar("T")
@@ -48,13 +48,12 @@ class HedgedRequest(Generic[Route, T]):
             if self._answers:
                 return self._answers.pop()
             # Keep no error, whose traceback would hold the request's bytes in a cycle.
-            self._errors.sort(key=lambda error: not isinstance(error, UnavailableError))
+            self._errors.sort(key=_is_final)
             del self._errors[:-1]
             raise self._errors.pop()
 
     def _is_settled(self) -> bool:
-        final = any(not isinstance(error, UnavailableError) for error in self._errors)
-        return bool(self._answers) or final or not self._running
+        return bool(self._answers) or any(map(_is_final, self._errors)) or not self._running
 
     def _attempt(self, route: Route) -> None:
         answers, errors = [], list[Exception]()
@@ -73,3 +72,8 @@ class HedgedRequest(Generic[Route, T]):
             if self._afterwards and not self._running:
                 self._afterwards()
             self._changed.notify()
+
+
+def _is_final(error: Exception) -> bool:
+    """Whether every route would give this error."""
+    return isinstance(error, StoreFullError) or not isinstance(error, UnavailableError)

@@ -1,6 +1,8 @@
 """A Ceph cluster from the site's launchers keeps what it acknowledged, and mends itself."""
 
 import os
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Iterator
@@ -8,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
@@ -16,9 +19,17 @@ from skyfacet.site.ceph_site import bucket_name
 from skyfacet.site.ceph_watch import outlier
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, find_damage, write
+from skyfacet.store import ceph as backend
 from skyfacet.store.ceph import CephStore, _shard
 from tests.support.ceph import Ceph
-from tests.support.servers import wait_until
+from tests.support.servers import _is_running, wait_until
+
+SERVING = """
+import sys
+from skyfacet.site.description import Server
+Server("manager", sys.argv[1:]).keep_running()
+input()
+"""
 
 
 @contextmanager
@@ -155,12 +166,83 @@ def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_pat
             while True:
                 refs.append(write(store, f"filling/{len(refs)}", data))
                 time.sleep(0.1)  # an OSD looks at its space once a second, and these are tiny
+        with pytest.raises(UnavailableError, match="full"):
+            open_store(ceph.url).put("small", b"x")
         assert len(refs) > 40 and not list(find_damage(store, refs))
         wait_until(lambda: store.health().free_bytes < 50e6)
         for key in list(store.keys("filling/")):
             store.delete(key)
         wait_until(lambda: store.put("after", data) is None, 30)
         assert store.health().servers_down == 0
+
+
+def test_a_store_whose_monitors_are_away_cannot_be_overfilled(tmp_path, monkeypatch):
+    with Ceph(tmp_path) as ceph:
+        keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses
+        monkeypatch.setattr(backend, "FRESH_SECONDS", 3600)
+
+        def client(timeout: int) -> CephStore:  # those with the same timeout share a session
+            return CephStore(monitors, "skyfacet", "", "skyfacet", keyring, timeout=timeout)
+
+        trusting, cautious = client(3), client(4)  # the second has not yet asked about room
+        wait_until(lambda: trusting.put("kept", bytes(10_000)) is None)
+        wait_until(lambda: cautious.get("kept"))
+        limits = ceph.admin.osd(0, "config get", var="osd_failsafe_full_ratio")
+        assert (1 - float(limits["osd_failsafe_full_ratio"])) * ceph.site.disk_gb >= 1
+        with ceph.monitors[0].paused():
+            with pytest.raises(UnavailableError, match="no quorum"):
+                cautious.put("refused", bytes(10_000))
+            for number in range(3):
+                ceph.admin.osd(number, "injectfull", type="failsafe", count=-1)
+            with pytest.raises(UnavailableError, match="timed out"):
+                trusting.put("dropped", bytes(10_000))
+            wait_until(lambda: cautious.get("kept") == bytes(10_000))
+            wait_until(lambda: cautious.delete("kept") is None)
+
+
+def test_status_takes_no_word_for_a_daemon_that_has_stopped_or_a_disk_that_is_gone(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        manager = [server for (_, role), server in ceph.servers.items() if role == "manager"]
+        for servers, complaint in ((ceph.osds, "OSDs are up"), (manager, "no fresh report")):
+            with ExitStack() as stack:
+                for server in servers:
+                    stack.enter_context(server.paused())
+                assert complaint in " ".join(ceph.site.problems(ceph.keys))
+            ceph.wait_until_whole()
+        ceph.monitors[2].kill()
+        assert "monitors" in ceph.site.problems(ceph.keys)[0]
+        for osd in ceph.osds:
+            osd.kill()
+        for osd in ceph.osds:
+            osd.wipe()
+            osd.start()
+        wait_until(lambda: sum("up" in each for each in ceph.osd_states().values()) >= 3)
+        wait_until(lambda: "160 of Ceph's placement" in " ".join(ceph.site.problems(ceph.keys)))
+
+
+def test_a_manager_that_was_deposed_does_not_outlive_a_serve_that_is_killed(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        manager = ceph.servers[ceph.site.monitors[0], "manager"]
+
+        def active() -> int:
+            found = ceph.admin.monitor_command("mgr dump")
+            return found["available"] and found["active_gid"]
+
+        seen = {False, active()}
+        manager.kill()
+        command = [sys.executable, "-c", SERVING, *map(str, manager.arguments)]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as serve:
+            wait_until(lambda: active() not in seen)
+            seen.add(active())
+            ceph.admin.monitor_command("mgr fail")
+            wait_until(lambda: active() not in seen)
+            family = psutil.Process(serve.pid).children(recursive=True)
+            serve.kill()
+        try:
+            wait_until(lambda: not any(map(_is_running, family)), 30)
+        finally:
+            for each in filter(_is_running, family):
+                each.kill()
 
 
 def test_a_machine_that_is_catching_up_after_a_restart_is_not_fenced(monkeypatch):
@@ -198,7 +280,9 @@ class FakeMonitor:
         hosts = [{"type": "host", "name": bucket_name(f"m{i}"), "children": [i]} for i in range(4)]
         return {
             "osd tree": {"nodes": hosts},
-            "osd dump": {"osds": [{"osd": i, "up": 1, "up_from": 1} for i in range(4)]},
+            "osd dump": {
+                "osds": [{"osd": i, "up": 1, "up_from": 1, "state": []} for i in range(4)]
+            },
             "config-key dump": {k: v for k, v in self.keys.items() if k.startswith(key)},
         }.get(command)
 

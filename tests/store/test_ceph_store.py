@@ -4,8 +4,10 @@ import errno
 import itertools
 import os
 import subprocess
+import sys
 import uuid
 from collections import Counter
+from subprocess import PIPE
 
 import msgspec
 import pytest
@@ -20,6 +22,35 @@ from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameC
 from skyfacet.store.rados import Pool
 from tests.support.ceph import Ceph
 from tests.support.servers import wait_until
+
+ASKING_TWICE = """
+import contextlib, sys
+from skyfacet.store.ceph import connect
+admin = connect([sys.argv[1]], "admin", sys.argv[2], 2)
+
+def ask_until_answered():
+    while True:
+        with contextlib.suppress(OSError):
+            for _ in range(500):
+                assert "osds" in admin.monitor_command("osd dump")
+            return admin.manager_command("osd df")["nodes"]
+
+ask_until_answered()
+input("answered\\n")
+with contextlib.suppress(TimeoutError):
+    sys.exit(admin.manager_command("osd df"))
+print("timed out", flush=True)
+ask_until_answered()
+"""
+
+EXITING_SLOWLY = """
+import ctypes, sys
+libc = ctypes.CDLL(None)
+libc.on_exit(libc.sleep, None)  # for as many seconds as the status, after the library's destructors
+from skyfacet.store.ceph import connect
+connect([sys.argv[1]], "admin", sys.argv[2], 20).osd(0, "version")
+sys.exit(3)
+"""
 
 
 def plain_store(ceph: Ceph, prefix: str = "", **options) -> CephStore:
@@ -112,23 +143,29 @@ def test_stripes_go_where_the_writer_means_them_to(ceph, monkeypatch):
         assert {place["acting_primary"] for place in places} == primaries
 
 
-def test_reads_come_from_the_copy_on_the_readers_machine(ceph, monkeypatch):
-    """The OSDs themselves are asked how many bytes they have served."""
+def test_every_read_comes_from_the_primary_copy(ceph, monkeypatch):
+    """Any other aborts its OSD if it is damaged. The OSDs are asked what they have served."""
     wait_until(lambda: (groups := published_table(ceph).groups) and all(groups))
     monkeypatch.setattr(ceph_placement, "_is_local", ceph.site.osds[1].__eq__)
-    store, size, count = plain_store(ceph), 100_000, 30
+    store, size, count = plain_store(ceph, prefix := uuid.uuid4().hex), 100_000, 30
     for number in range(count):
         store.put(f"near{number}", bytes(size))
     for number in range(1000):  # a copy serves an object only once later writes show it is settled
         store.put(f"later{number}", bytes(5000))
+    primaries = Counter(
+        ceph.admin.monitor_command("osd map", pool="skyfacet", object=name)["acting_primary"]
+        for name in stripes(ceph, f"{prefix}/near")
+    )
 
-    def served() -> int:
-        return ceph.admin.osd(ceph.number_of(ceph.osds[1]), "perf dump")["osd"]["op_r_out_bytes"]
+    def served() -> Counter[int]:
+        counts = {osd: ceph.admin.osd(osd, "perf dump")["osd"] for osd in range(3)}
+        return Counter({osd: each["op_r_out_bytes"] for osd, each in counts.items()})
 
-    before = served()
-    for number in range(count):
-        store.get(f"near{number}")
-    assert served() - before > 0.8 * count * size
+    for route in (store, store.alternative()):
+        before = served()
+        for number in range(count):
+            route.get(f"near{number}")
+        assert {osd: round(each / size) for osd, each in (served() - before).items()} == primaries
 
 
 def test_a_remembered_index_entry_outlasts_neither_a_delete_nor_its_time(ceph, monkeypatch):
@@ -164,6 +201,24 @@ def test_a_session_is_replaced_once_it_is_silent_for_a_whole_timeout(
         assert (after is before) == others_are_answered
     del before
     assert store.get("kept") == b"data"
+
+
+def test_a_managers_late_answer_is_not_taken_for_that_of_a_later_question(ceph):
+    manager = ceph.servers[ceph.site.monitors[0], "manager"]
+    monitors, keyring = ceph.site.monitor_addresses, ceph_keys.admin_keyring(ceph.keys)
+    command = [sys.executable, "-c", ASKING_TWICE, *monitors, keyring]
+    with subprocess.Popen(command, stdin=PIPE, stdout=PIPE, text=True) as asker:
+        assert asker.stdout.readline() == "answered\n"
+        with manager.paused():
+            print(file=asker.stdin, flush=True)
+            assert asker.stdout.readline() == "timed out\n"
+        assert asker.wait() == 0
+    ceph.wait_until_whole()
+
+
+def test_cephs_threads_do_not_crash_a_process_that_is_slow_to_exit(ceph):
+    monitors, keyring = ceph.site.monitor_addresses, ceph_keys.admin_keyring(ceph.keys)
+    assert subprocess.call([sys.executable, "-c", EXITING_SLOWLY, *monitors, keyring]) == 3
 
 
 def test_names_avoid_slow_machines_first_and_crowded_ones_next(monkeypatch):

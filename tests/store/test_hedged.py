@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError
 from skyfacet.failover import Failover
 from skyfacet.store import hedged
 from skyfacet.store.hedged import HedgedStore
@@ -62,6 +62,13 @@ def test_a_second_attempt_that_fails_does_not_fail_the_first(objects):
         assert not put.done()
         slow.open.set()
         put.result()
+
+
+def test_a_put_that_waits_for_room_ends_when_its_second_attempt_finds_the_store_full(objects):
+    waiting, full = Route(objects, is_open=False), Route(objects, True, StoreFullError("Full."))
+    with pytest.raises(StoreFullError):
+        HedgedStore(waiting, full).put("key", b"x")
+    waiting.open.set()
 
 
 def test_a_request_that_nobody_answers_ends_at_its_deadline(objects, monkeypatch):

@@ -17,7 +17,12 @@ def command_that_dies_with_parent(command: list[str]) -> list[str]:
     return [sys.executable, "-I", "-S", __file__, str(os.getpid()), *command]
 
 
+def signal_when_parent_dies(number: int) -> None:
+    """Choose the signal that this process gets, in place of any earlier choice."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, number)
+
+
 if __name__ == "__main__":
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, _SIGKILL)
+    signal_when_parent_dies(_SIGKILL)
     if os.getppid() == int(sys.argv[1]):  # or else the parent died before the line above
         os.execv(sys.argv[2], sys.argv[2:])

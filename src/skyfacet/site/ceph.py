@@ -27,7 +27,7 @@ import msgspec
 import typer
 
 from skyfacet.certificates import Keys, write_private
-from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
 from skyfacet.site import ceph_keys, ceph_watch
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
@@ -139,7 +139,12 @@ def manager(directory: Path, host: str, settings: str, keys: KeysFolder) -> None
     _fetch_key(_admin(site, keys), f"mgr.{name}", Path("keyring"), **grants)
     Path("modules").mkdir(exist_ok=True)  # none of them is needed, and some open ports
     options = "--mgr-data=.", "--keyring=keyring", "--mgr-module-path=modules"
-    os.execvp("ceph-mgr", _command("ceph-mgr", name, *options))
+    # A manager that is deposed starts afresh from another of its threads, and then no longer dies
+    # with its parent. So this process stays, and kills it.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    signal_when_parent_dies(signal.SIGTERM)
+    with suppress(KeyboardInterrupt), _daemon("ceph-mgr", name, *options) as daemon:
+        daemon.wait()
 
 
 @app.command()
@@ -382,6 +387,8 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
         "mon_osd_nearfull_ratio": full - 0.1,
         "mon_osd_backfillfull_ratio": full - 0.01,
         "mon_osd_full_ratio": full,
+        # Past this, an OSD drops writes by itself. No lower, since it aborts if sent a lost copy.
+        "osd_failsafe_full_ratio": (1 + full) / 2,
         "mon_host": mon_host(site.monitor_addresses),
         "public_addr": socket.gethostbyname(host),
         "cluster_addr": socket.gethostbyname(host),

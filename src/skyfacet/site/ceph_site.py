@@ -4,7 +4,8 @@ import math
 import platform
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,11 +22,29 @@ from skyfacet.store.rados import Connection
 T = TypeVar("T")
 
 PREPARE_SECONDS = 180
+REPORT_SECONDS = 10
+"""How long `problems` waits for the manager to gather the OSDs' fresh reports."""
+
+_CLEAN = {"active", "clean"}
+_HARMLESS = {"scrubbing", "deep", "repair", "remapped", "snaptrim", "snaptrim_wait"}
+"""The other states that a placement group may be in while it has every copy."""
 
 
 def bucket_name(host: str) -> str:
     """The name by which Ceph knows a machine."""
     return "host-" + re.sub(r"[^\w-]", "-", host)
+
+
+def osd_hosts(admin: Connection) -> dict[int, str]:
+    """Return the `bucket_name` of each OSD's machine."""
+    nodes = admin.monitor_command("osd tree")["nodes"]
+    machines = (node for node in nodes if node["type"] == "host")
+    return {number: machine["name"] for machine in machines for number in machine["children"]}
+
+
+def is_fenced(osd: Mapping[str, Any]) -> bool:
+    """Whether this entry of `osd dump` is forbidden to come up."""
+    return "noup" in osd["state"]
 
 
 class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -120,18 +139,33 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         _wait_for(lambda: _all_active(admin), "Ceph's pools are not ready")
 
     def problems(self, keys: Keys) -> list[str]:
+        """Ask each daemon itself, since the monitors' figures outlast what they describe."""
         try:
-            status = self.connect(keys, 5).monitor_command("status")
+            admin = self.connect(keys, 5)
+            admin.close_when_unused()
+            cluster, hosts = admin.monitor_command("osd dump"), osd_hosts(admin)
         except OSError:
             return ["Ceph's monitors have no quorum"]
+        buckets = set(map(bucket_name, self.osds))
+        serving = [
+            osd["osd"]
+            for osd in cluster["osds"]
+            if osd["up"] and osd["in"] and not is_fenced(osd) and hosts.get(osd["osd"]) in buckets
+        ]
+        with ThreadPoolExecutor(64, "status") as threads:
+            votes = threads.map(lambda host: _votes(admin, host), self.monitors)
+            asked = threads.map(lambda number: _request_report(admin, number), serving)
+            reports = {osd: report for osd, report in zip(serving, asked, strict=True) if report}
         found = []
-        if len(status["quorum"]) < len(self.monitors):
-            found.append(f"Only {len(status['quorum'])} of Ceph's monitors vote")
-        if (up := status["osdmap"]["num_up_osds"]) < len(self.osds):
+        if (voting := sum(votes)) < len(self.monitors):
+            found.append(f"Only {voting} of Ceph's monitors vote")
+        if (up := len({hosts[number] for number in reports})) < len(self.osds):
             found.append(f"Only {up} of Ceph's {len(self.osds)} OSDs are up")
-        states = status["pgmap"]["pgs_by_state"]
-        if unclean := sum(each["count"] for each in states if "clean" not in each["state_name"]):
-            found.append(f"Ceph is rebuilding or moving {unclean} placement groups")
+        try:
+            if lacking := _count_lacking_groups(admin, cluster["pools"], reports):
+                found.append(f"{lacking} of Ceph's placement groups lack a copy, or are moving")
+        except OSError:
+            found.append("Ceph's manager has no fresh report of the copies")
         return found
 
     def repair(self, keys: Keys) -> None:
@@ -166,6 +200,39 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         )
         admin.monitor_command("osd pool set", pool=pool, var="min_size", val=str(min_size))
         admin.monitor_command("osd pool application enable", pool=pool, app="skyfacet")
+
+
+def _votes(admin: Connection, host: str) -> bool:
+    with suppress(OSError):
+        return admin.monitor(bucket_name(host), "mon_status")["state"] in ("leader", "peon")
+    return False
+
+
+def _request_report(admin: Connection, number: int) -> int | None:
+    """Have an OSD report on its placement groups now. Return the report's number if it answers."""
+    with suppress(OSError):
+        return admin.osd(number, "flush_pg_stats")
+    return None
+
+
+def _count_lacking_groups(
+    admin: Connection, pools: Sequence[Mapping[str, Any]], reports: Mapping[int, int]
+) -> int:
+    """Count the placement groups that these reports do not show to be whole on their OSDs."""
+    deadline = time.monotonic() + REPORT_SECONDS
+    for number, report in reports.items():
+        while admin.monitor_command("osd last-stat-seq", id=number, format="plain") < report:
+            if time.monotonic() > deadline:
+                raise TimeoutError
+            time.sleep(0.2)
+    sizes = {str(pool["pool"]): pool["size"] for pool in pools}
+    groups = admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
+    whole = sum(
+        set(group["state"].split("+")) - _HARMLESS == _CLEAN
+        and len(reports.keys() & group["acting"]) == sizes.get(group["pgid"].partition(".")[0])
+        for group in groups
+    )
+    return sum(pool["pg_num"] for pool in pools) - whole
 
 
 def _all_active(admin: Connection) -> bool:

@@ -22,7 +22,7 @@ import msgspec
 import psutil
 
 from skyfacet.certificates import Keys
-from skyfacet.site.ceph_site import CephSite, bucket_name
+from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts
 from skyfacet.store.ceph import index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection
@@ -48,8 +48,15 @@ CATCH_UP_SECONDS = 15
 FIRST_FENCE_SECONDS, MAX_FENCE_SECONDS, FORGET_SECONDS = 20, 3600, 600
 """Each fence of an OSD lasts three times as long as its last, unless that is long past."""
 
+SETTLE_SECONDS = 15
+"""Placement groups stop for a few seconds whenever an OSD is fenced. Any longer is a fault."""
+
 CROWDED_MARGIN = 0.08
 """An OSD is crowded if it has used this much more of its disk than the median one."""
+
+_SHORT_OF_OSDS = {"down", "incomplete", "peered", "recovery_unfound", "backfill_unfound"}
+_HELD_UP = {"laggy", "wait", "stale"}
+"""States in which a placement group does not serve, although it may be called active."""
 
 _FENCES = "skyfacet/fence/"
 """In the monitors' own keys: the length of each OSD's present or next fence."""
@@ -111,6 +118,8 @@ class Prober:
             self._peers = self._find_peers()
             self._next_refresh = time.monotonic() + self._refresh_seconds
         seconds = self._measure()
+        if silent := {peer for peer in seconds if seconds[peer] >= STUCK_SECONDS}:
+            _lift_fences_beside(self._admin, silent)
         suspect = outlier(seconds)
         self._rounds = self._rounds + 1 if suspect == self._suspect else 1
         self._suspect = suspect
@@ -123,7 +132,7 @@ class Prober:
                 fence(self._admin, suspect)
 
     def _find_peers(self) -> list[int]:
-        hosts = self._hosts = _hosts(self._admin)
+        hosts = self._hosts = osd_hosts(self._admin)
         osds = [osd for osd in self._admin.monitor_command("osd dump")["osds"] if osd["up"]]
         for osd in osds:
             if self._starts.get(osd["osd"], (None,))[0] != osd["up_from"]:
@@ -201,39 +210,69 @@ def fence(admin: Connection, number: int) -> None:
 def _may_fence(admin: Connection) -> bool:
     """Not while Ceph still counts on an OSD that is missing, and never for more than a few."""
     osds = admin.monitor_command("osd dump")["osds"]
-    missing = any(osd["in"] and (_is_fenced(osd) or not osd["up"]) for osd in osds)
-    return not missing and sum(map(_is_fenced, osds)) < max(2, len(osds) // 10)
+    missing = any(osd["in"] and (is_fenced(osd) or not osd["up"]) for osd in osds)
+    return not missing and sum(map(is_fenced, osds)) < max(2, len(osds) // 10)
 
 
 class Fences:
-    """Lifts a fence once its time is up, or at once if the slow OSD may be needed."""
+    """Lifts a fence once its time is up, or at once if the slow OSD may be needed.
+
+    A fence is the flag on the OSD. Its key only says how long it lasts, and may be missing.
+    """
 
     def __init__(self, admin: Connection) -> None:
         self._admin = admin
         self._since: dict[tuple[int, bool], float] = {}  # by OSD, and whether it is fenced
+        self._last_served = time.monotonic()
 
     def review(self) -> None:
         lengths, now = _fence_lengths(self._admin), time.monotonic()
-        osds = self._admin.monitor_command("osd dump")["osds"] if lengths else []
-        fenced = [osd["osd"] for osd in osds if _is_fenced(osd) and osd["osd"] in lengths]
-        missing = [osd["osd"] for osd in osds if osd["in"] and (not osd["up"] or _is_fenced(osd))]
+        osds = self._admin.monitor_command("osd dump")["osds"]
+        fenced = [osd["osd"] for osd in osds if is_fenced(osd)]
+        missing = [osd["osd"] for osd in osds if osd["in"] and (not osd["up"] or is_fenced(osd))]
         # Of two that were fenced at the same moment, the first stays so.
         needed = missing[1:] if set(missing) <= set(fenced) else missing
-        if fenced and _some_objects_wait(self._admin):
+        if not fenced:
+            self._last_served = now
+        elif self._some_objects_wait(now):
             needed = fenced
-        states = [(number, number in fenced) for number in lengths]
+        states = [(number, number in fenced) for number in {*lengths, *fenced}]
         self._since = {state: self._since.get(state, now) for state in states}
-        for (number, is_fenced), since in self._since.items():
-            if is_fenced and (number in needed or now - since >= lengths[number]):
-                self._admin.monitor_command("osd unset-group", flags="noup", who=[f"osd.{number}"])
+        for (number, stands), since in self._since.items():
+            length, key = lengths.get(number, FIRST_FENCE_SECONDS), f"{_FENCES}{number}"
+            if stands and (number in needed or now - since >= length):
+                _lift(self._admin, number)
                 # Set here, and only now, so that several watchers at once triple it only once.
-                longer = min(3 * lengths[number], MAX_FENCE_SECONDS)
-                self._admin.monitor_command(
-                    "config-key set", key=f"{_FENCES}{number}", val=str(longer)
-                )
-                _say(f"Lifted the fence of osd.{number}")
-            elif not is_fenced and now - since >= FORGET_SECONDS:
-                self._admin.monitor_command("config-key rm", key=f"{_FENCES}{number}")
+                longer = min(3 * length, MAX_FENCE_SECONDS)
+                self._admin.monitor_command("config-key set", key=key, val=str(longer))
+            elif not stands and now - since >= FORGET_SECONDS:
+                self._admin.monitor_command("config-key rm", key=key)
+
+    def _some_objects_wait(self, now: float) -> bool:
+        """Whether a placement group has too few OSDs, or has not lately been seen to serve."""
+        status = self._admin.monitor_command("status")
+        groups = [set(each["state_name"].split("+")) for each in status["pgmap"]["pgs_by_state"]]
+        found = set[str]().union(*groups)
+        all_serve = all("active" in each for each in groups) and not found & _HELD_UP
+        if all_serve and status["mgrmap"]["available"]:  # without which the states are old
+            self._last_served = now
+        return bool(found & _SHORT_OF_OSDS) or now - self._last_served >= SETTLE_SECONDS
+
+
+def _lift_fences_beside(admin: Connection, silent: set[int]) -> None:
+    """Lift every fence if Ceph still counts on one of these OSDs, which do not answer.
+
+    Ceph marks an OSD down only when two others report it, and fences may have left only one.
+    """
+    osds = admin.monitor_command("osd dump")["osds"]
+    if any(osd["osd"] in silent and osd["up"] and not is_fenced(osd) for osd in osds):
+        for osd in filter(is_fenced, osds):
+            _lift(admin, osd["osd"])
+
+
+def _lift(admin: Connection, number: int) -> None:
+    admin.monitor_command("osd unset-group", flags="noup", who=[f"osd.{number}"])
+    _say(f"Lifted the fence of osd.{number}")
 
 
 class Publisher:
@@ -250,7 +289,7 @@ class Publisher:
             self._index.update(TABLE_OBJECT, {TABLE_ENTRY: table})
 
     def _osds(self) -> dict[int, Osd]:
-        hosts, nodes = _hosts(self._admin), self._admin.manager_command("osd df")["nodes"]
+        hosts, nodes = osd_hosts(self._admin), self._admin.manager_command("osd df")["nodes"]
         used = {node["id"]: node["utilization"] / 100 for node in nodes if node["kb"]}
         crowded = statistics.median(used.values() or [0]) + CROWDED_MARGIN
         return {
@@ -293,31 +332,15 @@ def remove_replaced(admin: Connection) -> None:
     for node in admin.monitor_command("osd tree")["nodes"]:
         if node["type"] != "osd" or node["status"] != "down" or node["crush_weight"]:
             continue
-        if admin.manager_command("osd safe-to-destroy", ids=[str(node["id"])])["safe_to_destroy"]:
+        answer = admin.manager_command("osd safe-to-destroy", ids=[str(node["id"])])
+        if node["id"] in answer["safe_to_destroy"]:
             admin.monitor_command("osd purge-actual", id=node["id"], yes_i_really_mean_it=True)
             _say(f"Removed {node['name']}, whose disk was replaced")
-
-
-def _hosts(admin: Connection) -> dict[int, str]:
-    nodes = admin.monitor_command("osd tree")["nodes"]
-    machines = (node for node in nodes if node["type"] == "host")
-    return {number: machine["name"] for machine in machines for number in machine["children"]}
-
-
-def _some_objects_wait(admin: Connection) -> bool:
-    """Whether a placement group has too few OSDs to serve."""
-    states = admin.monitor_command("status")["pgmap"]["pgs_by_state"]
-    found = {word for each in states for word in each["state_name"].split("+")}
-    return bool(found & {"down", "incomplete", "peered"})
 
 
 def _fence_lengths(admin: Connection) -> dict[int, int]:
     found = admin.monitor_command("config-key dump", key=_FENCES)
     return {int(key.removeprefix(_FENCES)): int(seconds) for key, seconds in found.items()}
-
-
-def _is_fenced(osd: Mapping[str, Any]) -> bool:
-    return "noup" in osd["state"]
 
 
 def _address(osd: Mapping[str, Any]) -> str:

@@ -170,9 +170,6 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 time.sleep(RESTART_SECONDS)
         # So that etcd's leader hands over, and the witnesses hear each disk's last count.
         _stop([servers[role] for role in servers.keys() & _WITH_PROVED_DISKS])
-        for server in servers.values():
-            if server.process:  # a Ceph manager has been seen to outlive its parent otherwise
-                server.process.kill()
         claim.close()
 
     def _claim(self, host: str) -> socket.socket:

@@ -34,10 +34,10 @@ import msgspec
 import numpy as np
 import xxhash
 
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError
 from skyfacet.store import Bytes, Health, check_key
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
-from skyfacet.store.rados import Connection, ReplicaChoice
+from skyfacet.store.rados import Connection
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -52,6 +52,10 @@ TIMEOUT_SECONDS = 20.0
 ENTRY_SECONDS, MAX_REMEMBERED_ENTRIES = 10.0, 4096
 """An index entry is remembered for so long, for reads within its object. It is not kept for longer
 because a damaged object is mended by putting it again, which changes the entry."""
+
+FRESH_SECONDS = 5.0
+"""How long a process relies on the table of placements, and on the monitors' word that the store
+has room. With more than 50 OSDs it is longer, as there are then more processes to ask."""
 
 CLIENT_SETTINGS = {
     # Leave a silent monitor quickly, or the news that an OSD is down arrives late.
@@ -102,17 +106,9 @@ def index_pool(pool: str) -> str:
     return f"{pool}-index"
 
 
-def connect(
-    monitors: Sequence[str], user: str, keyring: Path, seconds: float, host: str = ""
-) -> Connection:
-    """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`.
-
-    `host` is this machine's name in Ceph's map, without which no copy is nearer than another. The
-    library accepts a change of it later on, but ignores it.
-    """
+def connect(monitors: Sequence[str], user: str, keyring: Path, seconds: float) -> Connection:
+    """Open a session with the monitors at these HOST:PORT addresses, as `client.USER`."""
     settings = {"mon_host": mon_host(monitors), "keyring": str(keyring)}
-    if host:
-        settings["crush_location"] = f"host={host}"
     return Connection(user, seconds, CLIENT_SETTINGS | settings)
 
 
@@ -136,8 +132,8 @@ class _Session:
     A process has one for each cluster, as it costs threads.
     """
 
-    def __init__(self, connection: Connection, pool: str, host: str = "") -> None:
-        self.connection, self.host = connection, host
+    def __init__(self, connection: Connection, pool: str) -> None:
+        self.connection = connection
         self.answered = time.monotonic()  # when a request last succeeded
         self.index, self.data = connection.pool(index_pool(pool)), connection.pool(pool)
 
@@ -174,12 +170,13 @@ class CephStore:
         self._placement, self._placement_expires = ObjectNameChooser(Table(), local_writes), 0.0
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
         self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
+        self._room_expires = 0.0
         self._is_alternative = False
 
     def alternative(self) -> Self:
         """Return a client of the same store that uses other machines, for retrying a slow request.
 
-        It reads from any copy, and writes away from the OSDs that hold up a put of the same key.
+        It writes away from the OSDs that hold up a put of the same key.
         """
         other = copy.copy(self)
         other._is_alternative = True
@@ -190,6 +187,7 @@ class CephStore:
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))
         with self._session() as session:
+            self._require_room(session)
             if size <= MAX_INLINE_BYTES:
                 session.index.update(
                     _shard(key), {key: _encode(_IndexEntry(size, b"".join(views)))}
@@ -200,19 +198,16 @@ class CephStore:
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         name = self._prefix + check_key(key)
-        first = ReplicaChoice.ANY if self._is_alternative else ReplicaChoice.NEAREST
         with self._session() as session:
-            self._current_placement(session)  # which shows what is nearest
             entry, expires = self._entries.get(name, (None, 0.0))
             if entry and 0 < start < entry.size and length != 0 and time.monotonic() < expires:
                 with suppress(FileNotFoundError):
-                    return _read(session, name, entry, length, start, first)
-            # Only the primary is believed when it says that something is absent.
-            for replica in (first, ReplicaChoice.PRIMARY):
-                if value := session.index.entry(_shard(name), name, replica):
+                    return _read(session, name, entry, length, start)
+            for _ in range(2):  # the object may be deleted and put again meanwhile
+                if value := session.index.entry(_shard(name), name):
                     self._remember(name, entry := _decode(value))
                     with suppress(FileNotFoundError):
-                        return _read(session, name, entry, length, start, replica)
+                        return _read(session, name, entry, length, start)
         raise NotFoundError(f"The store has no object {key}.")
 
     def keys(self, prefix: str) -> Iterator[str]:
@@ -255,6 +250,28 @@ class CephStore:
             servers_down=osds["num_osds"] - osds["num_up_osds"],
         )
 
+    def _require_room(self, session: _Session) -> None:
+        """Raise unless the monitors have lately said that neither pool is full.
+
+        Only their quorum can declare a disk full, and an OSD whose disk fills completely never
+        starts again. So nothing is put without them. A second attempt always asks, because the
+        first may be waiting for room.
+        """
+        if (asked := time.monotonic()) < self._room_expires and not self._is_alternative:
+            return
+        try:
+            pools = session.connection.monitor_command("osd pool ls", detail="detail")
+        except TimeoutError:  # the session is kept, since it may still read from the OSDs
+            raise OSError(errno.EAGAIN, "Its monitors have no quorum") from None
+        ours = (each for each in pools if each["pool_name"] in (self._pool, index_pool(self._pool)))
+        if any("full" in each["flags_names"].split(",") for each in ours):
+            raise OSError(errno.ENOSPC, "It is full")
+        self._room_expires = asked + self._fresh_seconds
+
+    @property
+    def _fresh_seconds(self) -> float:
+        return max(FRESH_SECONDS, self._placement.size / 10)
+
     def _put_stripes(self, session: _Session, key: str, views: list[memoryview], size: int) -> None:
         placement, upload = self._current_placement(session), secrets.token_hex(8)
         held_up = list(self._writing.values()) if self._is_alternative else []
@@ -293,24 +310,12 @@ class CephStore:
         One caller at a time reads it again. The others carry on with the old one.
         """
         if time.monotonic() >= self._placement_expires:
-            self._placement_expires = time.monotonic() + max(5.0, self._placement.size / 10)
+            self._placement_expires = time.monotonic() + self._fresh_seconds
             with suppress(OSError, msgspec.DecodeError):
-                value = session.index.entry(TABLE_OBJECT, TABLE_ENTRY, ReplicaChoice.ANY) or b""
-                placement = ObjectNameChooser(
-                    msgspec.msgpack.decode(value, type=Table), self._local_writes
-                )
-                self._placement = placement
-                if placement.host and placement.host != session.host:
-                    self._connect_from(placement.host, session)
+                value = session.index.entry(TABLE_OBJECT, TABLE_ENTRY) or b""
+                table = msgspec.msgpack.decode(value, type=Table)
+                self._placement = ObjectNameChooser(table, self._local_writes)
         return self._placement
-
-    def _connect_from(self, host: str, old: _Session) -> None:
-        """Replace the session by one that knows which machine it is on."""
-        pid = os.getpid()
-        new = _Session(connect(*self._cluster, host), self._pool, host)
-        _connections[pid, self._cluster] = new.connection
-        _sessions[pid, self._cluster, self._pool] = new
-        old.connection.close_when_unused()
 
     @contextmanager
     def _session(self) -> Iterator[_Session]:
@@ -325,7 +330,7 @@ class CephStore:
                 self._abandon(session)
             log.info("The Ceph pool %s failed: %s", self._pool, error)
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
-                raise UnavailableError(
+                raise StoreFullError(
                     "The store is full: delete something, or add a storage machine.", 5.0
                 ) from None
             raise UnavailableError(
@@ -361,12 +366,7 @@ class CephStore:
 
 
 def _read(
-    session: _Session,
-    key: str,
-    entry: _IndexEntry,
-    length: int | None,
-    start: int,
-    by: ReplicaChoice,
+    session: _Session, key: str, entry: _IndexEntry, length: int | None, start: int
 ) -> memoryview:
     if not entry.numbers:
         return memoryview(entry.inline)[start:][:length]
@@ -379,7 +379,7 @@ def _read(
         base = number * entry.stripe_bytes
         low, high = max(start, base), min(stop, base + entry.stripe_bytes)
         piece = out[low - start : high - start]
-        return session.data.read_into(names[number], low - base, piece, by) == len(piece)
+        return session.data.read_into(names[number], low - base, piece) == len(piece)
 
     numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
     if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):

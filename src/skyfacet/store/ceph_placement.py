@@ -48,7 +48,6 @@ class ObjectNameChooser:
         With `local_writes`, prefer those that this machine leads.
         """
         local = [number for number, osd in table.osds.items() if _is_local(osd.address)]
-        self.host = table.osds[local[0]].host if local else ""
         self.size = len(table.osds)
         self._groups = table.groups or [[]]
         width = max(1, *map(len, self._groups))

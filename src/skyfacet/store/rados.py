@@ -3,6 +3,9 @@
 They go through ctypes. Ceph's own Python binding is built for the system's interpreter alone, and
 cannot read into an array or write from one. Every call blocks without holding the interpreter's
 lock, and raises `OSError` on failure, with `ETIMEDOUT` once the connection's deadline has passed.
+
+Every read goes to the primary copy. Ceph 16 mends a primary that fails its checksum, but any other
+copy that does so aborts its OSD.
 """
 
 import atexit
@@ -15,7 +18,6 @@ import weakref
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from ctypes import POINTER, byref, c_char_p, c_int, c_size_t, c_uint8, c_uint64, c_void_p
-from enum import IntEnum
 from functools import cache
 from typing import Any
 
@@ -23,7 +25,7 @@ import numpy as np
 
 from skyfacet.errors import BadInputError
 
-_FULL_TRY = 64  # a full pool answers ENOSPC and still deletes; otherwise it blocks for ever
+_FULL_TRY = 64  # lets a change through to a full pool, and also past the OSD's own last guard
 _DO_NOT_CACHE = 0x20
 _EQUAL = 1
 _PAGE = 1000  # entries of an object's map in one reply
@@ -38,7 +40,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "connect": (c_int, [_HANDLE]),
     "shutdown": (None, [_HANDLE]),
     "mon_command": (c_int, [_HANDLE, *_COMMAND]),
-    "mgr_command": (c_int, [_HANDLE, *_COMMAND]),
+    "mon_command_target": (c_int, [_HANDLE, _TEXT, *_COMMAND]),
     "osd_command": (c_int, [_HANDLE, c_int, *_COMMAND]),
     "buffer_free": (None, [_HANDLE]),
     "ioctx_create": (c_int, [_HANDLE, _TEXT, _OUT]),
@@ -61,17 +63,6 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "write_op_omap_set": (None, [_HANDLE, _TEXTS, _TEXTS, _SIZES, _SIZE]),
     "write_op_omap_rm_keys": (None, [_HANDLE, _TEXTS, _SIZE]),
 }
-
-
-class ReplicaChoice(IntEnum):
-    """The choice of which replica Ceph reads from.
-
-    An erasure-coded pool always reads through the primary.
-    """
-
-    PRIMARY = 0
-    ANY = 1
-    NEAREST = 2
 
 
 class Connection:
@@ -112,18 +103,26 @@ class Connection:
         return self._command(_library().rados_mon_command, (), prefix, data, arguments)
 
     def manager_command(self, prefix: str, **arguments: object) -> Any:
-        """Send a command to Ceph's active manager, and return its decoded JSON."""
-        answer = self._command(_library().rados_mgr_command, (), prefix, b"", arguments)
+        """Send a command to Ceph's active manager, and return its decoded JSON.
+
+        A monitor passes it on. The library's own `rados_mgr_command` does not forget a command that
+        has timed out, and writes a late answer over whatever is then on the caller's stack.
+        """
+        answer = self.monitor_command(prefix, b"", **arguments)
         if isinstance(answer, bytes):  # as has been seen while machines were failing
             raise OSError(errno.EAGAIN, f"The manager's answer to {prefix} is not JSON")
         return answer
+
+    def monitor(self, name: str, prefix: str) -> Any:
+        """Send a command to one monitor, whether or not it is in a quorum."""
+        return self._command(_library().rados_mon_command_target, (name.encode(),), prefix, b"", {})
 
     def osd(self, number: int, prefix: str, data: bytes = b"", **arguments: object) -> Any:
         """Send a command to one object storage daemon (OSD)."""
         return self._command(_library().rados_osd_command, (number,), prefix, data, arguments)
 
     def _command(
-        self, call: Any, target: tuple[int, ...], prefix: str, data: bytes, arguments: Any
+        self, call: Any, target: tuple[object, ...], prefix: str, data: bytes, arguments: Any
     ) -> Any:
         request = _texts([json.dumps({"prefix": prefix, "format": "json", **arguments})])
         output, status, sizes = c_void_p(), c_void_p(), (c_size_t(), c_size_t())
@@ -150,8 +149,11 @@ class Pool:
         self._handle, self._connection = handle, connection  # which must outlive the handle
 
     def write(self, name: str, data: memoryview) -> None:
-        """Replace the object's bytes atomically. They are on every copy's disk on return."""
-        with self._write_operation(name) as operation:
+        """Replace the object's bytes atomically. They are on every copy's disk on return.
+
+        Unlike the other changes, this waits while the pool or the primary's disk is full.
+        """
+        with self._write_operation(name, flags=0) as operation:
             _library().rados_write_op_write_full(operation, _address(data), len(data))
             _library().rados_write_op_set_flags(operation, _DO_NOT_CACHE)
 
@@ -163,12 +165,10 @@ class Pool:
         except FileNotFoundError:
             pass
 
-    def read_into(
-        self, name: str, start: int, out: memoryview, copy: ReplicaChoice = ReplicaChoice.PRIMARY
-    ) -> int:
+    def read_into(self, name: str, start: int, out: memoryview) -> int:
         """Fill `out` from byte `start` on, and return how many bytes the object had for it."""
         size, code = c_size_t(), c_int()
-        with self._read_operation(name, copy) as operation:
+        with self._read_operation(name) as operation:
             arguments = start, len(out), _address(out), byref(size), byref(code)
             _library().rados_read_op_read(operation, *arguments)
         _check(code.value)
@@ -196,12 +196,10 @@ class Pool:
             if delete:
                 library.rados_write_op_omap_rm_keys(operation, _texts(delete), len(delete))
 
-    def entry(
-        self, name: str, key: str, copy: ReplicaChoice = ReplicaChoice.PRIMARY
-    ) -> bytes | None:
+    def entry(self, name: str, key: str) -> bytes | None:
         """Return one value of the object's map, or None if it or the object is absent."""
         request = _library().rados_read_op_omap_get_vals_by_keys
-        found = self._read_map(name, copy, lambda op, out: request(op, _texts([key]), 1, out, None))
+        found = self._read_map(name, lambda op, out: request(op, _texts([key]), 1, out, None))
         return found.get(key)
 
     def entries(self, name: str, prefix: str) -> dict[str, bytes]:
@@ -217,15 +215,15 @@ class Pool:
 
         while True:
             more.value = 0
-            found |= self._read_map(name, ReplicaChoice.PRIMARY, request)
+            found |= self._read_map(name, request)
             if not more.value:
                 return found
 
-    def _read_map(self, name: str, copy: ReplicaChoice, request: Any) -> dict[str, bytes]:
+    def _read_map(self, name: str, request: Any) -> dict[str, bytes]:
         found: dict[str, bytes] = {}
         iterator, key, value, size = c_void_p(), c_char_p(), c_void_p(), c_size_t()
         try:
-            with self._read_operation(name, copy) as operation:
+            with self._read_operation(name) as operation:
                 request(operation, byref(iterator))
             while True:
                 _library().rados_omap_get_next(iterator, byref(key), byref(value), byref(size))
@@ -238,24 +236,24 @@ class Pool:
             _library().rados_omap_get_end(iterator)
 
     @contextmanager
-    def _read_operation(self, name: str, copy: ReplicaChoice) -> Iterator[int]:
+    def _read_operation(self, name: str) -> Iterator[int]:
         """Yield an operation to be filled with steps, and carry it out on leaving."""
         library = _library()
         operation = library.rados_create_read_op()
         try:
             yield operation
-            _check(library.rados_read_op_operate(operation, self._handle, name.encode(), copy))
+            _check(library.rados_read_op_operate(operation, self._handle, name.encode(), 0))
         finally:
             library.rados_release_read_op(operation)
 
     @contextmanager
-    def _write_operation(self, name: str) -> Iterator[int]:
+    def _write_operation(self, name: str, flags: int = _FULL_TRY) -> Iterator[int]:
         library = _library()
         operation = library.rados_create_write_op()
         try:
             yield operation
             target = self._handle, name.encode()
-            _check(library.rados_write_op_operate(operation, *target, None, _FULL_TRY))
+            _check(library.rados_write_op_operate(operation, *target, None, flags))
         finally:
             library.rados_release_write_op(operation)
 
