@@ -96,6 +96,10 @@ def _claim(store: Store, founder: str) -> str:
     )
 
 
+def latest_mark(catalog: Catalog) -> str:
+    return next(iter(_marks_in(catalog.get(_MARK))), "")
+
+
 def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":
     """Open the object store at `url`, which must be the one that this catalog describes.
 
@@ -109,7 +113,8 @@ def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -
 class IdentifiedStore:
     """A store that raises `WrongStoreError` unless it has the identity that `identity` returns.
 
-    Given a catalog, it must also have the latest mark. Workers have none, and rely on their node.
+    Given a catalog, it must also have the latest mark. Workers have none, and are told of a mark
+    with each pass: see `expect_mark`.
     """
 
     def __init__(
@@ -117,6 +122,7 @@ class IdentifiedStore:
     ) -> None:
         self._catalog = catalog
         self._marks: list[str] | None = None  # as the catalog last gave them, the latest first
+        self._expected = ""  # with no catalog, the latest mark that it has been told of or has seen
         self._store = store
         self._identity = identity
         self._trusted_until = 0.0
@@ -170,6 +176,22 @@ class IdentifiedStore:
                     5.0,
                 )
 
+    def expect_mark(self, mark: str) -> None:
+        """Acknowledge no write to a folder that has neither this mark nor one as late.
+
+        A mount can drop at any moment, and an old copy may lie beneath it. A remote store cannot
+        change in that way.
+        """
+        if not self.remote and _number_of(mark) > _number_of(self._expected):
+            self._expected = mark
+
+    def _require_expected_mark(self) -> None:
+        if (expected := self._expected) and not exists(self._store, expected):
+            latest = max(self._store.keys("identity/"), key=_number_of, default="")
+            if _number_of(latest) < _number_of(expected):
+                raise OldStoreError("This store is an old copy of the cluster's.", 5.0)
+            self._expected = latest
+
     def _read_marks(self) -> list[str]:
         """Read the named marks, or give the last that were read if the catalog is away."""
         try:
@@ -197,6 +219,7 @@ class IdentifiedStore:
     def put(self, key: str, *parts: Bytes) -> None:
         self._checked().put(key, *parts)
         self._require_current()  # a file system may have been unmounted since the last check
+        self._require_expected_mark()
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         try:

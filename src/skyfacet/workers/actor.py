@@ -20,6 +20,7 @@ from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
+from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
 
@@ -149,6 +150,8 @@ class WorkerActor(ABC, Generic[State]):
     def _holding(self, job: str, state: State) -> WorkerHoldings: ...
 
     def _open(self, job: Job) -> State:
+        if isinstance(self._store, IdentifiedStore):
+            self._store.expect_mark(job.store_mark)
         with self._jobs_lock:
             if job.id in self._ended:
                 raise WorkAbandonedError
