@@ -50,8 +50,9 @@ def test_any_number_of_chunks_may_have_a_wild_row(monkeypatch):
     plan_and_grid([chunk_of(seed, 1e11) for seed in range(8)])
 
 
-def test_a_wild_row_with_weight_is_gridded():
-    heavy = replace(chunk_of(7, 3e7), weights=np.ones((20, 1), np.float32))
+@pytest.mark.parametrize("w", [3e7, *np.linspace(-6e5, -9e5, 12).round()])
+def test_a_wild_row_with_weight_is_gridded(w):
+    heavy = replace(chunk_of(7, w), weights=np.ones((20, 1), np.float32))
     plan_and_grid([*map(chunk_of, range(6)), chunk_of(6, 1e11), heavy])
 
 

@@ -104,8 +104,10 @@ class RowSet:
     def _are_wild(self, layout: Layout, sampling: Sampling) -> NDArray[np.bool_]:
         """Return a mask of the rows that the planner has left out for their w: see `wild_rows`."""
         if (wild := wild_rows(sampling.uvw, self.waves[-1], layout.image)).any():
-            deepest = np.abs(self.rates[:, 2]) * self.waves[self._on_grid - 1]
-            wild &= (self._on_grid > 0) & (deepest > max(-layout.low[2], layout.high[2] + 1))
+            ends = self.waves[0], self.waves[self._on_grid - 1]
+            slabs = np.rint([self.rates[:, 2] * each for each in ends])
+            beyond = (slabs < layout.low[2]) | (slabs > layout.high[2])
+            wild &= (self._on_grid > 0) & beyond.any(axis=0)
         return wild
 
     def check_skipped(self, weights: NDArray[np.float32]) -> None:
