@@ -113,7 +113,7 @@ class RowSet:
     def check_skipped(self, weights: NDArray[np.float32]) -> None:
         """Raise if a row that was skipped as unweighted has weight after all."""
         if weights[self._skipped].any():
-            raise ValueError("a row that was left out, as unweighted or outside the plan, has weight")
+            raise ValueError("a row that is unweighted, or outside the plan, has weight after all")
 
     def off_grid_in(self, band: SubBand) -> int:
         """Count the samples of one sub-band that are off the grid."""
