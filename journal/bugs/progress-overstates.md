@@ -13,3 +13,6 @@ yet read cannot be known; a scrub with `--read-all` reads both copies.
 **Test.** `tests/state/test_lost_progress.py::test_progress_is_withheld_while_lost_work_is_redone`
 
 **Cost.** `progress` may be null, which clients must allow for.
+
+The project's two judges had to learn of null, and one campaign failed whenever a watcher met it. They allow it only while work
+that was damaged is being redone, and now also object to a figure that is given meanwhile.

@@ -216,9 +216,14 @@ class Judge:
             statuses += self._got("POST", f"{path}/{verb}")
         statuses.sort(key=lambda line: line["start"])
         answers, ends = [s["answer"] for s in statuses], np.array([s["end"] for s in statuses])
-        marks = np.array([(a["progress"], RANKS[a["state"]], len(made(a))) for a in answers])
+        marks = np.array([(a["progress"] or 0, RANKS[a["state"]], len(made(a))) for a in answers])
         for line, mark in zip(statuses, marks, strict=True):
-            state, slack = line["answer"]["state"], [0, line["answer"]["paused"], 0]
+            answer, withheld = line["answer"], line["answer"]["progress"] is None
+            redoing = answer["lost_progress"] > 1e-9 and any(
+                "redone" in x for x in answer["warnings"]
+            )
+            self._hold(withheld == redoing, "progress is null just while work is redone", line)
+            state, slack = answer["state"], [withheld, answer["paused"], 0]
             onward = (marks[ends < line["start"]] <= mark + slack).all()
             final = mark[1] < 2 or state == answers[-1]["state"]
             whole = (mark[0] == 1) == (state == "complete")
@@ -270,8 +275,8 @@ class Judge:
     def _work_is_kept(self, statuses: list[Line], last: Line) -> None:
         """After a blackout, the coordinator that ends a run does less than all of it."""
         for blackout in self._events["blackout"]:
-            saved = [s["answer"]["progress"] for s in statuses if s["end"] < blackout["start"]]
-            later = [s["answer"]["progress"] for s in statuses if s["start"] > blackout["end"]]
+            saved = [s["answer"]["progress"] or 0 for s in statuses if s["end"] < blackout["start"]]
+            later = [s["answer"]["progress"] or 0 for s in statuses if s["start"] > blackout["end"]]
             if max(saved, default=0) > 0.1 and min(later, default=1) < 1:
                 figures = last["statistics"]
                 less = figures["gridded_visibilities"] < last["visibilities"]

@@ -236,7 +236,7 @@ class Astronomer:
         while (status := self._insist("GET", path)["answer"])["state"] in ("queued", "running"):
             if status["paused"]:
                 self._insist("POST", f"{path}/resume", intent="steer")
-            elif agenda and agenda[0][0] <= status["progress"]:
+            elif agenda and agenda[0][0] <= (status["progress"] or 0):
                 acts[agenda.pop(0)[1]](run)
             self._peek(run, status)
             time.sleep(0.3)

@@ -65,7 +65,7 @@ class TeamJudge(Judge):
             steps, ready = status["steps"], made(status) + status["gain_tables"]
             worth = sum(step["share"] * step["progress"] for step in steps)
             whole = abs(sum(step["share"] for step in steps) - 1) < 1e-9
-            self._hold(whole and status["progress"] <= worth + 1e-9, "steps add up", status)
+            self._hold(whole and (status["progress"] or 0) <= worth + 1e-9, "steps add up", status)
             early = [s for s in steps if s["progress"] >= 1 and s["name"] not in ready]
             early = [step for step in early if step["kind"] != "density"]
             self._hold(not early, "a step's progress is 1 only once it is done", early)

@@ -242,7 +242,7 @@ class Load:
         while not self._stopped.wait(0.4):
             for run in self.awaited.copy():
                 line = self.ask("GET", f"/runs/{run}", url, intent="watch")
-                if line["status"] == 200 and line["answer"]["progress"] > seen.get(run, 0):
+                if line["status"] == 200 and (line["answer"]["progress"] or 0) > seen.get(run, 0):
                     seen[run] = line["answer"]["progress"]
                     if re.match(self.aim, run) and 0.1 < seen[run] < 0.6:
                         self.midway.set()
@@ -308,7 +308,7 @@ class Load:
             else:
                 self.insist("GET", f"{path}/predicted")
                 self.insist("GET", f"{path}/predicted/{random.randrange(sky.CHUNKS)}")
-            if doomed and status["progress"] > 0.2:
+            if doomed and (status["progress"] or 0) > 0.2:
                 self.insist("POST", f"{path}/cancel")
             time.sleep(0.5)
         self.awaited.remove(run)

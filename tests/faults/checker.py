@@ -220,8 +220,15 @@ def progress_never_falls(record: Record) -> Problems:
     for run in record.runs:
         highest = 0.0
         for status, earlier in _after(record.statuses(run)):
-            highest = max([highest, *(each.answer["progress"] for each in earlier)])
+            highest = max([highest, *(each.answer["progress"] or 0 for each in earlier)])
             progress, state = status.answer["progress"], status.answer["state"]
+            if progress is None:
+                spoilt = any(x.start < status.end for x in record.damage_to(f"runs/{run}/"))
+                if not (spoilt and status.answer["lost_progress"]) or state == "complete":
+                    yield f"{run} was {state}, and withheld its progress with no work lost."
+                continue
+            if status.answer["lost_progress"] > ROUNDING:
+                yield f"{run} reported {progress:.3f}, of which it knew a part to be lost."
             if progress < highest:
                 yield f"The progress of {run} fell from {highest:.3f} to {progress:.3f}."
             if progress > 1 or (progress == 1) != (state == "complete"):

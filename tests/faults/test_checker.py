@@ -7,7 +7,7 @@ import pytest
 
 from skyfacet import reference
 from tests.faults.campaign import Campaign
-from tests.faults.checker import TOLERANCE, runs_end_as_they_should
+from tests.faults.checker import TOLERANCE, progress_never_falls, runs_end_as_they_should
 from tests.faults.clusters import Setup
 from tests.faults.data import Shape, observe
 from tests.faults.history import Damage, Exchange, History
@@ -80,3 +80,24 @@ def test_the_slightest_chunk_is_far_above_the_tolerance() -> None:
         for each in (blocks, blocks[1:])
     )
     assert reference.error(lacking, right) > 1000 * TOLERANCE
+
+
+@pytest.mark.parametrize(
+    ("progress", "lost", "damaged", "allowed"),
+    [
+        (None, 0.2, True, True),
+        (None, 0.2, False, False),
+        (None, 0.0, True, False),
+        (0.5, 0.2, True, False),
+    ],
+)
+def test_progress_is_withheld_exactly_while_damaged_work_is_redone(
+    tmp_path: Path, progress: float | None, lost: float, damaged: bool, allowed: bool
+) -> None:
+    history, request = History(tmp_path), {"observation": "sky"}
+    for at, method, shown, redone in ((0, "PUT", 0.5, 0.0), (2, "GET", progress, lost)):
+        answer = {"state": "running", "progress": shown, "lost_progress": redone}
+        history.add(Exchange(at, at, "ann", "node", method, "/runs/run", request, 200, answer))
+    if damaged:
+        history.add(Damage(1, 1, "runs/run/checkpoints/0", "flipped"))
+    assert (not list(progress_never_falls(Record(history)))) == allowed

@@ -117,7 +117,7 @@ class Workload:
             for run in self.awaited.copy():
                 with suppress(SkyfacetError):
                     status = api.status(run)
-                    if not status.ended and status.progress > witnessed.get(run, 0):
+                    if not status.ended and (status.progress or 0) > witnessed.get(run, 0):
                         witnessed[run] = status.progress
                         self.witness.progress_reported(status)
                         api.status(run)  # shows that its checkpoints had not been swept
