@@ -37,7 +37,7 @@ def ask_until_answered():
 
 ask_until_answered()
 input("answered\\n")
-with contextlib.suppress(TimeoutError):
+with contextlib.suppress(OSError):
     sys.exit(admin.manager_command("osd df"))
 print("timed out", flush=True)
 ask_until_answered()
