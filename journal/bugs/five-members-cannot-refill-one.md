@@ -12,3 +12,5 @@ caught up. So none of its steps can cost the quorum.
 **Test.** `tests/site/test_etcd_restarts.py::test_an_empty_member_of_five_rejoins_while_another_is_away`
 
 **Cost.** etcd no longer stops an operator from adding or removing a voter by hand when that would cost the quorum.
+
+**Review.** An independent review emptied two members of five at once, under load. Both rejoined, and nothing was lost.

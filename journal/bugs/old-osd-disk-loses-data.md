@@ -24,7 +24,7 @@ stops, and witnesses note the count. A disk is current if it is no copy, no witn
 - A condemned folder is renamed, and is deleted only when its successor has caught up.
 - A Ceph disk from before this fix has no record. It is taken as current unless a witness has heard a count from it.
 
-One gap is left, and has [its own page](snapshot-after-the-last-count.md).
+Counts leave one gap, which has [its own page](snapshot-after-the-last-count.md).
 
 **Test.** `tests/site/test_disks.py`, `tests/site/test_ceph_disks.py`,
 `tests/site/test_etcd_restarts.py::test_a_snapshot_of_a_stopped_site_cannot_help_a_lagging_member_to_forget`,
@@ -43,3 +43,9 @@ and serve with `--trust-disk`. Old members that start before a restored one must
 the missing machine's `serve` answers, or an operator gives `--trust-disk`. A first start needs every member. Starting and stopping wait
 for the witnesses, which ask once a second. Protocol: each monitor has one more port, and each OSD writes one of the monitors' keys every second, or less
 often beyond 20 OSDs. A launcher stays running beside each monitor and OSD. Replacing an old OSD unaided needs room for two OSDs' files.
+
+**Review.** An independent review ran the campaign with seed 31, and tried two empty disks of five, two snapshots of five, `--trust-disk` before late witnesses, and a
+restore whose voucher was lost and then planted by another user. Nothing was lost. It showed the gap on real servers, and closed it for etcd and the monitors.
+It also made a new OSD check for room first, since the launcher would otherwise have tried to reserve it every second, on the disk that etcd uses.
+Of the replaced tests, those of the power cut, the restore and the verdicts are as strict as the new rule allows. The "reboot" case had become the same as "stop",
+since nothing reads the mount any more. But that test no longer made sure that a member ever waited beside the lost machine, and now it does.

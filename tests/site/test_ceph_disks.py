@@ -5,7 +5,8 @@ import os
 import psutil
 import pytest
 
-from skyfacet.site.ceph_site import bucket_name
+from skyfacet.site.ceph import _make_osd
+from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, find_damage, write
@@ -103,6 +104,23 @@ def test_an_old_monitor_cannot_help_a_lagging_one_to_forget(tmp_path, disk):
         wait_until(lambda: not disk_of(old).predecessors())
 
 
+def test_a_monitors_snapshot_from_after_the_last_count_cannot_help_another_to_forget(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        old, lagging, informed = ceph.monitors
+        lagging.kill()
+        with old.last_moments_lost():
+            ceph.admin.monitor_command("config-key set", key="later", val="kept")
+            informed.kill()
+        old.start()
+        lagging.start()
+        with informed.started_slowly("ceph-mon"):
+            wait_until(lambda: has_daemon(informed) and (has_daemon(old) or has_daemon(lagging)))
+            for _ in range(3):
+                assert ceph.site.problems(ceph.keys) == ["Ceph's monitors have no quorum"]
+        ceph.wait_until_whole()
+        assert ceph.admin.monitor_command("config-key dump", key="later") == {"later": "kept"}
+
+
 def test_disks_from_before_there_were_records_still_start(tmp_path):
     with Ceph(tmp_path, monitors=3) as ceph:
         refs, servers = put_objects(ceph), ceph.monitors + ceph.osds
@@ -130,3 +148,10 @@ def test_a_monitor_that_is_replaced_may_have_another_address(tmp_path):
         ceph.admin.monitor_command("mon set-addrs", name=bucket_name(host), addrs=earlier)
         replaced.start()
         ceph.wait_until_whole()
+
+
+def test_an_osd_without_room_does_not_try_to_reserve_it(tmp_path):
+    site = CephSite(["a"], ["a", "b", "c"], disk_gb=1e9)
+    with pytest.raises(SystemExit, match="room for `disk_gb`"):
+        _make_osd(None, tmp_path / "data", site)  # it must not get as far as the monitors
+    assert not list(tmp_path.iterdir())

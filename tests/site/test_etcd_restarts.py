@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
+from skyfacet.site import positions
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
@@ -46,7 +47,9 @@ def test_a_machine_is_lost_at_any_moment_of_a_restart(cluster, how):
             if delay is None:
                 lost.wipe()
             restarted.start()
-            if delay is not None:
+            if delay is None:
+                wait_until(lambda: restarted.has_logged("so it waits for `serve`"))
+            else:
                 time.sleep(delay)
                 lost.wipe()
             lost.start()  # with an empty disk, which can only join two members that have a quorum
@@ -123,6 +126,31 @@ def test_an_old_disk_cannot_help_a_lagging_member_to_forget(cluster, roll_back, 
     wait_until(lambda: not Disk.of_etcd(old.directory).predecessors())
 
 
+def test_a_snapshot_from_after_the_last_count_cannot_help_a_lagging_member_to_forget(cluster):
+    old, lagging, informed = cluster.servers
+    with checked_load(cluster) as load:
+        lagging.kill()
+        with old.last_moments_lost():
+            load.advance()
+            informed.kill()
+        old.start()
+        lagging.start()
+        with informed.started_slowly("etcd"):
+            assert_stays_unavailable(cluster)
+
+
+def test_the_most_advanced_disk_does_not_hold_up_the_others_if_etcd_cannot_use_it(cluster):
+    broken, lagging, _ = cluster.servers
+    with checked_load(cluster) as load:
+        lagging.kill()
+        load.advance()
+        for server in cluster.servers:
+            server.kill()
+        (broken.directory / "member/snap/db").write_bytes(b"not a database" * 4096)
+        for server in cluster.servers:
+            server.start()
+
+
 def test_an_operator_can_vouch_for_a_disk_that_was_moved(cluster):
     moved, lost, _ = cluster.servers
     with checked_load(cluster) as load:
@@ -168,3 +196,28 @@ def test_an_empty_member_of_five_rejoins_while_another_is_away(tmp_path):
         with third.paused():  # so the new member must be voting
             load.advance()
         away.start()
+
+
+def test_two_snapshots_of_five_cannot_help_two_lagging_members_to_forget(tmp_path):
+    with EtcdCluster(tmp_path, size=5) as cluster, checked_load(cluster) as load:
+        informed, seen, unseen, *lagging = cluster.servers
+        for server in lagging:
+            server.kill()
+        with seen.snapshot_restored(), unseen.last_moments_lost():
+            load.advance()
+            let_count(seen, 3)
+            informed.kill()
+        for server in (seen, unseen, *lagging):
+            server.start()
+        with informed.started_slowly("etcd"):
+            assert_stays_unavailable(cluster)
+
+
+def test_a_stopped_members_position_is_the_one_that_etcd_reported(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        [server], [member] = cluster.servers, cluster.members
+        for _ in range(70):  # more than one file of the log
+            open_catalog(cluster.url).commit({}, {"large": bytes(2**20)})
+        status = member.call("maintenance/status")
+    reported = int(status["raftTerm"]), int(status["raftIndex"])
+    assert positions.of_etcd(server.directory / "member") == reported

@@ -23,6 +23,16 @@ def can_log_in(ceph: Ceph, entity: str, keyring: Path) -> bool:
     return done.returncode == 0
 
 
+def restart_with_new_keys(ceph: Ceph) -> None:
+    for server in ceph.servers.values():
+        server.kill()
+    for keyring in ceph.keys.folder.glob("*.keyring"):
+        keyring.unlink()
+    ceph.site.make_keys(ceph.keys)
+    for server in ceph.servers.values():
+        server.start()
+
+
 def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
     steps = next(line for line in (REPOSITORY / "SECURITY.md").open() if "has leaked" in line)
     assert "all of `keys/` |" in steps and "site prepare" in steps
@@ -36,13 +46,7 @@ def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
         loot.write_text(taken + ceph_keys.monitor_keyring(stolen))
         assert can_log_in(ceph, "client.back-door", loot) and can_log_in(ceph, "mon.", loot)
 
-        for server in ceph.servers.values():
-            server.kill()
-        for keyring in ceph.keys.folder.glob("*.keyring"):
-            keyring.unlink()
-        ceph.site.make_keys(ceph.keys)
-        for server in ceph.servers.values():
-            server.start()
+        restart_with_new_keys(ceph)
         lurker = _wait_for(lambda: ceph.site.connect(stolen, 5), "The thief is out too soon")
         ceph.site.prepare(ceph.keys)
         with pytest.raises(OSError):
@@ -55,3 +59,41 @@ def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
         assert [each for each in entities if can_log_in(ceph, each, loot)] == []
         known = ceph.site.connect(ceph.keys, 10).monitor_command("auth ls")["auth_dump"]
         assert "client.back-door" not in {each["entity"] for each in known}
+
+
+def test_a_thief_cannot_stay_by_planting_a_monitors_key_or_a_setting(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        loot = tmp_path / "loot"
+        loot.write_text(ceph_keys.section("mon.", ceph_keys.new_secret(), mon="allow *"))
+        ceph.admin.monitor_command("auth import", loot.read_bytes())
+        for who in ("global", "osd/class:hdd"):
+            ceph.admin.monitor_command("config set", who=who, name="auth_supported", value="none")
+        restart_with_new_keys(ceph)
+        ceph.site.prepare(ceph.keys)
+        assert not can_log_in(ceph, "mon.", loot)
+        assert ceph.site.connect(ceph.keys, 10).monitor_command("config dump") == []
+        ceph.wait_until_whole()
+
+
+def test_keys_are_replaced_although_a_monitor_has_lost_its_disk(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        ceph.monitors[0].wipe()
+        restart_with_new_keys(ceph)
+        ceph.site.prepare(ceph.keys)
+        ceph.wait_until_whole()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/rotating-leaked-keys-stops-the-store.md",
+)
+def test_a_thief_who_is_connected_during_the_steps_learns_no_new_key(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        stolen = Keys(shutil.copytree(ceph.keys.folder, tmp_path / "stolen"))
+        restart_with_new_keys(ceph)
+
+        def read_key() -> str:
+            return ceph.site.connect(stolen, 5).monitor_command("auth get", entity="mon.")[0]["key"]
+
+        assert _wait_for(read_key, "The thief is out") not in ceph_keys.monitor_keyring(ceph.keys)

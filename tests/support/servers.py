@@ -163,6 +163,28 @@ class Server:
             self.kill()
             put_back_in_place(Path(backup), self.directory)
 
+    @contextmanager
+    def last_moments_lost(self) -> Iterator[None]:
+        """As `snapshot_restored`, but as if the launcher had not counted since the snapshot."""
+        with self.snapshot_restored():
+            yield
+            self.kill()
+            [record] = self.directory.glob("*/launcher.json")
+            counts = record.read_bytes()
+        record.write_bytes(counts)
+
+    @contextmanager
+    def started_slowly(self, program: str) -> Iterator[None]:
+        """Start the launcher, whose `program` does not get going until this is left."""
+        folder = Path(tempfile.mkdtemp(dir=self.directory.parent))
+        delay = f"until [ -e {folder}/go ]; do sleep 0.1; done"
+        (folder / program).write_text(f'#!/bin/sh\n{delay}\nexec {shutil.which(program)} "$@"\n')
+        (folder / program).chmod(0o700)
+        self.variables["PATH"] = f"{folder}:{os.environ['PATH']}"
+        self.start()
+        yield
+        (folder / "go").touch()
+
     def has_logged(self, words: str) -> bool:
         return words in self.directory.with_suffix(".log").read_text(errors="replace")
 

@@ -28,7 +28,7 @@ import typer
 
 from skyfacet.certificates import Keys, write_private
 from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
-from skyfacet.site import ceph_keys, ceph_watch
+from skyfacet.site import ceph_keys, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
@@ -52,6 +52,7 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 _SETTINGS = {
     # Nobody gets in without a key.
+    "auth_supported": "cephx",  # it overrides the next three, and could be set in the monitors
     "auth_cluster_required": "cephx",
     "auth_service_required": "cephx",
     "auth_client_required": "cephx",
@@ -126,6 +127,7 @@ def monitor(
             try:
                 launcher.run_once()
             except (OSError, subprocess.CalledProcessError) as error:
+                launcher.witness.note_end()
                 log.warning("monitor: Trying again after: %s", error)
             time.sleep(RETRY_SECONDS)
     launcher.witness.announce()
@@ -171,7 +173,9 @@ class MonitorLauncher:
         self._site, self._name, self._keys = site, bucket_name(host), keys
         self._host, self._disk = host, Disk.of_ceph(Path.cwd())
         addresses = [(each, site.witness_port) for each in site.monitors]
-        self.witness = Witness("monitor", site.monitors.index(host), addresses, keys, self._disk)
+        index = site.monitors.index(host)
+        position = positions.of_monitor(self._disk.folder) if self._disk.has_data() else ()
+        self.witness = Witness("monitor", index, addresses, keys, self._disk, position)
         self._has_new_keys = False
 
     def bootstrap(self) -> None:
@@ -182,7 +186,7 @@ class MonitorLauncher:
 
     def run_once(self) -> None:
         """Run the monitor until it ends, or return if it must wait."""
-        verdict, say = self.witness.verdict(), self.witness.say
+        verdict, say = self.witness.verdict(self._has_quorum), self.witness.say
         if verdict is Verdict.CURRENT:
             say("The disk is current, so this monitor starts from it.")
             self._run()
@@ -235,25 +239,35 @@ class MonitorLauncher:
             while daemon.poll() is None and self.witness.is_proved:
                 if time.monotonic() > eviction and self._awaits_prepare():
                     break
-                if self._disk.predecessors() and self._votes():
-                    self._disk.delete_predecessors()
+                if not self.witness.is_relied_on or self._disk.predecessors():
+                    self._note_if_voting()
                 time.sleep(RETRY_SECONDS)
+        self.witness.note_end()
         self.witness.say("The daemon has ended.")
 
     def _awaits_prepare(self) -> bool:
         """Whether the site's keys have been replaced, and Ceph does not accept the new ones yet."""
-        try:
-            if self._has_new_keys:
-                self._site.connect(self._keys, 3).close_when_unused()
-                self._has_new_keys = False
-        except OSError as error:
-            return isinstance(error, PermissionError)
+        with suppress(OSError):
+            monitors = self._site.monitor_addresses
+            self._has_new_keys = self._has_new_keys and ceph_rotation.is_needed(
+                monitors, self._keys
+            )
+            return self._has_new_keys
         return False
 
-    def _votes(self) -> bool:
+    def _note_if_voting(self) -> None:
         with suppress(OSError):
-            if admin := self._find_quorum():
-                return self._name in admin.monitor_command("quorum_status")["quorum_names"]
+            admin = self._find_quorum()
+            if admin and self._name in admin.monitor_command("quorum_status")["quorum_names"]:
+                self.witness.note_voting()
+
+    def _has_quorum(self) -> bool:
+        """Whether the others have one, even if it does not accept a new administrator yet."""
+        with suppress(OSError):
+            return bool(
+                self._find_quorum()
+                or ceph_rotation.is_needed(self._site.monitor_addresses, self._keys)
+            )
         return False
 
     def _find_quorum(self) -> Connection | None:
@@ -286,7 +300,7 @@ class OsdLauncher:
                 time.sleep(1)
             self._disk.set_aside()
         if not self._disk.folder.exists():
-            _make_osd(self._admin, self._disk.folder)
+            _make_osd(self._admin, self._disk.folder, self._site)
             self._disk.adopt(0)
         Path("identity.json").unlink(
             missing_ok=True
@@ -422,9 +436,16 @@ def _write_first_map(site: CephSite, keys: Keys) -> None:
     _run("monmaptool", *options, *(word for member in words for word in member), "map")
 
 
-def _make_osd(admin: Connection, data: Path) -> None:
+def _make_osd(admin: Connection, data: Path, site: CephSite) -> None:
     """Format a disk as a new OSD. If this is cut short, the next start makes the same OSD."""
     new, identity = data.with_name("new"), data.with_name("identity.json")
+    no_room = (
+        f"Cannot make an OSD in {data.parent}: check that it has room for `disk_gb`. If an old "
+        "disk that was set aside there takes the room, see 'Old disks' in docs/ceph.md."
+    )
+    shutil.rmtree(new, ignore_errors=True)
+    if site.reserve_disk and shutil.disk_usage(data.parent).free < site.disk_gb * 1e9:
+        sys.exit(no_room)  # trying could fill the disk under etcd and the monitor
     if not identity.exists():
         drawn = json.dumps([str(uuid.uuid4()), ceph_keys.new_secret()])
         write_private(identity.with_suffix(".new"), drawn.encode())
@@ -434,7 +455,6 @@ def _make_osd(admin: Connection, data: Path) -> None:
     number = admin.monitor_command("osd new", secrets, uuid=name)["osdid"]
     # It is marked in when it first boots. Ceph 16's monitors crash if several new ones are in.
     admin.monitor_command("osd out", ids=[str(number)])
-    shutil.rmtree(new, ignore_errors=True)
     new.mkdir()
     write_private(new / "keyring", ceph_keys.section(f"osd.{number}", secret).encode())
     options = f"--osd-data={new}", f"--keyring={new / 'keyring'}", f"--osd-uuid={name}"
@@ -442,10 +462,7 @@ def _make_osd(admin: Connection, data: Path) -> None:
         _run("ceph-osd", "--conf=ceph.conf", f"--id={number}", "--mkfs", *options)
     except subprocess.CalledProcessError:
         shutil.rmtree(new)
-        sys.exit(
-            f"Cannot make an OSD in {data.parent}: check that it has room for `disk_gb`. If an old "
-            "disk that was set aside there takes the room, see 'Old disks' in docs/ceph.md."
-        )
+        sys.exit(no_room)
     _publish(new, data)
 
 

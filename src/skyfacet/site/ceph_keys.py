@@ -37,8 +37,18 @@ def complete(keys: Keys) -> None:
 
 
 def monitor_keyring(keys: Keys) -> str:
-    """The part of the administrator's keyring by which the monitors know each other."""
-    return _section_of(keys, "mon.")
+    """The key by which the monitors know each other, under its own name and the revoker's."""
+    own = _section_of(keys, "mon.")
+    return own + own.replace("[mon.]", f"[{revoker(keys)}]")
+
+
+def revoker(keys: Keys) -> str:
+    """The user that revokes all the others.
+
+    A user in Ceph's database hides one of the same name in a monitor's keyring, even `mon.`. So
+    this name is one that nobody could have foreseen who had only the earlier keys.
+    """
+    return "client.revoker-" + hashlib.sha256(_section_of(keys, "mon.").encode()).hexdigest()[:16]
 
 
 def client_keyring(keys: Keys) -> str:

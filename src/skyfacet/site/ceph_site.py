@@ -178,8 +178,10 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Connect as the administrator, first telling Ceph of the site's keys if they are new."""
         try:
             return self.connect(keys, 10)
-        except PermissionError:
-            ceph_rotation.replace_every_key(self.monitor_addresses, keys)
+        except OSError as error:
+            monitors = self.monitor_addresses
+            if isinstance(error, PermissionError) or ceph_rotation.is_needed(monitors, keys):
+                ceph_rotation.replace_every_key(monitors, keys)
             return self.connect(keys, 10)
 
     def _groups(self, per_osd: float) -> int:

@@ -29,6 +29,7 @@ import typer
 
 from skyfacet.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.site import positions
 from skyfacet.site.disks import Disk, Verdict
 from skyfacet.site.witness import RETRY_SECONDS, Testimony, Witness, ask
 
@@ -149,7 +150,8 @@ class Launcher:
         self._others = [member for member in members if member != self._me]
         self._directory, self._disk = directory, Disk.of_etcd(directory)
         addresses = [(member.host, member.witness_port) for member in members]
-        self.witness = Witness("etcd", index, addresses, self._me.keys, self._disk)
+        position = positions.of_etcd(self._disk.folder)
+        self.witness = Witness("etcd", index, addresses, self._me.keys, self._disk, position)
         self._failed_starts = 0
 
     def bootstrap(self) -> None:
@@ -161,7 +163,7 @@ class Launcher:
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        verdict, say = self.witness.verdict(), self.witness.say
+        verdict, say = self.witness.verdict(self._find_quorum), self.witness.say
         unusable = self._failed_starts >= MAX_FAILED_STARTS
         if verdict is Verdict.UNPROVEN:
             return
@@ -199,13 +201,14 @@ class Launcher:
         try:
             while server.poll() is None and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
-                    self._disk.delete_predecessors()
+                    self.witness.note_voting()
                 time.sleep(RETRY_SECONDS)
             if serving:
                 self._failed_starts = 0
             elif server.returncode is not None and server.returncode >= 0:  # it was not killed
                 self._failed_starts += 1
         finally:
+            self.witness.note_end()
             server.terminate()  # a leader then hands over before it ends
             with suppress(subprocess.TimeoutExpired):
                 server.wait(STOP_SECONDS)
@@ -246,6 +249,7 @@ def main(
             try:
                 launcher.run_once()
             except (httpx.HTTPError, OSError) as error:
+                launcher.witness.note_end()
                 log.warning("Trying again after: %s", error)
             time.sleep(RETRY_SECONDS)
     launcher.witness.announce()

@@ -2,6 +2,9 @@
 
 Each tells its disk's count on a port of its own, under mutual TLS, and notes the others' counts on
 its own disk. None of this needs a quorum. `skyfacet.site.disks` says what the counts prove.
+
+Counts are samples, and miss a snapshot from the last moments before a crash. So the launchers also
+compare their logs, and make sure that the first quorum includes the most advanced.
 """
 
 import logging
@@ -9,7 +12,7 @@ import socket
 import socketserver
 import threading
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from ssl import SSLContext
@@ -18,6 +21,7 @@ import msgspec
 
 from skyfacet.certificates import Keys
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+from skyfacet.site.positions import Position
 
 log = logging.getLogger("launcher")
 
@@ -38,6 +42,7 @@ class Testimony(msgspec.Struct, frozen=True):
 
     count: int | None  # None until its disk is proved, or an old disk could coach its own witness
     heard: dict[int, int]
+    position: Position | None = None  # None if no quorum should wait for this voter
 
 
 def ask(address: Address, tls: SSLContext) -> Testimony | None:
@@ -63,13 +68,36 @@ def is_complete(answers: Collection[Testimony], voters: int) -> bool:
     return len(answers) == voters - 1 or proved > voters // 2
 
 
+def goes_first(
+    index: int, position: Position, answers: Mapping[int, Testimony], voters: int
+) -> bool:
+    """Whether a voter belongs to the bare majority that starts while there is no quorum.
+
+    That is those already running, and then the most advanced. It can agree on nothing without all
+    of its members, and so not without the best of the disks.
+    """
+    ahead = sum(
+        each.count is not None or (each.position, other) > (position, index)
+        for other, each in answers.items()
+        if each.position is not None
+    )
+    return ahead <= voters // 2
+
+
 class Witness:
     """Proves one voter's disk, and exchanges counts with the others in background threads."""
 
     def __init__(
-        self, role: str, index: int, addresses: Sequence[Address], keys: Keys, disk: Disk
+        self,
+        role: str,
+        index: int,
+        addresses: Sequence[Address],
+        keys: Keys,
+        disk: Disk,
+        position: Position,
     ) -> None:
         self.is_proved = False  # the server may run only while this holds
+        self._position = position if disk.has_data() else None
         self._role, self._index, self._disk = role, index, disk
         self._others = {i: address for i, address in enumerate(addresses) if i != index}
         self._askers = ThreadPoolExecutor(2 * len(addresses))
@@ -93,19 +121,26 @@ class Witness:
             time.sleep(RETRY_SECONDS)
         return False
 
-    def verdict(self) -> Verdict:
-        """Judge the disk, and log what the voter waits for, if it must wait for witnesses."""
+    def verdict(self, others_have_quorum: Callable[[], object]) -> Verdict:
+        """Judge the disk, and log what the voter waits for, if it must wait for the others."""
         answers = self._ask_all()
-        is_vouched_for = self.is_proved or self._disk.take_voucher() or self._is_complete(answers)
-        verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_vouched_for)
+        is_vouched_for = self.is_proved or self._disk.take_voucher()
+        is_complete = is_vouched_for or self._is_complete(answers)
+        verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
-            self.is_proved = False
+            self.is_proved, self._position = False, None
         elif verdict is Verdict.UNPROVEN:
             self.say(
                 f"The disk is {verdict.value}, so it waits for `serve` on {self._silent(answers)}. "
                 "If that cannot be started, even with an empty disk, see `--trust-disk` in "
                 "docs/runbook.md."
             )
+        elif not (is_vouched_for or self._goes_first(answers) or others_have_quorum()):
+            self.say(
+                "Others are running already or have later logs, so it waits for them to form a "
+                "quorum. If they cannot, see `--trust-disk` in docs/runbook.md."
+            )
+            return Verdict.UNPROVEN
         elif not self.is_proved:
             self._disk.count_up()
             self.is_proved = True
@@ -122,8 +157,22 @@ class Witness:
         self._vouch(_COUNT_MARGIN)
 
     def set_disk_aside(self) -> None:
-        self.is_proved = False
+        self.is_proved, self._position = False, None
         self._disk.set_aside()
+
+    @property
+    def is_relied_on(self) -> bool:
+        """Whether the others may wait for this voter to make up a quorum."""
+        return self._position is not None
+
+    def note_voting(self) -> None:
+        """The server has caught up, and is part of a quorum."""
+        self._position = ()  # a running voter goes first wherever its log is
+        self._disk.delete_predecessors()
+
+    def note_end(self) -> None:
+        """The server has ended, and may never work again."""
+        self._position = None
 
     def announce(self) -> None:
         """Count up and let the others hear it, so that they can tell any earlier snapshot."""
@@ -148,6 +197,9 @@ class Witness:
 
     def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
         return is_complete(answers.values(), len(self._others) + 1)
+
+    def _goes_first(self, answers: Mapping[int, Testimony]) -> bool:
+        return goes_first(self._index, self._position or (), answers, len(self._others) + 1)
 
     def _heard_of_me(self, answers: Mapping[int, Testimony]) -> int:
         heard = (each.heard.get(self._index, UNCOUNTED) for each in answers.values())
@@ -182,6 +234,6 @@ class Witness:
         plain.settimeout(WITNESS_SECONDS)
         with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
             is_proved, record = self.is_proved, self._disk.record
-            testimony = Testimony(record.count if is_proved else None, record.heard)
+            testimony = Testimony(record.count if is_proved else None, record.heard, self._position)
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
