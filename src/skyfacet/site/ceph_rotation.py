@@ -82,7 +82,7 @@ def _as_monitor(monitors: Sequence[str], keys: Keys, words: Sequence[str], given
         raise UnavailableError(
             "Ceph refuses these keys: run this on one of the monitors' machines."
         )
-    login = "--conf=/dev/null", "--no-mon-config", f"--name={ceph_keys.revoker(keys)}"
+    login = "--conf=/dev/null", "--auth-supported=cephx", f"--name={ceph_keys.revoker(keys)}"
     options = f"--mon-host={mon_host(monitors)}", "--connect-timeout=20", "--format=json"
     with _keyring(keys) as keyring:
         command = ["ceph", *login, f"--keyring={keyring}", *options, *words]

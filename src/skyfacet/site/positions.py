@@ -59,7 +59,7 @@ def _records(log: mmap.mmap) -> Iterator[slice]:
 
 def _fields(message: bytes) -> dict[int, int]:
     """A protocol buffer's numbers by field, up to a string, whose offset stands for it."""
-    fields, at = {}, 0
+    fields, at = dict[int, int](), 0
     while at < len(message):
         tag, value, shift = message[at], 0, 0
         while True:
