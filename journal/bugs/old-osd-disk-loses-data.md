@@ -44,7 +44,7 @@ the missing machine's `serve` answers, or an operator gives `--trust-disk`. A fi
 for the witnesses, which ask once a second. Protocol: each monitor has one more port, and each OSD writes one of the monitors' keys every second, or less
 often beyond 20 OSDs. A launcher stays running beside each monitor and OSD. Replacing an old OSD unaided needs room for two OSDs' files.
 
-**Review.** An independent review ran the campaign with seed 31, and tried two empty disks of five, two snapshots of five, `--trust-disk` before late witnesses, and a
+**Review.** An independent review ran the campaign with seed 31, and tried two empty disks of five, two snapshots of five, an old OSD of a 2+2 code, `--trust-disk` before late witnesses, and a
 restore whose voucher was lost and then planted by another user. Nothing was lost. It showed the gap on real servers, and closed it for etcd and the monitors.
 It also made a new OSD check for room first, since the launcher would otherwise have tried to reserve it every second, on the disk that etcd uses.
 Of the replaced tests, those of the power cut, the restore and the verdicts are as strict as the new rule allows. The "reboot" case had become the same as "stop",
