@@ -13,3 +13,5 @@ The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong 
 **Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`
 
 **Cost.** None.
+
+**Review.** An independent review agrees that the script's last clause is wrong. Every read of the file fails, so the bytes of seven chunks are nowhere in the store, and a clean scrub would be false. The script's control passes because its six wrong bytes all fall in chunk 0. The unchanged script could pass only if each chunk had an object of its own, or if the service simulated the chunks again, which would not help real data. The copy that sends all eight chunks keeps every other clause, so it is as strict: it prints BUG at 30df955 and OK now.

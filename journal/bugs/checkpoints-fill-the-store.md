@@ -11,3 +11,5 @@ Scripts: `second-look/checkpoints-fill-the-store`. State: fixed.
 **Test.** `tests/simulation/test_store_faults.py::test_checkpoints_leave_room_for_the_result`
 
 **Cost.** One question to the store for each checkpoint. In a nearly full store a fault costs more work.
+
+**Review.** An independent review only read the estimates. A run that makes way for another waits for room to save as a pause does, until the preemption times out after ten minutes.

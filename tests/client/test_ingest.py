@@ -212,9 +212,12 @@ def test_ingesting_again_mends_what_the_store_has_harmed(service, tmp_path, stat
         service.client.ingest(path, "obs")
 
 
-@pytest.mark.xfail(strict=True, reason="A page records how chunks were grouped into requests.")
-def test_ingesting_again_mends_a_lost_page_of_the_chunk_table(service, tmp_path):
+@pytest.mark.parametrize("harmed", ["/table/0-", "/table/"])
+def test_ingesting_again_mends_a_lost_page_of_the_chunk_table(service, tmp_path, harmed):
     service.client.ingest(path := build(tmp_path / "a.ms"), "obs")
-    [page] = (key for key in service.store.keys("observations/") if "/table/0-" in key)
-    service.store.delete(page)
+    keys = [key for key in service.store.keys("observations/") if harmed in key]
+    before = [bytes(service.store.get(key)) for key in keys]
+    for key in keys:
+        service.store.delete(key)
     service.client.ingest(path, "obs")
+    assert before and [service.store.get(key) for key in keys] == before

@@ -139,3 +139,11 @@ def test_a_name_that_is_taken_is_refused(client):
     with pytest.raises(ConflictError, match="Another observation"):
         client.regroup("whole-rows", "few-channels")
     assert client.observation("few-channels").state == "sealed"
+
+
+def test_verifying_a_regrouping_reads_its_copy(cluster, client):
+    run = client.wait(client.regroup("whole-rows", "harmed").id, timeout=300).id
+    assert client.verify(run) == []
+    path = files(cluster, f"observations/{client.observation('harmed').id}/chunks")[0]
+    path.write_bytes(bytes(path.stat().st_size))
+    assert path.name in "".join(client.verify(run))

@@ -1,6 +1,7 @@
 """Nodes as real processes, which are killed and paused."""
 
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -21,6 +22,7 @@ from skyfacet.node.dismissals import STUCK_SECONDS
 from skyfacet.node.membership import read_view
 from skyfacet.node.settings import ENGINE_TLS, REDIS_SERVER, reserve_port
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.nodes import LEADER, LEASE, all_nodes, all_rosters
 from skyfacet.store import checksum
 from tests.support.clusters import (
@@ -366,3 +368,24 @@ def test_a_node_with_another_store_neither_leads_nor_works_nor_accepts_data(tmp_
         (tmp_path / "other").rename(tmp_path / "gone")
         (tmp_path / "other").symlink_to(tmp_path / "store")
         assert cluster.await_engine(["astray"], after_epoch=1).node == "astray"
+
+
+def test_a_node_whose_store_goes_back_stops_its_workers_until_the_store_returns(tmp_path):
+    catalog, mount = open_catalog(f"sqlite://{tmp_path}/catalog"), tmp_path / "mount"
+    store, cluster = open_cluster_store(str(tmp_path / "store"), catalog), Nodes(catalog)
+    store.mark()
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+
+    def mount_folder(name: str) -> None:
+        (tmp_path / "next").symlink_to(tmp_path / name)
+        (tmp_path / "next").replace(mount)
+
+    mount_folder("store")
+    flags = "--cores=1", "--no-api", f"--port-base={free_port_base()}", f"--store={mount}"
+    with node(tmp_path, "only", *flags):
+        cluster.await_engine(["only"])
+        workers = [cluster.process("only", role) for role in ("gridder", "facet_worker")]
+        mount_folder("copy")
+        await_end(workers)
+        mount_folder("store")
+        cluster.await_engine(["only"], after_epoch=1)

@@ -10,11 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from skyfacet.api.schemas import NewInvert, RunOptions
+from skyfacet.api.schemas import NewInvert, NewRegroup, RunOptions
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.service import admission
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.observations import Observations
 from skyfacet.state.records import Run
 from skyfacet.state.users import CLUSTER
 from skyfacet.store import Health
@@ -76,6 +77,40 @@ class Scene(User):
         run = self._await(lambda run: run.state == "complete", 300)
         assert "checkpoints were skipped" in "".join(run.warnings)
 
+    def restore_during_regrouping(self) -> None:
+        """Put the catalog back to when a regrouping had all its receipts, and delete its source."""
+        runs, backups = self._judge.runs, []
+        new = NewRegroup(owner="ann", observation="obs", name="copy")
+        catalog, put = runs.catalog, self._cluster.store.put
+
+        def back_up_before_sealing(key: str, *parts: bytes) -> None:
+            if "/table/" in key and not backups:
+                backups.append(catalog.scan(""))
+            put(key, *parts)
+
+        def is_restored(key: str) -> bool:
+            return key.split("/")[0] not in ("leader", "lease", "nodes", "rosters")
+
+        self._cluster.store.put = back_up_before_sealing
+        self._ask(lambda api: admission.submit(api, "run", new, CLUSTER))
+        self._await(lambda run: run.state == "complete" and not runs.unswept(), 200)
+        time.sleep(15)
+        observations = Observations(catalog, runs.store)
+        made, source = observations.get("copy"), observations.get("obs")
+        for key in [key for key in self._objects if source.id in key]:
+            del self._objects[key]
+        backup = {key: entry.value for key, entry in backups[0].items() if is_restored(key)}
+        later = [key for key in catalog.scan("") if is_restored(key) and key not in backup]
+        for observers in (self._cluster.catalog.on_effect, self._cluster.store.on_effect):
+            observers.clear()  # the judge knows nothing of restores
+        catalog.commit({}, backup, later)
+        runs.warn_of_restore()
+        run = self._await(lambda run: run.state == "failed" and not runs.unswept(), 200)
+        assert "submit the run again" in run.error
+        kept = observations.get("copy")
+        assert (kept.state, kept.table, kept.accepted) == ("sealed", made.table, made.accepted)
+        assert not list(observations.find_damage("copy", read_all=True))
+
     def go_back(self) -> None:
         self._ask(lambda api: api.observations.open("later", "ann", POINTING, "later"))
         copy = dict(self._objects)
@@ -117,3 +152,7 @@ def test_checkpoints_leave_room_for_the_result() -> None:
 
 def test_a_store_that_goes_back_accepts_no_chunk() -> None:
     play("go_back")
+
+
+def test_a_regrouping_that_a_restore_takes_back_ends_and_keeps_its_copy() -> None:
+    play("restore_during_regrouping")

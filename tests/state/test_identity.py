@@ -166,3 +166,24 @@ def test_a_restored_catalog_still_knows_its_store(catalog, store_url, marks_sinc
     store.check()
     store.mark()
     store.check()
+
+
+def test_the_store_that_a_restored_backup_has_replaced_is_refused(tmp_path, catalog):
+    """It has later marks than the backup's, and one node may still have it mounted."""
+    replaced = open_cluster_store(str(tmp_path / "store"), catalog)
+    replaced.mark(lasting=True)
+    for _ in range(3):
+        replaced.mark()
+    backup = catalog.get("store/mark").value
+    shutil.copytree(tmp_path / "store", tmp_path / "backup")
+    for _ in range(9):
+        replaced.mark()
+    catalog.commit({}, {"store/mark": backup})
+    replaced.check()  # so far, only the catalog may have been restored
+    restored = open_cluster_store(str(tmp_path / "backup"), catalog)
+    for lasting in (True, False, False, False):
+        restored.mark(lasting=lasting)
+        for call in (replaced.mark, lambda: replaced.put("a/b", b"astray")):
+            with pytest.raises(OldStoreError):
+                call()
+    restored.check()

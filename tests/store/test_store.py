@@ -2,15 +2,18 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
+from obstore.store import S3Store as Bucket
 
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.store import (
     WRITE_ATTEMPTS,
     Store,
+    ceph,
     checksum,
     delete_many,
     exists,
@@ -19,7 +22,7 @@ from skyfacet.store import (
     write,
     write_new,
 )
-from skyfacet.store.memory import MemoryStore
+from skyfacet.store.rados import Pool
 from skyfacet.store.s3 import LARGEST_SINGLE_PUT
 from tests.support.stores import SpoilingStore
 
@@ -137,8 +140,27 @@ def test_a_write_returns_only_once_the_store_holds_its_bytes(store: Store, size:
     assert exists(store, "a/shared") and not exists(store, "a/new")
 
 
-@pytest.mark.xfail(strict=True, reason="A repeated put replaces the object before it is read back.")
-def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound() -> None:
-    ref = write(store := MemoryStore(), "a/b", b"data")
-    SpoilingStore(store).put("a/b", b"data")
-    assert read(store, ref) == b"data"
+@pytest.mark.parametrize("size", [100, 100_000])
+def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound(store, monkeypatch, size):
+    """Each backend's bytes are spoilt on their way down, and nobody reads the repeat back."""
+
+    def spoil(owner, name, change):
+        real = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *args, **more: real(*change(*args), **more))
+
+    def rename_spoilt(source, target):
+        source.write_bytes(bytes(size))
+        return source, target
+
+    ref = write(store, "a/b", data := os.urandom(size))
+    spoil(Path, "replace", rename_spoilt)
+    spoil(Bucket, "put", lambda bucket, key, _: (bucket, key, bytes(size)))
+    spoil(Pool, "write", lambda pool, name, _: (pool, name, memoryview(bytes(size))))
+    spoil(ceph, "_encode", lambda e: [e if e.numbers else ceph._IndexEntry(size, bytes(size))])
+    store.put("a/b", data)
+    assert read(store, ref) == data
+    store.put("a/c", data)
+    assert store.get("a/c") == bytes(size)  # so the fault was real
+    monkeypatch.undo()
+    store.put("a/c", data)
+    assert store.get("a/c") == data

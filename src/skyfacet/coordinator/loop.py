@@ -59,7 +59,7 @@ from skyfacet.state.commits import (
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, write_rosters
 from skyfacet.state.records import LivePassProgress, Node, QueueState, Run
-from skyfacet.state.runs import Runs
+from skyfacet.state.runs import Runs, is_lost_to_restore
 from skyfacet.state.users import Users
 from skyfacet.store import exists
 from skyfacet.workers.facet_worker import FacetWorker
@@ -352,14 +352,14 @@ class Coordinator:
     async def _succeed_or_fail(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
         try:
             await self._carry_out_doubting_damage(fenced, entry)
-        except (
-            _UnconfirmedDamageError,
-            DeposedError,
-            RunEndedError,
-            StepEndedError,
-            MissingObjectError,
-        ):
+        except (_UnconfirmedDamageError, DeposedError, RunEndedError, StepEndedError):
             raise
+        except MissingObjectError as error:
+            if not is_lost_to_restore(fenced.run, error.key):
+                raise
+            kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
+            reason = f"The catalog was restored from a backup, and {error.key} has been deleted"
+            await retry_until_available(fenced.fail, f"{reason} since: submit the run again{kept}.")
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})

@@ -276,7 +276,7 @@ class Membership:
     def _check_store(self) -> None:
         if not self._store_recognised.is_set():  # other nodes may be starting on a copy of it
             with suppress(UnavailableError):  # a full store must still be served
-                self._store.mark()
+                self._store.mark(lasting=True)
         try:
             self._store.check()
         except WrongStoreError as error:

@@ -6,7 +6,8 @@ An object is never written again with other bytes. When a damaged chunk is sent 
 as an object of its own, a replacement, which readers try after the original has failed its check.
 """
 
-from collections.abc import Mapping
+import re
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Self
@@ -67,8 +68,21 @@ def locate(chunks: Mapping[int, Bytes]) -> NDArray[np.void]:
         offset += len(data)
     indices = np.array(list(chunks), "<u4")
     out["object_number"] = indices[0]
-    out["object_digest"] = _digest(indices.tobytes() + out["checksum"].tobytes())
+    out["object_digest"] = object_digest(indices, out)
     return out
+
+
+def object_digest(indices: NDArray[np.integer], locations: NDArray[np.void]) -> bytes:
+    """Return the digest in the key of an object that holds these chunks under these indices."""
+    return _digest(indices.astype("<u4").tobytes() + locations["checksum"].tobytes())
+
+
+def objects_between(store: Store, observation_id: str, starts: range) -> Iterator[tuple[int, str]]:
+    """List the first index and the key of each object whose first chunk is among `starts`."""
+    for number in range(starts[0] // _NUMBERS_PER_FOLDER, starts[-1] // _NUMBERS_PER_FOLDER + 1):
+        for key in store.keys(f"{folder(observation_id)}chunks/{number}/"):
+            if (match := re.search(r"/(\d+)-\w+$", key)) and int(match[1]) in starts:
+                yield int(match[1]), key
 
 
 @dataclass(frozen=True, slots=True)

@@ -24,7 +24,7 @@ from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunk_objects import LOCATION, folder, object_keys
-from skyfacet.store import Ref, Store, checksum, read, read_unchecked, write
+from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, write
 
 ROW = np.dtype([("summary", SUMMARY), ("location", LOCATION)])
 
@@ -74,15 +74,34 @@ def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.
 
     The reference's size and checksum cover only the page's summaries.
     """
-    summaries = rows["summary"].tobytes()
+    page = page_ref(observation_id, number, data := encode_page(number, rows))
+    write(store, page.key, data)
+    return page
+
+
+def encode_page(number: int, rows: NDArray[np.void]) -> bytes:
     checked = np.empty(len(rows), _CHECKED_LOCATION)
     checked["location"] = rows["location"]
     located = enumerate(checked["location"], number * PAGE_ROWS)
     checked["checksum"] = [_location_checksum(index, location) for index, location in located]
-    parts = summaries, checked.tobytes()
-    key = f"{folder(observation_id)}table/{number}-{checksum(*parts)}"
-    write(store, key, *parts)
-    return Ref(key, len(summaries), checksum(summaries))
+    return rows["summary"].tobytes() + checked.tobytes()
+
+
+def rows_in(page: Ref) -> int:
+    return page.size // SUMMARY.itemsize
+
+
+def whole_page(page: Ref) -> Ref:
+    """Return a reference that covers both halves of a page."""
+    size = page.size + rows_in(page) * _CHECKED_LOCATION.itemsize
+    return Ref(page.key, size, page.key.rpartition("-")[2])
+
+
+def page_ref(observation_id: str, number: int, data: Bytes) -> Ref:
+    """Return the reference to an encoded page."""
+    key = f"{folder(observation_id)}table/{number}-{checksum(data)}"
+    size = len(data) // (SUMMARY.itemsize + _CHECKED_LOCATION.itemsize) * SUMMARY.itemsize
+    return Ref(key, size, checksum(data[:size]))
 
 
 def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
@@ -90,8 +109,12 @@ def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
 
     Every page but the last has `PAGE_ROWS` rows.
     """
-    data = records.encode((FORMAT_VERSION, pages))
+    data = encode_table(pages)
     return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
+
+
+def encode_table(pages: list[Ref]) -> bytes:
+    return records.encode((FORMAT_VERSION, pages))
 
 
 def read_location(store: Store, page: Ref, index: int) -> np.void:
@@ -103,6 +126,14 @@ def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
     """Read and check where every chunk in page `number` of a chunk table is stored."""
     rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
     return np.array([_checked_location(row, page, index) for index, row in rows])
+
+
+def read_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
+    """Read and check both halves of page `number`, as records of type `ROW`."""
+    rows = np.empty(rows_in(page), ROW)
+    rows["summary"] = np.frombuffer(read(store, page), SUMMARY)
+    rows["location"] = locations_in_page(store, page, number)
+    return rows
 
 
 def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
@@ -126,7 +157,7 @@ class ChunkTable:
                 "This observation was stored by another version of Skyfacet: use that one."
             )
         self._store = store
-        self._length = sum(page.size for page in self._pages) // SUMMARY.itemsize
+        self._length = sum(map(rows_in, self._pages))
         self._block = lru_cache(_CACHED_BLOCKS)(
             lambda page, first: _read_locations(store, page, first, _BLOCK_ROWS)
         )
@@ -147,6 +178,9 @@ class ChunkTable:
             self._block.cache_clear()  # the page may yet be restored
             raise
 
+    def page(self, number: int) -> Ref:
+        return self._pages[number]
+
     def pages(self) -> list[Ref]:
         return list(self._pages)
 
@@ -158,7 +192,7 @@ class ChunkTable:
 
 
 def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:
-    count = min(most, page.size // SUMMARY.itemsize - first)
+    count = min(most, rows_in(page) - first)
     width = _CHECKED_LOCATION.itemsize
     data = read_unchecked(store, page.key, page.size + first * width, count * width)
     return np.frombuffer(data, _CHECKED_LOCATION)

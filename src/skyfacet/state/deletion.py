@@ -15,7 +15,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
-from skyfacet.errors import ConflictError, NotFoundError, UnreadableError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.models import Models
@@ -93,11 +93,14 @@ class Deletion:
         self._runs.sweep(id)
 
     def _discard_unfinished_copy(self, run: Run) -> None:
-        """Abandon the observation that an ended regrouping was making, unless it is sealed."""
+        """Abandon the observation that an ended regrouping was making, unless it is complete."""
         if run.kind == "regroup" and run.state not in ACTIVE:
             name, id = (run.step.operation[each] for each in ("copy_name", "copy_id"))
+            observations = Observations(self._catalog, self._store)
+            with suppress(ConflictError, NotFoundError, DamagedError):
+                observations.recover_copy(name, id)  # its source may have been deleted since
             with suppress(ConflictError, NotFoundError):
-                Observations(self._catalog, self._store).abandon(name, id)
+                observations.abandon(name, id)
             self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since
 
     def empty_if_deleted(self, place: str) -> None:

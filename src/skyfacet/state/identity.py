@@ -9,6 +9,9 @@ seconds, writes a mark `identity/ID.NUMBER.TOKEN` and names it in the catalog. A
 it has the mark that is named. Only the last two marks are kept, so a catalog that was restored from
 a backup names one that has gone. A store is therefore also current if it has a mark at least two
 numbers on, which it can only have gained after a later mark of its own had been named.
+
+A store that was replaced by its backup has such later marks too. So the mark of a node's start is
+never deleted, the catalog names the last of those as well, and a store that is ahead must have it.
 """
 
 import re
@@ -34,6 +37,7 @@ MARK_SECONDS = 5.0
 """The time between the leader's marks. A copy that is older than this is known for one."""
 
 _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
+_LASTING = "_lasting"  # ends the token of a mark that is never deleted
 _CLAIM_KEY = "identity/founder"
 _MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
 
@@ -137,13 +141,14 @@ class IdentifiedStore:
         self._require_current()
         self._trusted_until = time.monotonic() + RECHECK_SECONDS
 
-    def mark(self, trust: bool = False) -> None:
+    def mark(self, trust: bool = False, lasting: bool = False) -> None:
         """Write a new mark and name it, so that every earlier copy of the store is out of date.
 
         Nothing happens if another node's mark comes first, or if there is no catalog to name it.
 
         Args:
             trust: Whether to take this store for the cluster's, even if it is an old copy.
+            lasting: Whether to keep the mark for good, as a node does when it starts.
         """
         if self._catalog is None:
             return None
@@ -151,22 +156,29 @@ class IdentifiedStore:
         marks = _marks_in(entry := self._catalog.get(_MARK))
         number = _number_of(marks[0]) if marks else 0
         if not (marks and exists(self._store, marks[0])):
-            highest = self._highest_mark()
-            if marks and highest < number + 2 and not trust:
-                return self._require_current()
-            if marks and highest >= number + 2:
+            if marks and self._is_ahead_of(marks):
                 Runs(self._catalog, self).warn_of_restore()
-            number = max(number, highest)
+            elif marks and not trust:
+                return self._require_current()
+            number = max(number, self._highest_mark())
         key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}"
+        key += _LASTING * (lasting or trust)
         write(self._store, key)
-        expect, kept = {_MARK: entry.version if entry else ABSENT}, " ".join([key, *marks[:1]])
+        kept = " ".join(dict.fromkeys([key, *marks[:1], *_lasting([key, *marks])[:1]]))
+        expect = {_MARK: entry.version if entry else ABSENT}
         is_named = self._catalog.commit(expect, {_MARK: kept.encode()}) is not None
-        return delete_many(self._store, marks[1:] if is_named else [key])
+        spent = [each for each in marks[1:] if not each.endswith(_LASTING)]
+        return delete_many(self._store, spent if is_named else [key])
+
+    def _is_ahead_of(self, marks: list[str]) -> bool:
+        """Tell whether the store has gone on from these marks, as after a catalog's restore."""
+        has_start = all(exists(self._store, key) for key in _lasting(marks)[:1])
+        return has_start and self._highest_mark() >= _number_of(marks[0]) + 2
 
     def _require_current(self) -> None:
         """Raise `OldStoreError` unless the store has the latest mark, or has gone beyond it."""
         while (marks := self._read_marks()) and not exists(self._store, marks[0]):
-            if self._highest_mark() >= _number_of(marks[0]) + 2:
+            if self._is_ahead_of(marks):
                 return
             if marks == self._read_marks():
                 self._trusted_until = 0.0
@@ -250,6 +262,10 @@ def _marks_in(entry: Entry | None) -> list[str]:
     return (
         [key for key in entry.value.decode("latin-1").split() if _number_of(key)] if entry else []
     )
+
+
+def _lasting(marks: list[str]) -> list[str]:
+    return [key for key in marks if key.endswith(_LASTING)]
 
 
 def _number_of(mark: str) -> int:

@@ -34,7 +34,7 @@ from skyfacet.errors import (
     NotFoundError,
     UnavailableError,
 )
-from skyfacet.state import chunk_table
+from skyfacet.state import chunk_table, table_recovery
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, folder, locate, object_keys
 from skyfacet.state.chunk_table import ROW, ChunkTable, rows_of, write_page
@@ -56,6 +56,7 @@ from skyfacet.store import (
     Ref,
     Store,
     checksum,
+    damage_to,
     delete_many,
     find_damage,
     find_missing,
@@ -134,6 +135,7 @@ class Observations:
         self._describing_for: dict[str, threading.Lock] = {}  # so each owner has one in that queue
         self._contents = lru_cache(8)(lambda ref: decode(Contents, read(store, ref)))
         self._senders = Senders(catalog, store, replayer)
+        self._mending = threading.Lock()  # it reads a page's chunks, so a repeat should wait
         self._tables = lru_cache(4)(partial(ChunkTable, store))
 
     def get(self, name: str, observation_id: str | None = None) -> Observation:
@@ -311,11 +313,14 @@ class Observations:
         self, name: str, index: int, observation_id: str | None = None, read_it: bool = False
     ) -> str:
         """Return an accepted chunk's checksum. With `read_it`, a damaged chunk is not found."""
-        stored = self._accepted(self.versioned(name, observation_id)[0], index)
-        if stored is None:
+        observation = self.versioned(name, observation_id)[0]
+        harmed = NotFoundError(f"Chunk {index} of {name} is lost or damaged: send it again.")
+        if read_it and self._is_table_harmed(observation, index):
+            raise harmed
+        if (stored := self._accepted(observation, index)) is None:
             raise NotFoundError(f"{name} has no chunk {index}: send it.")
         if read_it and stored.damage(self._store):
-            raise NotFoundError(f"Chunk {index} of {name} is lost or damaged: send it again.")
+            raise harmed
         return stored.checksum
 
     def received(self, name: str) -> list[int]:
@@ -441,6 +446,18 @@ class Observations:
         if self.versioned(name, observation_id)[0].state != "sealed":
             raise ConflictError(f"{name} was abandoned while it was being made: begin again.")
         self._clear_rows(observation_id)
+
+    def recover_copy(self, name: str, observation_id: str) -> None:
+        """Seal an open copy whose chunk table is in the store, as a restored catalog may not know.
+
+        Its run writes the list of pages last, once it has proved that the copy lacks nothing.
+        """
+        if self.versioned(name, observation_id)[0].state != "open":
+            return
+        if table := table_recovery.find_unnamed_list(self._store, observation_id):
+            pages = enumerate(ChunkTable(self._store, table).pages())
+            readers = [partial(chunk_table.read_page, self._store, ref, n) for n, ref in pages]
+            self.seal_with(name, observation_id, readers)
 
     def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name.
@@ -620,9 +637,40 @@ class Observations:
             location = self._tables(observation.table).location(index)
         return StoredChunk.at(observation.id, location)
 
+    def _page_listing(self, observation: Observation, index: int) -> Ref | None:
+        """Return the stored page that lists a chunk, or None if there is none yet."""
+        number = index // chunk_table.PAGE_ROWS
+        if observation.table and index < observation.accepted.chunks:
+            return self._tables(observation.table).page(number)
+        entry = self._catalog.get(_stored_key(observation.id, number))
+        return decode(StoredPage, entry.value).ref if entry else None
+
+    def _is_table_harmed(self, observation: Observation, index: int) -> bool:
+        """Check a chunk's row in the store, and the rest of the table at a page's first chunk."""
+        try:
+            self._accepted(observation, index)
+            if index % chunk_table.PAGE_ROWS:
+                return False
+            page = self._page_listing(observation, index)
+        except DamagedError:
+            return True
+        refs = page and chunk_table.whole_page(page), None if index else observation.table
+        return any(damage_to(self._store, ref) for ref in refs if ref)
+
+    def _mend_table(self, observation: Observation, index: int) -> None:
+        with self._mending:
+            if table := observation.table:
+                count = observation.accepted.chunks
+                table_recovery.mend_list(self._store, observation.id, table, count)
+            if page := self._page_listing(observation, index):
+                number = index // chunk_table.PAGE_ROWS
+                table_recovery.mend_page(self._store, observation.id, page, number)
+
     def _confirm_same_chunks(self, observation: Observation, chunks: Mapping[int, Bytes]) -> None:
         """Raise, unless the observation holds exactly these chunks. Mend any that are damaged."""
         for index, data in chunks.items():
+            if self._is_table_harmed(observation, index):
+                self._mend_table(observation, index)
             stored = self._accepted(observation, index)
             if stored is None:
                 raise ConflictError(f"{observation.name} is sealed: add data under a new name.")

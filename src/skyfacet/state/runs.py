@@ -114,6 +114,11 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
     return replace(run, checkpoints={}, paused=False)
 
 
+def is_lost_to_restore(run: Run, key: str) -> bool:
+    """Tell whether a missing object is one that the run itself deleted after a catalog's backup."""
+    return _RESTORED in run.warnings and key.startswith(folder(run.id))
+
+
 def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
     """Return the catalog keys to put and to delete, in one commit, to save `run`'s record.
 

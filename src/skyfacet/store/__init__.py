@@ -65,6 +65,7 @@ class Store(Protocol):
     def put(self, key: str, *parts: Bytes) -> None:
         """Write the parts as one object, which appears whole, and is durable on return.
 
+        An object that already holds these bytes is left alone, since a repeat may go wrong.
         Once it has returned or raised, it looks at the parts' memory no more.
         """
 
@@ -151,6 +152,14 @@ def mend(store: Store, ref: Ref, data: bytes) -> None:
     """Write a named object again, if it is lost or damaged and these are its very bytes."""
     if (len(data), checksum(data)) == (ref.size, ref.checksum) and damage_to(store, ref):
         write(store, ref.key, data)
+
+
+def holds(store: Store, key: str, *parts: Bytes) -> bool:
+    """Tell whether an object can be read now, and is exactly these parts."""
+    ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+    with suppress(UnavailableError, NotFoundError, DamagedError):
+        return not damage_to(store, ref) and not store.get(key, 1, ref.size)
+    return False
 
 
 def exists(store: Store, key: str) -> bool:

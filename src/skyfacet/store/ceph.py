@@ -27,6 +27,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -35,7 +36,7 @@ import numpy as np
 import xxhash
 
 from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError
-from skyfacet.store import Bytes, Health, check_key
+from skyfacet.store import Bytes, Health, check_key, holds
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.rados import Connection
 
@@ -184,17 +185,16 @@ class CephStore:
         return other
 
     def put(self, key: str, *parts: Bytes) -> None:
-        key = self._prefix + check_key(key)
+        is_repeat, key = partial(holds, self, key, *parts), self._prefix + check_key(key)
+        self._entries.pop(key, None)
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))
         with self._session() as session:
             self._require_room(session)
             if size <= MAX_INLINE_BYTES:
-                session.index.update(
-                    _shard(key), {key: _encode(_IndexEntry(size, b"".join(views)))}
-                )
+                _set_entry(session, key, _encode(_IndexEntry(size, b"".join(views))), {}, is_repeat)
             else:
-                self._put_stripes(session, key, views, size)
+                self._put_stripes(session, key, views, size, is_repeat)
         self._entries.pop(key, None)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
@@ -273,7 +273,14 @@ class CephStore:
     def _fresh_seconds(self) -> float:
         return max(FRESH_SECONDS, self._placement.size / 10)
 
-    def _put_stripes(self, session: _Session, key: str, views: list[memoryview], size: int) -> None:
+    def _put_stripes(
+        self,
+        session: _Session,
+        key: str,
+        views: list[memoryview],
+        size: int,
+        is_repeat: Callable[[], bool],
+    ) -> None:
         placement, upload = self._current_placement(session), secrets.token_hex(8)
         held_up = list(self._writing.values()) if self._is_alternative else []
         avoid = {osd for other, osds in held_up if other == key for osd in osds}
@@ -293,7 +300,7 @@ class CephStore:
         session.index.update(_shard(key), {record: value})
         try:
             _map_concurrently(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
-            session.index.update(_shard(key), {key: value}, expect=(record, value))
+            _set_entry(session, key, value, {record: value}, is_repeat)
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.ECANCELED):  # so KEY was not set
                 _delete_superseded_uploads(session, key, {record: entry})
@@ -386,6 +393,23 @@ def _read(
     if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):
         raise FileNotFoundError
     return out
+
+
+def _set_entry(
+    session: _Session,
+    key: str,
+    value: bytes,
+    expect: dict[str, bytes],
+    is_repeat: Callable[[], bool],
+) -> None:
+    """Set an object's entry in the index, unless it has one and `is_repeat()`."""
+    try:
+        session.index.update(_shard(key), {key: value}, (), expect | {key: b""})
+    except OSError as error:
+        if error.errno != errno.ECANCELED:
+            raise
+        if not is_repeat():
+            session.index.update(_shard(key), {key: value}, (), expect)
 
 
 def _delete_superseded_uploads(

@@ -58,6 +58,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "write_op_operate": (c_int, [_HANDLE, _HANDLE, _TEXT, _OUT, c_int]),
     "write_op_set_flags": (None, [_HANDLE, c_int]),
     "write_op_write_full": (None, [_HANDLE, c_void_p, _SIZE]),
+    "write_op_create": (None, [_HANDLE, c_int, _TEXT]),
     "write_op_remove": (None, [_HANDLE]),
     "write_op_omap_cmp": (None, [_HANDLE, _TEXT, c_uint8, _TEXT, _SIZE, _OUT]),
     "write_op_omap_set": (None, [_HANDLE, _TEXTS, _TEXTS, _SIZES, _SIZE]),
@@ -179,13 +180,17 @@ class Pool:
         name: str,
         put: Mapping[str, bytes],
         delete: Collection[str] = (),
-        expect: tuple[str, bytes] | None = None,
+        expect: Mapping[str, bytes] | None = None,
     ) -> None:
-        """Change the object's map atomically. Fails with `ECANCELED` unless it holds `expect`."""
+        """Change the object's map atomically. Fails with `ECANCELED` unless it holds `expect`.
+
+        An empty value in `expect` stands for an absent entry.
+        """
         library = _library()
         with self._write_operation(name) as operation:
             if expect:
-                key, value = expect
+                library.rados_write_op_create(operation, 0, None)  # unless it exists
+            for key, value in (expect or {}).items():
                 library.rados_write_op_omap_cmp(
                     operation, key.encode(), _EQUAL, value, len(value), None
                 )

@@ -14,7 +14,7 @@ from obstore.store import S3Store as Bucket
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.failover import Failover
-from skyfacet.store import Bytes, Health, check_key
+from skyfacet.store import Bytes, Health, check_key, holds
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -60,8 +60,13 @@ class S3Store:
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
             body = b"".join(parts)
-            self._request_with_failover(lambda bucket: bucket.put(key, body, use_multipart=False))
-        else:
+            if not self._request_with_failover(partial(_create, key, body)) and not holds(
+                self, key, body
+            ):
+                self._request_with_failover(
+                    lambda bucket: bucket.put(key, body, use_multipart=False)
+                )
+        elif not holds(self, key, *parts):  # an upload in parts cannot be conditional
             self._request_with_failover(
                 lambda bucket: bucket.put(
                     key, _pieces(views), chunk_size=PART_BYTES, max_concurrency=3
@@ -122,6 +127,19 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path |
         },
         retry_config={"max_retries": 0},  # a retry should go to another gateway
     )
+
+
+def _create(key: str, body: bytes, bucket: Bucket) -> bool:
+    """Put an object unless the key is taken, or the server cannot tell. Return whether it did."""
+    try:
+        bucket.put(key, body, mode="create", use_multipart=False)
+    except (exceptions.AlreadyExistsError, exceptions.PreconditionError, FileExistsError):
+        return False
+    except exceptions.BaseError as error:
+        if "NotImplemented" not in str(error):
+            raise
+        return False
+    return True
 
 
 def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memoryview:

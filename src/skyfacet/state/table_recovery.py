@@ -1,0 +1,115 @@
+"""Recovering a chunk table from what else the store holds.
+
+The key of a page, of the list of pages and of an object of chunks each holds a digest of what it
+describes. So listings and guesses can be used freely here: a wrong one never matches its digest.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError
+from skyfacet.state import chunk_table
+from skyfacet.state.chunk_format import decode_chunk, split_chunks
+from skyfacet.state.chunk_objects import folder, locate, object_digest, objects_between
+from skyfacet.state.chunk_table import ROW
+from skyfacet.store import Ref, Store, checksum, damage_to, write
+
+_MAX_SUB_BANDS = 4096
+
+
+def mend_page(store: Store, observation_id: str, page: Ref, number: int) -> None:
+    """Write a lost or damaged page again, from the objects of the chunks that it lists.
+
+    Raises:
+        DamagedError: if those are harmed too, or if their chunks' indices cannot be told.
+    """
+    if not damage_to(store, chunk_table.whole_page(page)):
+        return
+    for data in _likely_pages(store, observation_id, number, chunk_table.rows_in(page)):
+        if chunk_table.page_ref(observation_id, number, data) == page:
+            write(store, page.key, data)
+            return
+    raise _beyond_repair(page)
+
+
+def mend_list(store: Store, observation_id: str, table: Ref, chunk_count: int) -> None:
+    """Write a lost or damaged list of pages again. It raises as `mend_page` does."""
+    if not damage_to(store, table):
+        return
+    pages, size = dict[int, Ref](), chunk_table.PAGE_ROWS
+    counts = [min(size, chunk_count - first) for first in range(0, chunk_count, size)]
+    for key in store.keys(f"{folder(observation_id)}table/"):
+        if (match := re.search(r"/(\d+)-\w+$", key)) and (number := int(match[1])) < len(counts):
+            with suppress(NotFoundError, DamagedError):
+                page = chunk_table.page_ref(observation_id, number, store.get(key))
+                if page.key == key and chunk_table.rows_in(page) == counts[number]:
+                    pages[number] = page
+    for number in set(range(len(counts))) - pages.keys():
+        for data in islice(_likely_pages(store, observation_id, number, counts[number]), 1):
+            pages[number] = chunk_table.page_ref(observation_id, number, data)
+    data = chunk_table.encode_table([pages[number] for number in sorted(pages)])
+    if checksum(data) != table.checksum:
+        raise _beyond_repair(table)
+    write(store, table.key, data)
+
+
+def find_unnamed_list(store: Store, observation_id: str) -> Ref | None:
+    """Find a sound list of pages in an observation's folder, which the catalog may not name."""
+    for key in store.keys(prefix := f"{folder(observation_id)}table/"):
+        if "-" not in (digest := key.removeprefix(prefix)):
+            with suppress(NotFoundError, DamagedError):
+                if checksum(data := store.get(key)) == digest:
+                    return Ref(key, len(data), digest)
+    return None
+
+
+def _beyond_repair(ref: Ref) -> DamagedError:
+    return DamagedError(
+        f"The store has lost or damaged {ref.key}, which cannot be rebuilt from the chunks that "
+        "are there: restore it, or delete the observation and ingest it again."
+    )
+
+
+def _likely_pages(store: Store, observation_id: str, number: int, count: int) -> Iterator[bytes]:
+    """Yield guesses at a page of `count` rows. There are several if objects share a chunk."""
+    first, rows = number * chunk_table.PAGE_ROWS, dict[int, np.void]()
+    wanted = range(first, first + count)
+    # An object is named after its first chunk, which may be in the page before.
+    starts = range(max(first - chunk_table.PAGE_ROWS, 0), wanted.stop)
+    for start, key in sorted(objects_between(store, observation_id, starts), reverse=True):
+        with suppress(NotFoundError, DamagedError, BadInputError):
+            rows |= {i: row for i, row in _rows_of_object(store, key, start) if i in wanted}
+        if len(rows) == count:
+            yield chunk_table.encode_page(number, np.array([rows[i] for i in wanted], ROW))
+
+
+def _rows_of_object(store: Store, key: str, start: int) -> Iterator[tuple[int, np.void]]:
+    """Yield the index and the row of each chunk of an object, unless its digest fits no guess."""
+    encoded = split_chunks(store.get(key))
+    rows = np.empty(len(encoded), ROW)
+    rows["location"] = locate(dict(enumerate(encoded)))
+    chunks = list(map(decode_chunk, encoded))
+    for offsets in _likely_offsets([chunk.sampling.first_channel for chunk in chunks]):
+        digest = object_digest(start + offsets, rows["location"])
+        if key.endswith(digest.hex()):
+            rows["location"]["object_number"], rows["location"]["object_digest"] = start, digest
+            rows["summary"] = [chunk_table.summarise(chunk) for chunk in chunks]
+            yield from zip((start + offsets).tolist(), rows, strict=True)
+            return
+
+
+def _likely_offsets(first_channels: Sequence[int]) -> Iterator[NDArray[np.int64]]:
+    """Yield guesses at the indices of one request's chunks, counted from the first.
+
+    An ingest sends consecutive chunks, or the same few sub-bands of consecutive groups of rows.
+    """
+    yield np.arange(len(first_channels))
+    bands = np.unique(first_channels, return_inverse=True)[1]
+    groups = np.cumsum([False, *(np.diff(bands) <= 0)])
+    for band_count in range(1, _MAX_SUB_BANDS + 1):
+        yield groups * band_count + bands - bands[0]
