@@ -12,4 +12,4 @@ Scripts: `state/ingest-again-does-not-mend`. State: partly fixed.
 
 **Cost.** A resumed ingest has the store read each chunk that it skips. The protocol gains one optional parameter. Rebuilding a page reads its 4,096 chunks within one request.
 
-**Review.** An independent review added the rebuilding of the table. By its reading, `--shard` refuses files that were restored without their times, and says to repeat the command without `--shard`, which compares every chunk and mends.
+**Review.** An independent review added the rebuilding of the table. It saw the tests of mending, of sealing a copy and of old copies fail with their fixes taken out. By its reading, `--shard` refuses files that were restored without their times, and says to repeat the command without `--shard`, which compares every chunk and mends.
