@@ -135,9 +135,10 @@ def _invert(cluster: Cluster, size: Size, meter: Meter) -> dict[str, Any]:
 
     options = RunOptions(facets=size.facets, subgrids=4)
     request = NewInvert(owner="user", observation="night", image=shape.image, options=options)
+    meter.on = True  # the run may begin long before the next two answers arrive
     ask(lambda api: admission.submit(api, "run", request, CLUSTER))
     plan = ask(lambda api: api.runs.plan(api.runs.get("run")))
-    meter.on, began, links_to_cut = True, cluster.world.now, bool(size.bad_hosts)
+    began, links_to_cut = cluster.world.now, bool(size.bad_hosts)
     while not (
         status := ask(
             lambda api: views.run_status(*api.runs.read_run_progress_and_queue("run")[:2])

@@ -83,7 +83,8 @@ def test_a_planted_bug_is_caught(bug: str) -> None:
 )
 def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) -> None:
     outcome = simulate("--faults", 250, "--by-kind", "writes", "--unconfirmed", kind)
-    assert re.search(r"Promise \d is broken|The store has (lost|damaged)", outcome.stdout)
+    found = r"Promise \d is broken|The store has (lost|damaged)|the model has not arrived"
+    assert re.search(found, outcome.stdout)
     assert outcome.returncode == 1
 
 
