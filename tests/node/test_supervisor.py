@@ -179,6 +179,21 @@ def test_a_raylet_that_hears_of_the_new_head_before_its_supervisor_still_starts_
         assert cluster.await_engine(NAMES).node == heir
 
 
+@pytest.mark.parametrize("role", ["gridder", "facet_worker"])
+def test_a_worker_that_dies_while_it_starts_is_soon_replaced(cluster, role):
+    """Ray would wait a minute for it to register."""
+    name = follower(cluster)
+    raylet = cluster.process(name, "raylet")
+    known, first = set(raylet.children()), cluster.process(name, role)
+    first.kill()
+    while not (newcomers := set(raylet.children()) - known):
+        time.sleep(0.01)
+    signal_all(newcomers, signal.SIGKILL)
+    await_end([first, *newcomers])
+    wait_for(lambda: cluster.processes(name, role), "its replacement", 50)
+    assert not has_ended(raylet)
+
+
 def test_workers_that_the_new_head_has_never_heard_of_are_replaced(cluster):
     """This is what the standby sees of workers that started just before the leader was lost."""
     old, heir = cluster.await_standby(), follower(cluster)

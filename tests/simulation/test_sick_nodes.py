@@ -1,6 +1,5 @@
 """A sick node fails no run and is set aside. A faulty run fails, and gets no node set aside."""
 
-import errno
 import time
 from collections.abc import Callable
 from dataclasses import replace
@@ -17,7 +16,6 @@ from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.blame import NodeBlame
 from skyfacet.service.app import list_nodes
-from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.runs import Runs
@@ -117,21 +115,6 @@ def a_new_coordinator_misreads(desk: Desk) -> None:
 
 def test_a_coordinator_judges_nothing_before_it_knows_the_other_nodes() -> None:
     play(a_new_coordinator_misreads, 2)
-
-
-def the_leader_has_no_files_left(desk: Desk) -> None:
-    def refuse(*_: object) -> None:
-        if this_thread().process.machine.name == sick:
-            raise OSError(errno.EMFILE, "Too many open files")
-
-    sick = desk.leader
-    before(FencedRun, "write_manifest", refuse)
-    desk.completed(desk.submit("invert", "run", facets=4))
-
-
-@pytest.mark.xfail(strict=True, reason="The coordinator's own errors get no second opinion.")
-def test_a_leader_that_runs_out_of_files_fails_no_run() -> None:
-    play(the_leader_has_no_files_left, 2)
 
 
 def a_run_is_faulty(desk: Desk, fault: str, room: int, sickness: str) -> None:

@@ -45,6 +45,18 @@ def test_a_leader_that_has_no_coordinator_gives_way(broken, how):
     play(a_leader_cannot_start, 3, broken, how)
 
 
+def every_start_is_slow(desk: Desk) -> None:
+    coordinate = desk.cluster._coordinate
+    desk.cluster._coordinate = lambda *each: time.sleep(58) or coordinate(*each)
+    desk.cluster.nodes[desk.leader].processes["coordinator"].kill()
+    id = desk.submit("invert", "run")
+    desk.wait(lambda: desk.judge.latest[id].finished, 600)
+
+
+def test_a_leader_that_is_only_slow_to_start_keeps_its_place():
+    play(every_start_is_slow, 3)
+
+
 def a_node_comes_back_with_no_cores(desk: Desk) -> None:
     node = desk.cluster.nodes[desk.leader]
     node.settings = replace(node.settings, cores=0)

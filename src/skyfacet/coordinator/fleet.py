@@ -163,6 +163,7 @@ class WorkerFleet:
         self._replacing: dict[str, float] = {}  # the same, for nodes that have had one
         self._known: set[str] = set()
         self._addresses: dict[str, str] = {}  # by node
+        self._relaunched: dict[str, float] = {}  # the report of each node that last caused that
         self._not_awaited: str | None = None
         self._epoch = 0
         self._serial = 0  # of the latest worker that was named
@@ -251,6 +252,9 @@ class WorkerFleet:
         for raylet in sorted(alive.keys() - self._raylets.keys()):
             if node := working.get(alive[raylet]):
                 self._adopt_or_start_workers(raylet, node, alive)
+        for raylet, name in self._node_of.items():
+            if (node := working.get(name)) and node.failed_starts:
+                self._relaunch(raylet, node)
         if self._unheard is None:
             inherited = {name: id for each in self._rosters.values() for name, id in each.items()}
             self._unheard = {name for name, id in inherited.items() if id in self._raylets}
@@ -466,6 +470,14 @@ class WorkerFleet:
                 self._rosters[node.name][name] = raylet
             self._spawn(self._keep_worker_running(role, raylet, node.name, memory, name))
         self._note_change(node.name)
+
+    def _relaunch(self, raylet: str, node: Node) -> None:
+        """Replace processes that died while starting, once for each report of them."""
+        unready = set(self._raylets[raylet]) - self.gridders - self.facet_workers
+        count = min(node.failed_starts, len(unready))
+        if count and self._relaunched.get(node.name) != node.seen:
+            self._relaunched[node.name] = node.seen
+            self._spawn(asyncio.to_thread(self._runtime.launch_processes, raylet, count))
 
     def _remove_from_roster(self, worker: Worker) -> None:
         self._rosters[worker.node].pop(worker.name, None)

@@ -24,17 +24,18 @@ from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
-from skyfacet.coordinator.store_watch import PROBE_SECONDS, StoreWatch
+from skyfacet.coordinator.store_watch import PROBE_SECONDS, STORE_WATCH, StoreWatch
 from skyfacet.errors import (
     DamagedError,
     MissingObjectError,
     NotFoundError,
     SkyfacetError,
     UnavailableError,
+    UnreadableError,
 )
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.runtime import Runtime
-from skyfacet.scheduler.blame import NodeBlame
+from skyfacet.scheduler.blame import LeaderFailures, NodeBlame
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.messages import Released, Worker, describe_error
 from skyfacet.scheduler.overflows import MemoryOverflowTracker
@@ -92,8 +93,18 @@ MISSING_RETRY_SECONDS = 600.0
 IO_THREADS = 64
 
 
-class _UnconfirmedDamageError(Exception):
-    """The coordinator has found an object damaged, but no other node has."""
+class _UnconfirmedError(Exception):
+    """A step has failed on this node's word alone, and is to be repeated after `seconds`."""
+
+    def __init__(self, seconds: float) -> None:
+        self.seconds = seconds
+
+
+def _may_be_of_this_machine(error: Exception) -> bool:
+    """Return whether an error is a lack of resources, or damage that no worker can check."""
+    if isinstance(error, DamagedError):
+        return not (error.ref or isinstance(error, MissingObjectError | UnreadableError))
+    return isinstance(error, OSError | MemoryError) or str(error) == "can't start new thread"
 
 
 @dataclass
@@ -166,7 +177,7 @@ class Coordinator:
         self._queue: dict[str, _QueuedRunState] = {}
         self._passes: list[Pass[Any, Any]] = []
         self._released: dict[Worker, Released] = {}
-        self._blame = NodeBlame()
+        self._blame, self._own_failures = NodeBlame(), LeaderFailures(node, {})
         self._set_aside: dict[str, str] = {}  # as of the latest tick
         self._largest_sound_gridder = 0  # bytes
         self._store_watch = StoreWatch(
@@ -191,6 +202,8 @@ class Coordinator:
         standing = await retry_until_available(self._runs.standing)
         self._sharing = ClusterSharingPolicy(standing, self._clock.now())
         self._blame.inherit(standing.set_aside, self._clock.now())
+        self._own_failures = LeaderFailures(self._node, standing.failed_steps)
+        STORE_WATCH.set(self._store_watch)
         # No failure can be judged until the other nodes are known, with the silent ones.
         self._note_nodes(await retry_until_available(all_nodes, self._runs.catalog))
         async with self._tasks:
@@ -251,6 +264,8 @@ class Coordinator:
                 self._queue.pop(id).task.cancel()
                 self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
                 self._forget_failures(id)
+            for id in self._own_failures.nodes.keys() - set(waiting):
+                self._own_failures.forget(id)
             for id in waiting:
                 if id not in self._queue:
                     self._enqueue(id)
@@ -284,13 +299,18 @@ class Coordinator:
 
     async def _keep_standing(self) -> None:
         catalog, due = self._runs.catalog, 0.0
-        told = QueueState(set_aside=self._blame.set_aside)
+        told = QueueState({}, (), self._blame.set_aside, dict(self._own_failures.nodes))
         while True:
             users = await retry_until_available(Users(catalog).all)
             self._sharing.shares.entitled = {user.name: user.share for user in users}
             standing, now = self._sharing.standing(self._admitted()), self._clock.now()
-            standing = replace(standing, set_aside=self._blame.set_aside)
-            has_news = standing.waiting != told.waiting or standing.set_aside != told.set_aside
+            standing = replace(
+                standing,
+                set_aside=self._blame.set_aside,
+                failed_steps=dict(self._own_failures.nodes),
+                gives_way=self._fence if self._own_failures.wants_another_leader else None,
+            )
+            has_news = replace(standing, use=told.use) != told
             if has_news or (now >= due and standing != told):
                 await retry_until_available(publish_standing, catalog, self._fence, standing)
                 told, due = standing, now + USE_SECONDS
@@ -336,11 +356,13 @@ class Coordinator:
                 await self._succeed_or_fail(fenced, entry)
             except StepEndedError:
                 pass
-            except _UnconfirmedDamageError:
-                entry.reserved, delay = None, partial(asyncio.sleep, PROBE_SECONDS)
+            except _UnconfirmedError as error:
+                entry.reserved, delay = None, partial(asyncio.sleep, error.seconds)
             except MissingObjectError as error:
                 self._fleet.inheritance.end_jobs_of_run(id)
                 entry.reserved, delay = None, partial(self._await_missing_input, fenced, error)
+            if not delay:
+                self._own_failures.forget(id)
             if not fenced.run.finished:
                 self._forget_failures(id)
                 self._enqueue(id, entry.reserved, delay)
@@ -351,8 +373,8 @@ class Coordinator:
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
         try:
-            await self._carry_out_doubting_damage(fenced, entry)
-        except (_UnconfirmedDamageError, DeposedError, RunEndedError, StepEndedError):
+            await self._carry_out_with_doubts(fenced, entry)
+        except (_UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
             raise
         except MissingObjectError as error:
             if not is_lost_to_restore(fenced.run, error.key):
@@ -365,14 +387,23 @@ class Coordinator:
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
             await retry_until_available(fenced.fail, describe_error(error))
 
-    async def _carry_out_doubting_damage(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
-        """Carry out a step, and believe damage that this node finds only if another does too."""
+    async def _carry_out_with_doubts(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
+        """Carry out a step, and get a second opinion on any error that this node may cause."""
+        id, node = fenced.run.id, self._node
         try:
             await self._carry_out(fenced, entry)
-        except DamagedError as error:
-            entry.active = None
-            if error.ref and not await self._store_watch.confirm_damage(error.ref, self._node):
-                raise _UnconfirmedDamageError from error
+        except Exception as error:
+            if isinstance(error, DamagedError) and error.ref:
+                entry.active = None
+                if not await self._store_watch.confirm_damage(error.ref, node):
+                    raise _UnconfirmedError(PROBE_SECONDS) from error
+            elif (
+                _may_be_of_this_machine(error)
+                and self._blame.has_other_leader(node)
+                and not self._own_failures.is_guilty(id)
+            ):
+                log.warning("Another leader is to try run %s: %r", id, error, extra={"run": id})
+                raise _UnconfirmedError(RETRY_SECONDS) from error
             raise
 
     async def _carry_out(self, fenced: FencedRun, entry: _QueuedRunState) -> None:
@@ -516,7 +547,7 @@ class Coordinator:
             if entry.active and entry.active.streaming:
                 entry.streamed = now
         if any(each.active and now > each.streamed + OVERDUE_SECONDS for each in entries):
-            self._store_watch.suspect(self._node)  # it may be unable to write a result
+            self._store_watch.suspect_own_node()  # it may be unable to write a result
 
     def _sound(self, workers: set[Worker]) -> set[Worker]:
         return {each for each in self._drainer.staying(workers) if each.node not in self._set_aside}

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
+from contextvars import ContextVar
 from itertools import count
 from typing import Any
 
@@ -23,6 +24,9 @@ FAILED_PROBES = 4
 CALL_SECONDS = 600.0
 SLOWEST_READ = 1e6  # bytes/s
 
+STORE_WATCH = ContextVar["StoreWatch | None"]("store_watch", default=None)
+"""The watch of the coordinator whose task this is."""
+
 
 class StoreWatch:
     """The coordinator's second opinions on what one node says of the store."""
@@ -38,39 +42,42 @@ class StoreWatch:
     ) -> None:
         self._store, self._own_node, self._fleet, self._blame = store, node, fleet, blame
         self._now, self._spawn = clock.now, spawn
-        self._examined: set[str] = set()
+        self._examined: dict[str, int] = {}  # with the largest write that each has spoilt
         self._turns = count()
 
-    def suspect(self, node: str) -> None:
+    def suspect_own_node(self, spoilt_bytes: int = 0) -> None:
+        self.suspect(self._own_node, spoilt_bytes)
+
+    def suspect(self, node: str, spoilt_bytes: int = 0) -> None:
         """Probe the store from this node until that works, and set it aside while only it fails."""
         if node not in self._examined:
-            self._examined.add(node)
             self._spawn(self._examine(node))
+        self._examined[node] = max(self._examined.get(node, 0), spoilt_bytes)
 
     async def _examine(self, node: str) -> None:
         failures, sick = 0, self._blame.cannot_use_store
         with suppress(WorkerLostError):  # its next failure begins another examination
             await asyncio.sleep(PROBE_SECONDS)  # most failures pass by themselves
-            while error := await self._probe(node):
+            while error := await self._probe(node, size := self._examined[node]):
                 passed = False
                 with suppress(WorkerLostError):
                     peer = self._peer({node, *sick})
-                    passed = peer is not None and not await self._probe(peer.node)
+                    passed = peer is not None and not await self._probe(peer.node, size)
                 failures = failures + 1 if passed else 0
                 if failures >= FAILED_PROBES and node not in sick:
                     sick[node] = f"It cannot use the store, though others can. {error}"
                     log.warning("Setting %s aside: %s", node, sick[node])
                 await asyncio.sleep(PROBE_SECONDS)
         sick.pop(node, None)
-        self._examined.remove(node)
+        del self._examined[node]
 
-    async def _probe(self, node: str) -> str:
+    async def _probe(self, node: str, size: int) -> str:
         if node == self._own_node:  # which may have no workers
-            return await asyncio.to_thread(probe_store, self._store, node)
+            return await asyncio.to_thread(probe_store, self._store, node, size)
         workers = (*self._fleet.facet_workers, *self._fleet.gridders)
         if (worker := min((each for each in workers if each.node == node), default=None)) is None:
             raise WorkerLostError
-        return await self._fleet.command(worker, CALL_SECONDS, WorkerActor.probe_store, node)
+        return await self._fleet.command(worker, CALL_SECONDS, WorkerActor.probe_store, node, size)
 
     def _peer(self, unwanted: Collection[str]) -> Worker | None:
         """Return a facet worker on any other node, and not always the same one."""

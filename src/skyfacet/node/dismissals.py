@@ -21,6 +21,11 @@ log = logging.getLogger(__name__)
 STUCK_SECONDS = 100.0
 """A raylet that has not started a worker of the roster in so long is taken never to."""
 
+LAUNCH_SECONDS = 3.0
+"""A raylet has launched a process for a worker within this time of its joining the roster."""
+
+_AGENTS = 2  # the children of a raylet that are not workers
+
 
 class DismissedWorkerKiller:
     """The part of a supervisor that kills worker processes which are no longer on the node's
@@ -52,6 +57,17 @@ class DismissedWorkerKiller:
         return any(
             self._awaited[name] > STUCK_SECONDS for name in self._awaited.keys() - self._seen
         )
+
+    @property
+    def failed_starts(self) -> int:
+        """How many workers of the roster have no process, and have never had one with their name.
+
+        The raylet does not notice for a minute that a process has died while it was starting.
+        """
+        unseen = self._awaited.keys() - self._seen
+        overdue = sum(self._awaited[name] > LAUNCH_SECONDS for name in unseen)
+        starting = max(0, sum(name is None for name in self._names.values()) - _AGENTS)
+        return max(0, overdue - starting)
 
     def _count_waits(self, raylet: int | None, roster: Roster | None) -> None:
         before, self._checked = self._checked, time.monotonic()

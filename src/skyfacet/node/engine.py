@@ -178,7 +178,8 @@ def raylet_command(node: NodeSettings, folders: RayFolders, head: str) -> list[s
         "node_name": node.name,
         "labels": json.dumps({NODE_LABEL: node.name}),
         "static_resource_list": ",".join(f"{key},{n}" for key, n in resources.items() if n),
-        "maximum_startup_concurrency": max(workers, 1),
+        # A process that has died while starting counts against this for a minute.
+        "maximum_startup_concurrency": max(4 * workers, 1),
         "node_ip_address": node.host,
         "node_manager_port": node.ports.raylet,
         "object_manager_port": node.ports.objects,

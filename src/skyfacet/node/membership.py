@@ -84,6 +84,7 @@ class NodeProcessStatus:
     # These change all the time, so they go with reports but never cause one.
     gridder_resident: int = field(default=0, compare=False)
     facet_resident: int = field(default=0, compare=False)
+    failed_starts: int = field(default=0, compare=False)
 
 
 class Membership:
@@ -235,13 +236,18 @@ class Membership:
         report(self._catalog, node)
         self._reported = (condition, now)
         if (term := self.term) and term.leading:
-            sick = Runs(self._catalog, self._store).standing().set_aside
+            standing = Runs(self._catalog, self._store).standing()
+            sick = standing.set_aside
             live = [each for each in live_nodes(self._catalog) if each.name not in sick]
-            failing = condition.failing or node.name in sick
+            drained = all_drains(self._catalog)
+            has_heir = any(
+                each.may_lead and each.name not in {node.name, *drained} for each in live
+            )
+            is_asked = has_heir and standing.gives_way == term.fence
+            failing = condition.failing or node.name in sick or is_asked
             self._outdone = should_give_way(node, term.leader.epoch, live, failing)
             # A state on which no coordinator has run yet may be why none can, so it is not copied.
             proven = condition.holds_epoch == term.leader.epoch
-            drained = all_drains(self._catalog)
             able = [each for each in live if each.name not in drained] if proven else []
             chosen = choose_standbys(self._standbys[1], able, term.leader)
             self._standbys = term.leader.epoch, chosen
@@ -268,6 +274,7 @@ class Membership:
             reaches_store=self._reaches_store(),
             gridder_resident=condition.gridder_resident,
             facet_resident=condition.facet_resident,
+            failed_starts=condition.failed_starts,
             memory=memory.total,
             memory_available=memory.available,
             load=os.getloadavg()[0],

@@ -32,7 +32,7 @@ ONE_BLAS_THREAD = {f"{library}_NUM_THREADS": "1" for library in ("OMP", "OPENBLA
 
 _PR_SET_CHILD_SUBREAPER = 36
 _KERNEL_LISTS_CHILDREN = Path("/proc/thread-self/children").exists()
-_STARTUP_SECONDS = 60.0
+STARTUP_SECONDS = 60.0
 _STEADY_SECONDS = 10.0  # a process that has lasted this long is not in a crash loop
 _FIRST_PAUSE, _LONGEST_PAUSE = 0.5, 8.0
 _LONGEST_STEP = 1.0
@@ -75,6 +75,10 @@ class ManagedProcess:
     @property
     def pid(self) -> int | None:
         return self._process.pid if self._process else None
+
+    @property
+    def is_starting(self) -> bool:
+        return self._process is not None and not self.answered
 
     @property
     def healthy_term(self) -> int | None:
@@ -152,7 +156,7 @@ class ManagedProcess:
             self.answered, self._silence = True, 0.0
             if self._age > _STEADY_SECONDS:
                 self.failures = 0
-        if self._silence > (self._patience if self.answered else _STARTUP_SECONDS):
+        if self._silence > (self._patience if self.answered else STARTUP_SECONDS):
             return f"gave no sign of life for {self._silence:.0f} s"
         return None
 

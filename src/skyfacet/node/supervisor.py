@@ -31,6 +31,7 @@ from skyfacet.node.membership import LeaderTerm, Membership, NodeProcessStatus
 from skyfacet.node.memory_caps import MemoryLimitEnforcer
 from skyfacet.node.processes import (
     ONE_BLAS_THREAD,
+    STARTUP_SECONDS,
     LaunchSpec,
     ManagedProcess,
     adopt_and_kill_descendants,
@@ -68,6 +69,10 @@ _CUT_OFF_SECONDS = 10.0
 
 _LEADERLESS_SECONDS = 30.0
 """A leader that has had no healthy coordinator for so long, whatever the reason, is failing."""
+
+_SLOWEST_START = 3 * STARTUP_SECONDS
+"""So much time in which its processes are starting is not counted, since on a busy cluster every
+leader would give way before its coordinator was ready."""
 
 _CLOCK_STEP_SECONDS = 2.0
 
@@ -122,7 +127,8 @@ class Supervisor:
             "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
         )
         self._managed = (self._coordinator, self._raylet, self._head, self._redis, self._api)
-        self._status, self._coordinated = NodeProcessStatus(), time.monotonic()
+        self._status, self._tended = NodeProcessStatus(), time.monotonic()
+        self._leaderless = self._starting = 0.0  # seconds since it last had a healthy coordinator
 
     def tend(self, term: LeaderTerm | None) -> NodeProcessStatus:
         """Start and stop processes to suit `term`, and return their state."""
@@ -133,9 +139,15 @@ class Supervisor:
             log.error("cannot start a process: %s", error)
             self._caps.enforce(self._raylet.pid)
             is_well = False
+        before, self._tended = self._tended, time.monotonic()
+        needed = self._redis, self._head, self._raylet, self._coordinator
         if is_well or not (term and term.leading):
-            self._coordinated = time.monotonic()
-        is_leaderless = time.monotonic() - self._coordinated > _LEADERLESS_SECONDS
+            self._leaderless = self._starting = 0.0
+        elif self._starting < _SLOWEST_START and any(each.is_starting for each in needed):
+            self._starting += self._tended - before
+        else:
+            self._leaderless += self._tended - before
+        is_leaderless = self._leaderless > _LEADERLESS_SECONDS
         return replace(self._status, failing=self._status.failing or is_leaderless)
 
     def _match_processes(self, term: LeaderTerm | None) -> NodeProcessStatus:
@@ -171,6 +183,7 @@ class Supervisor:
             failing=self._coordinator.failures >= _FAILING,
             gridder_resident=self._caps.gridder_resident,
             facet_resident=self._caps.facet_resident,
+            failed_starts=self._dismissals.failed_starts,
         )
 
     def stop(self) -> None:

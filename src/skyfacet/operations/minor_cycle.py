@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skyfacet.errors import BadInputError, UnavailableError
+from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.killable import (
     ChildDiedError,
     DeadlineError,
@@ -44,7 +44,7 @@ from skyfacet.state.runs import write_document
 from skyfacet.store import Ref, Store, read
 
 MAX_BOX_SECONDS = 1800.0
-"""How long one round of minor cycles may take on one box, before the run fails."""
+"""How long one round of minor cycles may take on one box, before its facet is tried elsewhere."""
 
 MINOR_CYCLE_PROCESSES = ForkServer(
     "skyfacet.science.deconvolution.minor_cycles",
@@ -187,8 +187,8 @@ class MinorCycle(ResidualOperation):
         return scene.clean_joined(psf, prepared, self.cleaning, orders, check)
 
 
-def _too_slow() -> BadInputError:
-    return BadInputError(
+def _too_slow() -> SkyfacetError:
+    return SkyfacetError(
         f"A round of minor cycles took more than {MAX_BOX_SECONDS / 60:.0f} minutes on one "
         "part of the image: lower --niter or --mgain, or raise --gain or the threshold."
     )

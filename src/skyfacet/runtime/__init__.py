@@ -74,6 +74,9 @@ class Runtime(Protocol):
         Raises `TransportError` if the request was not accepted.
         """
 
+    def launch_processes(self, node_id: str, count: int) -> None:
+        """Have a node launch processes for workers whose first ones died while starting."""
+
     def adopt(self, name: str) -> None:
         """Find a worker that another process started. Raises `TransportError` if it is unknown."""
 

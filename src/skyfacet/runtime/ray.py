@@ -8,9 +8,10 @@ Ray, which copies their large arrays less often.
 import gc
 import inspect
 import pickle
+import time
 from collections.abc import Iterable
 from concurrent.futures import Future
-from contextlib import chdir
+from contextlib import chdir, suppress
 from functools import cache, partial
 from typing import Any
 
@@ -73,6 +74,18 @@ class RayRuntime:
         except RayError as error:
             raise TransportError(str(error)) from error
 
+    def launch_processes(self, node_id: str, count: int) -> None:
+        """Ask for some actors that do nothing, and then withdraw the requests.
+
+        The raylet launches a process for each, and gives a new process to the oldest request.
+        """
+        with suppress(RayError):
+            spare = _spare_class().options(label_selector={"ray.io/node-id": node_id})
+            actors = [spare.remote() for _ in range(count)]
+            time.sleep(1.0)
+            for actor in actors:
+                ray.kill(actor)
+
     def adopt(self, name: str) -> None:
         self._handle(name)
 
@@ -116,6 +129,11 @@ class RayRuntime:
         else:
             cause = error.cause if isinstance(error, RayTaskError) else TransportError(str(error))
             self._calls.settle(outcome, None, cause)
+
+
+@cache
+def _spare_class() -> Any:
+    return ray.remote(num_cpus=0)(type("Spare", (), {}))
 
 
 @cache

@@ -25,6 +25,9 @@ ABSENCE_SECONDS = 600.0
 ERROR_WEIGHT, DEATH_WEIGHT, SICK_WEIGHT = 3, 2, 6
 """A node is set aside after two errors in a row, or after three deaths, which may be chance."""
 
+LEADER_TRIES = 6
+"""A step that has failed so often on one leader is given up, since no other has taken over."""
+
 FIRST_HOLD, LONGEST_HOLD = 120.0, 3600.0
 """The seconds for which a node is set aside before it is tried again. They double each time."""
 
@@ -76,6 +79,32 @@ class Witnesses:
         return self.trusted.difference(nodes) or self.able.difference(nodes)
 
 
+class LeaderFailures:
+    """The steps whose coordinator has met an error that may be its machine's.
+
+    Only another leader can tell, so this one gives way. The record passes on through the catalog.
+    """
+
+    def __init__(self, node: str, earlier: Mapping[str, tuple[str, ...]]) -> None:
+        self.nodes = dict(earlier)
+        """By run, the leader at each failure of its present step."""
+        self._node, self._own = node, set[str]()
+
+    @property
+    def wants_another_leader(self) -> bool:
+        return bool(self._own)
+
+    def is_guilty(self, run: str) -> bool:
+        """Record a failure on this node, and return whether the run must now fail."""
+        nodes = self.nodes[run] = (*self.nodes.get(run, ()), self._node)
+        self._own.add(run)
+        return len(set(nodes)) > 1 or len(nodes) >= LEADER_TRIES
+
+    def forget(self, run: str) -> None:
+        self.nodes.pop(run, None)
+        self._own.discard(run)
+
+
 class NodeBlame:
     """The record of which nodes fail at work that others can do, and which are set aside."""
 
@@ -125,6 +154,10 @@ class NodeBlame:
         records = self._records.get(work.kind, {}) if work else {}
         failing = (node for node, each in records.items() if each.failures.keys() - {work})
         return Witnesses(able, frozenset((*self.set_aside, *failing)))
+
+    def has_other_leader(self, node: str) -> bool:
+        """Return whether any node but this one may lead, even if it is away at present."""
+        return any(each.may_lead and name != node for name, each in self._nodes.items())
 
     def record_failure(self, node: str, work: Work, reason: str, died: bool, now: float) -> None:
         record = self._records.setdefault(work.kind, {}).setdefault(node, _Record())

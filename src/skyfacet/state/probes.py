@@ -1,18 +1,26 @@
 """Tests of the store as this machine sees it, to be compared with what others see."""
 
+import secrets
+
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.store import Ref, Store, checksum, find_damage, read, write
+from skyfacet.store import Ref, Store, checksum, find_damage, read, write, write_new
 
 _CONTENTS = bytes(range(256)) * 1024
+_MOST_PARTS = 256
 
 
-def probe_store(store: Store, node: str) -> str:
+def probe_store(store: Store, node: str, size: int = 0) -> str:
     """Write an object and read it back. Return what went wrong, or an empty string.
 
     A node always writes the same bytes under the same key, so nothing needs to be deleted.
+    If `size` is larger than that, it also writes and deletes an object as large, up to 64 MiB.
     """
+    key, parts = f"probes/{checksum(node.encode())}", min(-(-size // len(_CONTENTS)), _MOST_PARTS)
     try:
-        read(store, write(store, f"probes/{checksum(node.encode())}", _CONTENTS))
+        read(store, write(store, key, _CONTENTS))
+        if parts > 1:
+            [ref] = write_new(store, [f"{key}-{secrets.token_hex(8)}"], *[_CONTENTS] * parts)
+            store.delete(ref.key)
     except SkyfacetError as error:
         return str(error)
     return ""

@@ -116,6 +116,7 @@ class Node:
     memory: int = 0  # of the machine, bytes
     memory_available: int = 0
     load: float = 0.0  # of the machine, over the last minute
+    failed_starts: int = 0  # workers that it awaits, whose processes died while they were starting
 
     @property
     def can_work(self) -> bool:
@@ -378,6 +379,8 @@ class QueueState:
     use: dict[str, float] = field(default_factory=dict)  # by owner: core-seconds, which fade
     waiting: tuple[str, ...] = ()  # runs, in the order that they would start
     set_aside: dict[str, str] = field(default_factory=dict)  # sick nodes, each with the reason
+    failed_steps: dict[str, tuple[str, ...]] = field(default_factory=dict)  # see `LeaderFailures`
+    gives_way: int | None = None  # the fence of a coordinator that wants another to try those
 
 
 @dataclass(frozen=True)

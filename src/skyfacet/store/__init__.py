@@ -128,10 +128,12 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
         store.put(key, *parts)
         if not damage_to(store, ref):
             return ref
-    raise UnavailableError(
+    error = UnavailableError(
         f"The store damages {key} each time that it is written: check its disks and the network.",
         5.0,
     )
+    error.spoilt_bytes = ref.size
+    raise error
 
 
 def write_new(store: Store, keys: Sequence[str], *parts: Bytes) -> tuple[Ref, ...]:

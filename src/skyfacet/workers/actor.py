@@ -109,9 +109,9 @@ class WorkerActor(ABC, Generic[State]):
         return payload
 
     @served_by_thread_pool("link")
-    def probe_store(self, node: str) -> str:
+    def probe_store(self, node: str, size: int) -> str:
         """Write to the store and read it back. Return what went wrong, or an empty string."""
-        return probe_store(self._store, node)
+        return probe_store(self._store, node, size)
 
     def is_damaged(self, ref: Ref) -> bool | None:
         """Return whether an object is lost or damaged, or None if the store does not answer."""

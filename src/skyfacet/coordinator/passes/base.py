@@ -11,7 +11,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import PassProgressReport
-from skyfacet.coordinator.store_watch import StoreWatch
+from skyfacet.coordinator.store_watch import STORE_WATCH, StoreWatch
 from skyfacet.data.parts import ChunkOrPart
 from skyfacet.errors import (
     BadInputError,
@@ -90,6 +90,8 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
             return await _retry_once_on_damage(lambda: asyncio.to_thread(step, *args, **kwargs))
         except UnavailableError as error:
             log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
+            if error.spoilt_bytes and (watch := STORE_WATCH.get()):
+                watch.suspect_own_node(error.spoilt_bytes)
             await asyncio.sleep(error.retry_after)
 
 
@@ -270,8 +272,8 @@ class Pass(ABC, Generic[S, O]):
         except PeerUnreachableError as error:
             await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
-        except UnavailableError:
-            self._store_watch.suspect(attempt.gridder.node)
+        except UnavailableError as error:
+            self._store_watch.suspect(attempt.gridder.node, error.spoilt_bytes)
             self.schedule.pause(self._now())
             self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
@@ -290,8 +292,8 @@ class Pass(ABC, Generic[S, O]):
             began = self._now()
             try:
                 return await step(incarnation)
-            except UnavailableError:
-                self._store_watch.suspect(incarnation.host.node)
+            except UnavailableError as error:
+                self._store_watch.suspect(incarnation.host.node, error.spoilt_bytes)
                 self.schedule.pause(self._now())
                 await asyncio.sleep(STORE_PAUSE)
             except (WorkerLostError, WorkAbandonedError):

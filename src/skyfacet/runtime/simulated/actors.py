@@ -139,6 +139,9 @@ class SimulatedRuntime:
                 del head.state.raylets[id]
         return {id: raylet.machine.name for id, raylet in head.state.raylets.items()}
 
+    def launch_processes(self, node_id: str, count: int) -> None:
+        """Do nothing, since the death of a simulated worker always fails its calls."""
+
     def adopt(self, name: str) -> None:
         if name not in self._ask_head().state.actors:
             raise TransportError("The head does not know this worker.")
