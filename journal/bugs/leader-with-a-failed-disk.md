@@ -12,4 +12,7 @@ node can lead. Memory caps are enforced even when a process cannot be started.
 
 **Test.** `tests/simulation/test_waiting.py::test_a_leader_that_has_no_coordinator_gives_way`
 
-**Cost.** None.
+**Cost.** A leader whose processes hang as they start keeps its lease for up to three minutes longer.
+
+**Review.** An independent review found that the fix had a bug of its own: if every start took 58 s, each leader gave way before its coordinator was ready, and no run ever began.
+Up to three minutes in which its processes are starting are no longer counted (`tests/simulation/test_waiting.py::test_a_leader_that_is_only_slow_to_start_keeps_its_place`).

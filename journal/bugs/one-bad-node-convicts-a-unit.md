@@ -10,8 +10,6 @@ Scripts: `cluster/one-bad-node-convicts-a-unit`, `cluster/one-full-disk-fails-cl
 Work that has failed avoids its node. Only work that then succeeds elsewhere counts against a node, so a faulty run gets none set aside.
 `skyfacet nodes` names a node that is set aside, with its error. [The architecture](../../docs/architecture.md#sick-nodes) gives the rules.
 
-Two things still rest on one node's word: a round of minor cycles that passes its deadline, and an error other than damage in the coordinator's own part of a step.
-
 **Test.** In `tests/simulation/test_sick_nodes.py`: `test_a_sick_node_fails_no_run_and_is_set_aside`, `test_a_sick_node_convicts_nothing_while_the_only_other_is_away`
 and `test_a_faulty_run_fails_and_gets_no_node_set_aside`. The rules have `tests/scheduler/test_blame.py`.
 `python -m tests.simulation --sick` adds unequal nodes and faults that never heal, and `tests/simulation/test_simulation.py::test_a_bug_of_blame_is_caught` puts the old bugs back.
@@ -20,3 +18,7 @@ After that fix, 4,000 faults with seed 730005 and `--sick misreads` gave none. T
 
 **Cost.** A faulty run fails later, and up to ten minutes later if the only other node is down. A node that is set aside is idle for two minutes to an hour after it has been mended, unless it is restarted.
 The catalog's `standing` and each item of `GET /nodes` gain `set_aside`, which is empty by default.
+
+**Review.** An independent review tried several runs that must take turns on the sound nodes, sickness that comes and goes, a faulty run beside a link that never heals,
+and workers that pass their memory cap on one node or on all. The fix held, and these cases are now in `tests/simulation/test_second_opinions.py`.
+Two verdicts [still rested on one node's word](leader-fails-a-run-on-its-own-word.md), and have been fixed. No existing test had been loosened.

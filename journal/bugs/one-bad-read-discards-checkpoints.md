@@ -15,3 +15,6 @@ The simulation found a hole in the first form of this fix: a new coordinator jud
 The simulation's judge now refuses the discarding of a sound copy in every episode.
 
 **Cost.** A damaged object is read by up to three more nodes. If the only other node is down, a facet with two damaged copies waits for it for up to ten minutes.
+
+**Review.** An independent review tried misreading that comes and goes, and several runs at once, and no sound copy was discarded. A leader that misread only a part of an object
+[failed the run](leader-fails-a-run-on-its-own-word.md), which has been fixed.

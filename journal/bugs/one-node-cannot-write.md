@@ -13,3 +13,7 @@ The leader is probed too when a step is slow to end, and gives way if it is set 
 **Test.** `tests/simulation/test_sick_nodes.py::test_a_sick_node_fails_no_run_and_is_set_aside` and `test_a_node_that_cannot_write_can_be_drained`
 
 **Cost.** Each node that has been probed leaves one object of 256 KiB under `probes/`. The sick node's facets lose their work since the last checkpoint.
+
+**Review.** An independent review found that a node which spoils only objects larger than the probe still stopped runs, whether it led or not. The probe is now as large as the spoilt object, up to 64 MiB,
+and the larger one is deleted at once (`tests/simulation/test_second_opinions.py::test_a_node_that_spoils_only_large_writes_stops_no_run`).
+A node that spoils only objects of more than 64 MiB would still have to be stopped by hand.

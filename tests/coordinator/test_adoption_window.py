@@ -39,7 +39,8 @@ class Takeover:
 
         self.fleet.adopt_earlier_workers({node: roster(node) for node in NODES}, None)
         fields = {"cores": 1, "facet_memory": 1, "gridder_memory": 1, "overflowed": 0}
-        nodes = [SimpleNamespace(name=n, host=n, reaches_store=True, **fields) for n in NODES]
+        fields |= {"reaches_store": True, "failed_starts": 0}
+        nodes = [SimpleNamespace(name=n, host=n, **fields) for n in NODES]
         self.fleet.sync_with_live_nodes({node: node for node in NODES}, nodes)
         while len(self._greetings) < len(NODES):
             await asyncio.sleep(0.01)

@@ -15,8 +15,7 @@ from skyfacet.workers.facet_worker import FacetWorker
 from tests.support.plans import GIB, observe, plan_of
 
 
-@pytest.mark.parametrize("copied_during_the_pass", [False, True])
-def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_during_the_pass):
+def write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, writes_meanwhile):
     root, catalog = tmp_path / "store", MemoryCatalog()
     (leaders := open_cluster_store(str(root), catalog)).mark()
     shutil.copytree(root, tmp_path / "False")
@@ -27,8 +26,19 @@ def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_du
     shutil.copytree(root, tmp_path / "True")
     for number in range(4):
         leaders.mark()
-        write(store, f"runs/run/{number}", b"data")
+        if writes_meanwhile:
+            write(store, f"runs/run/{number}", b"data")
     root.rename(tmp_path / "mounted")
     (tmp_path / str(copied_during_the_pass)).rename(root)
     with pytest.raises(OldStoreError):
         write(store, "runs/run/tile", b"data")
+
+
+@pytest.mark.parametrize("copied_during_the_pass", [False, True])
+def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_during_the_pass):
+    write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, True)
+
+
+@pytest.mark.xfail(strict=True, reason="A worker is told of no mark after its pass has begun.")
+def test_a_copy_from_after_the_workers_last_write_is_noticed(tmp_path):
+    write_beneath_a_dropped_mount(tmp_path, True, False)
