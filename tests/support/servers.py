@@ -133,8 +133,10 @@ class Server:
 
     @contextmanager
     def paused(self) -> Iterator[None]:
-        self._signal(signal.SIGSTOP)
+        family = self._signal(signal.SIGSTOP)
         try:
+            # A process's other threads go on answering until one of them has taken the signal.
+            wait_until(lambda: all(map(_has_stopped, family)))
             yield
         finally:
             self._signal(signal.SIGCONT)
@@ -302,6 +304,14 @@ def _is_running(process: psutil.Process) -> bool:
         has_ended = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() <= 1
         return not has_ended and process.is_running()  # or else another has taken its id
     return False
+
+
+def _has_stopped(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE) or (
+            process.status() == psutil.STATUS_DISK_SLEEP and bool(process.children())  # in vfork
+        )
+    return True
 
 
 def _kill_all(servers: list[Server]) -> None:
