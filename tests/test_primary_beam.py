@@ -174,6 +174,16 @@ def test_a_cube_follows_a_shifted_pointing_whether_or_not_its_peak_does(tmp_path
     assert np.isfinite(ratios).mean() > 0.5 and np.nanmax(np.abs(ratios - 1)) < 0.005
 
 
+@pytest.mark.parametrize(("shift", "is_centred_elsewhere"), [(3e-3, True), (1.5e-4, False)])
+def test_a_picture_of_the_beam_is_never_shifted_twice(tmp_path, shift, is_centred_elsewhere):
+    """It may be centred on neither the data nor the image, or only a pixel from the pointing."""
+    aim = CENTRE[0], CENTRE[1] + shift
+    cube = write_cube(tmp_path / "beam.fits", [1.7e9], shift)
+    cube = cube.about(aim, [aim if is_centred_elsewhere else CENTRE])
+    ratios = mean_power(cube, aim) / mean_power(AiryBeam(13.5), aim)
+    assert np.isfinite(ratios).mean() > 0.5 and np.nanmax(np.abs(ratios - 1)) < 0.005
+
+
 @pytest.mark.parametrize(
     "keywords",
     [

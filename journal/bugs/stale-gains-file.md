@@ -17,4 +17,5 @@ includes source lists, Zarr, and gains from before this fix, none of which has s
 **Cost.** An H5parm has the attribute `skyfacet_run`, and a PNG a description. Moved files keep their room.
 
 **Review.** The first fix deleted those files. An independent review showed that an image which its owner had edited in place kept
-its mark, and was lost. An H5parm has the same weakness. Nothing is deleted now.
+its mark, and was lost. An H5parm has the same weakness. Nothing is deleted now. A second review found `test_only_the_replaced_runs_own_files_are_moved_away` as strict as the test that it replaced: the same files must be gone
+from beside the image.

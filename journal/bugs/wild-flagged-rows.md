@@ -16,3 +16,7 @@ if not. Only a predict plans for flagged rows. Every chunk with a wild w is read
 
 **Cost.** Planning reads the coordinates of each chunk that has a wild row. Over HTTP, a chunk with a UVW beyond 1e12 is still
 refused, in one sentence.
+
+**Review.** An independent review ran the fuzzer on new seeds. One failed a run whose weighted row was wild and in the plan's last slab, which has since
+been fixed. A wild row with no weight also failed a very narrow field, where its w was within the plan and its u and v were not. A
+gridder now tests all three axes, as its survey does (`test_a_row_with_no_weight_may_have_any_w_in_a_narrow_field`).

@@ -1,13 +1,16 @@
 """An ingest is never reused for changed files, and no sample is counted twice."""
 
 import os
+from contextlib import nullcontext
 
 import h5py
 import numpy as np
 import pytest
 from casacore.tables import msconcat, table
+from scipy.spatial.transform import Rotation
 
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import coverage, survey
 from skyfacet.formats.ms import MeasurementSet, write_simulation
@@ -124,6 +127,45 @@ def test_observations_may_share_samples_that_are_not_selected(service, whole):
     service.client.ingest(whole, "a")
     service.client.ingest(part(whole, "b.ms", on_dumps(0)), "b")
     service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(times=DUMPS[1::4]))
+
+
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_copy):
+    own, other = SIMULATION.pointing.direction, part(whole, "b.ms", "TRUE")
+    with edit(other, "FIELD") as fields:
+        for column in ("PHASE_DIR", "REFERENCE_DIR", "DELAY_DIR")[: 1 if is_copy else 3]:
+            fields.putcell(column, 0, np.array([[own[0], own[1] + 1e-4]]))
+    with edit(other) as main:
+        main.putcol("UVW", Rotation.from_rotvec([1e-4, 0, 0]).apply(main.getcol("UVW")))
+    service.add_node()
+    service.client.ingest(whole, "a")
+    service.client.ingest(other, "b")
+    with pytest.raises(BadInputError, match="counted twice") if is_copy else nullcontext():
+        service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(centre=own))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/overlapping-files-count-twice.md")
+def test_a_copy_that_was_averaged_in_time_is_a_repeat(service, whole):
+    averaged = part(whole, "b.ms", on_dumps(0, 2, 4))
+    with edit(averaged) as main:
+        main.putcol("TIME", main.getcol("TIME") + (DUMPS[1] - DUMPS[0]) / 2)
+        main.putcol("INTERVAL", 2 * main.getcol("INTERVAL"))
+    with pytest.raises(BadInputError, match="counted twice"):
+        service.client.ingest([whole, averaged], "together")
+
+
+def test_icrs_and_fk5_are_combined_only_where_the_pixels_cannot_tell_them_apart(service, whole):
+    paths = part(whole, "a.ms", on_dumps(0, 1)), part(whole, "b.ms", on_dumps(2, 3))
+    with edit(paths[1], "FIELD") as fields:
+        fields.putcolkeyword("PHASE_DIR", "MEASINFO", {"type": "direction", "Ref": "ICRS"})
+    service.add_node()
+    with pytest.raises(BadInputError, match="FK5"):
+        service.client.ingest(paths, "together")
+    for name, path in zip("ab", paths, strict=True):
+        service.client.ingest(path, name)
+    with pytest.raises(BadInputError, match="FK5"):
+        service.client.invert(["a", "b"], ImageGeometry(64, 1e-7))
+    service.client.invert(["a", "b"], SIMULATION.image)
 
 
 def test_a_description_that_is_cut_short_claims_more_and_never_less(whole, monkeypatch):

@@ -37,6 +37,8 @@ def put(path, **directions):
     [
         (AIM, CENTRE, AIM),
         (CENTRE, AIM, AIM),
+        ((1.0 + 1e-9, -0.5), AIM, AIM),
+        ((np.inf, np.nan), CENTRE, CENTRE),
         (CENTRE, CENTRE, CENTRE),
         ((0.0, 0.0), CENTRE, CENTRE),
     ],
@@ -47,6 +49,17 @@ def test_a_shifted_set_keeps_its_pointing(path, reference, delay, aim):
     source = open_chunked_file(path)
     assert (source.pointing.direction, source.pointing.aim) == (CENTRE, aim)
     assert (source.fingerprint == before) == (aim == CENTRE)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/beam-at-phase-centre.md"
+)
+def test_a_shifted_set_whose_field_has_lost_its_pointing_gets_it_from_its_antennas(path):
+    put(path, REFERENCE_DIR=CENTRE, DELAY_DIR=CENTRE)
+    with edit(path, "POINTING") as pointings:
+        pointings.addrows(1)
+        pointings.putcell("DIRECTION", 0, np.atleast_2d(AIM))
+    assert open_chunked_file(path).pointing.aim == AIM
 
 
 def test_a_pointing_that_is_fixed_to_the_ground_is_no_one_place(path):

@@ -134,6 +134,18 @@ def test_a_copy_of_the_corrected_data_is_read_with_their_weights_and_flags(expor
     np.testing.assert_array_equal(weights_read(exported, name), weights_stored(exported))
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/correction-keyword-outlives-its-data.md",
+)
+def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(path):
+    write_corrected_column(path, correction(path, 2))
+    rows = len(column(path, "FLAG")) // 4
+    update(path, f"DATA = CORRECTED_DATA where rownumber() < {rows}")
+    np.testing.assert_array_equal(weights_read(path)[:rows], weights_stored(path)[:rows])
+
+
 def test_a_residual_for_one_field_leaves_another_fields_correction_known(tmp_path):
     path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
     write_corrected_column(path, correction(path, 2, field=0))

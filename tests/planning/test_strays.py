@@ -30,10 +30,10 @@ def chunk_of(seed: int, w: float | None = None, bit: bool = True) -> Chunk:
     return Chunk(sampling, np.ones((20, 2), np.complex64), weights)
 
 
-def plan_and_grid(chunks: list[Chunk]) -> None:
+def plan_and_grid(chunks: list[Chunk], image: ImageGeometry = IMAGE) -> None:
     found = np.concatenate([footprints(each.sampling.uvw, [FREQUENCIES]) for each in chunks])
     readers = (lambda index: chunks[index].sampling), chunks.__getitem__
-    layout = plan_with_parts(IMAGE, found, RESOURCES, PlanOptions(), *readers).layout
+    layout = plan_with_parts(image, found, RESOURCES, PlanOptions(), *readers).layout
     unit = Unit(layout, [each.sampling for each in chunks], "invert")
     unit.invert(chunks)
     assert unit.tally.gridded_weight == sum(each.weight_sum for each in chunks)
@@ -54,6 +54,14 @@ def test_any_number_of_chunks_may_have_a_wild_row(monkeypatch):
 def test_a_wild_row_with_weight_is_gridded(w):
     heavy = replace(chunk_of(7, w), weights=np.ones((20, 1), np.float32))
     plan_and_grid([*map(chunk_of, range(6)), chunk_of(6, 1e11), heavy])
+
+
+@pytest.mark.parametrize("w", [6e7, 1e8, 1e9])
+def test_a_row_with_no_weight_may_have_any_w_in_a_narrow_field(w):
+    """A wild w may then be within the plan's only slab, while the row's u and v are beyond it."""
+    stray = chunk_of(7, w)
+    stray.sampling.uvw[0, :2] = 4e5
+    plan_and_grid([*map(chunk_of, range(7)), stray], ImageGeometry(64, 1e-6))
 
 
 def flag_row(path, uvw):

@@ -35,6 +35,15 @@ def test_a_burst_that_redundant_baselines_share_is_rejected(hit, misplaced):
     assert not rows[~np.isin(dump, hit)].any()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
+)
+def test_a_burst_that_lasts_for_many_dumps_is_rejected():
+    hit = range(40, 46)
+    rows, dump = rejected_rows(lambda dump, uv: 50 * np.isin(dump, hit))
+    assert rows[np.isin(dump, hit)].mean() > 0.97
+
+
 @pytest.mark.parametrize("dumps", [1, 3, 8, 100])
 def test_sky_that_only_the_shortest_baselines_see_is_kept(dumps):
     rows, _ = rejected_rows(lambda dump, uv: 50 * (abs(uv) < 200), dumps)

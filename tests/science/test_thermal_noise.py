@@ -67,6 +67,13 @@ def test_a_source_far_outside_the_image_is_not_taken_for_noise():
     assert estimate_over_truth(128, 20, sky=10 * SIGMA, out=4) < 1.4
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
+)
+def test_a_source_far_outside_is_not_taken_for_noise_although_the_channels_are_wide():
+    assert estimate_over_truth(16, 20, sky=10 * SIGMA, out=4) < 1.1
+
+
 def test_hanning_smoothing_does_not_hide_the_noise():
     assert estimate_over_truth(128, 4, smoothed=True) > 0.75
 

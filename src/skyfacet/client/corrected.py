@@ -205,4 +205,7 @@ def _corrected(table: GainTable, sampling: Sampling, value: int) -> NDArray[np.c
     values, weights = np.full(sampling.shape, value, np.complex64), np.ones((1, 1), np.float32)
     chunk = Chunk(sampling, values, weights.repeat(len(values), axis=0))
     corrected = table.correct(chunk).with_gain_factors_applied()
-    return corrected.visibilities * (corrected.weights > 0) * table.was_solved(sampling.frequencies)
+    channels = sampling.frequencies  # of a whole window
+    left_out = (channels.min(), channels.max()) in table.unsolved_windows
+    solved = table.was_solved(channels) & (not left_out)
+    return corrected.visibilities * (corrected.weights > 0) * solved

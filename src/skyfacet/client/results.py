@@ -159,6 +159,7 @@ class RemoteImage:
 def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:
     table = _fetch_solutions(api, run, info)
     table.solved_spans = info.solving.solved_spans
+    table.unsolved_windows = info.solving.unsolved_windows
     return table
 
 

@@ -90,6 +90,11 @@ class FileSetDescription:
         east = math.remainder(ours.right_ascension - theirs.right_ascension, math.tau)
         if math.hypot(east, ours.declination - theirs.declination) > _SAME_DIRECTION:
             raise BadInputError(f"{names} have different phase centres: {advice}.")
+        if ours.frame != theirs.frame:
+            raise BadInputError(
+                f"{names} are in {theirs.frame} and {ours.frame}: {advice}, "
+                "and give `skyfacet invert` both."
+            )
         if ours.stokes != theirs.stokes:
             raise BadInputError(f"{names} give different Stokes parameters: {advice}.")
         if self.contents.antennas != other.contents.antennas:

@@ -134,18 +134,23 @@ class SampledBeam:
     def about(self, pointing: Direction, centres: Sequence[Direction]) -> "SampledBeam":
         """Return the beam with its coordinates counted from the pointing.
 
-        They already are, unless it is an imager's picture of a field that is centred elsewhere: its
-        reference pixel is one of the `centres` of the data or the image, and is not its peak.
+        They already are, unless it is an imager's picture of a field that is centred elsewhere. Its
+        peak is then nearer to where its coordinates put the pointing than to its reference pixel.
+        A picture around one of the `centres`, of the data or the image, need not hold the pointing.
         """
+        planes = [each for each in self.powers if (each > 0).any()]  # a flagged channel's is blank
+        if not self.reference or not planes:
+            return self
+        row, column = np.unravel_index(np.nanargmax(planes[-1]), planes[-1].shape)
+        peak = complex(self.ls[column], self.ms[row])
         step = max(abs(each[1] - each[0]) for each in (self.ls, self.ms))
-        if not self.reference or min(separation(self.reference, each) for each in centres) > step:
-            return self
-        last = np.nan_to_num(self.powers[-1])
-        row, column = np.unravel_index(last.argmax(), last.shape)
-        if np.hypot(self.ls[column], self.ms[row]) < 1.5 * step:
-            return self
-        l, m, _ = _sky_axes(*self.reference) @ _sky_axes(*pointing)[2]
-        return SampledBeam(self.powers, self.frequencies, self.ls - l, self.ms - m)
+        l, m, n = _sky_axes(*self.reference) @ _sky_axes(*pointing)[2]
+        is_field = min(separation(self.reference, each) for each in centres) <= step
+        if (n > 0 and abs(peak - complex(l, m)) < abs(peak)) or (
+            is_field and abs(peak) > 1.5 * step
+        ):
+            return SampledBeam(self.powers, self.frequencies, self.ls - l, self.ms - m)
+        return self
 
 
 def _onto(axis: Floats, values: Floats) -> Floats:

@@ -14,6 +14,9 @@ from skyfacet.state.records import Observation
 from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import View
 
+_FRAMES_APART = 1.55e-7  # radians: the most by which a direction differs between FK5 and ICRS
+_UNNOTICED = 0.1  # pixels
+
 LARGEST_OFFSET = 1e-3
 """The largest distance in pixels between two phase centres that need no --centre. The data of
 the second are shifted to the first."""
@@ -39,6 +42,7 @@ class InvertInputs:
             self._sources = [whole_source(context.store, each) for each in self._members]
         if not request.selection.centre:
             self._require_one_centre()
+        self._require_one_frame()
         self.stokes = self._stokes_parameters()
         self._require_windows()
         require_distinct_samples(self._members, self._sources, request.selection)
@@ -85,6 +89,14 @@ class InvertInputs:
                     f"{first.name} and {other.name} have different phase centres: "
                     "image them apart, or give both the same one with --centre."
                 )
+
+    def _require_one_frame(self) -> None:
+        names = {each.pointing.frame: each.name for each in self._members}
+        if len(names) > 1 and _UNNOTICED * self._request.image.pixel < _FRAMES_APART:
+            raise BadInputError(
+                f"{names['FK5']} was ingested as FK5 and {names['ICRS']} as ICRS, which these "
+                "pixels can tell apart: put both in one frame, and ingest them again."
+            )
 
     def _stokes_parameters(self) -> list[Stokes]:
         held = {each.pointing.stokes: each.name for each in self._members}

@@ -104,10 +104,12 @@ class RowSet:
     def _are_wild(self, layout: Layout, sampling: Sampling) -> NDArray[np.bool_]:
         """Return a mask of the rows that the planner has left out for their w: see `wild_rows`."""
         if (wild := wild_rows(sampling.uvw, self.waves[-1], layout.image)).any():
-            ends = self.waves[0], self.waves[self._on_grid - 1]
-            slabs = np.rint([self.rates[:, 2] * each for each in ends])
-            beyond = (slabs < layout.low[2]) | (slabs > layout.high[2])
-            wild &= (self._on_grid > 0) & beyond.any(axis=0)
+            # The plan's limits are whole tiles across, and whole slabs, which are centred on w.
+            sizes, beyond = np.array([_native.TILE, _native.TILE, 1]), np.zeros_like(wild)
+            for waves in (self.waves[0], self.waves[self._on_grid - 1, None]):
+                places = np.floor(self.rates * waves + [0, 0, 0.5]) // sizes
+                beyond |= ((places < layout.low // sizes) | (places > layout.high // sizes)).any(1)
+            wild &= (self._on_grid > 0) & beyond
         return wild
 
     def check_skipped(self, weights: NDArray[np.float32]) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 import xxhash
 
 from skyfacet.data.contents import Window
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
@@ -62,7 +62,8 @@ def read_field(main: Table, number: int) -> Field:
             raise BadInputError(f"The phase centre of {main.name()} moves: give one that is fixed.")
         # A shift of the phase centre leaves the pointing in one of these, or in both.
         others = [_direction(fields, each, number) for each in ("REFERENCE_DIR", "DELAY_DIR")]
-    aims = tuple(each for each in others if each and any(each[0]) and each[0] != direction)[:1]
+    given = (each for each in others if each and any(each[0]) and np.isfinite(each[0]).all())
+    aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     antennas = _antenna_names(main), _dish_diameters(main)
     return Field(name, direction, frame, _telescope(main), *antennas, aims)
 

@@ -162,6 +162,8 @@ class GainSolveSetup:
     imaging: Weighting = NATURAL
     """The weights of the image that gave the model. Its uv limits and its taper hold for the solve
     too, since the model knows nothing of the baselines that they leave out."""
+    unsolved_windows: tuple[Span, ...] = ()
+    """The whole span of each window that was left out, since it may overlap one that was not."""
 
     @classmethod
     def of(
@@ -184,7 +186,9 @@ class GainSolveSetup:
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
         bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
-        return cls(calibration, intervals, bins=bins, windows=windows)
+        unsolved = _whole_spans(contents, EVERYTHING) - _whole_spans(contents, selection)
+        left_out = tuple(sorted(unsolved))
+        return cls(calibration, intervals, bins=bins, windows=windows, unsolved_windows=left_out)
 
     @property
     def solved_spans(self) -> tuple[Span, ...]:
@@ -194,6 +198,8 @@ class GainSolveSetup:
 
     def covers(self, contents: Contents, selection: Selection) -> bool:
         """Return whether every selected time and channel has been solved on."""
+        if _whole_spans([contents], selection).intersection(self.unsolved_windows):
+            return False
         channels = (middle for middle, _ in selection.channels_of(contents))
         in_windows = _all_within_spans(channels, self.solved_spans)
         return in_windows and self.intervals.cover_selection(contents, selection)
@@ -282,6 +288,16 @@ def _selected_spans(contents: Sequence[Contents], selection: Selection) -> tuple
         else:
             spans.append((low, high))
     return tuple(spans)
+
+
+def _whole_spans(contents: Sequence[Contents], selection: Selection) -> set[Span]:
+    """Return the span of each window that has a selected channel. Its number varies by file."""
+    return {
+        (min(each.frequencies), max(each.frequencies))
+        for own in contents
+        for each in own.windows
+        if any(selection.wanted(each.number, 0, each.frequencies))
+    }
 
 
 def _all_within_spans(values: Iterable[float], spans: Sequence[Span]) -> bool:

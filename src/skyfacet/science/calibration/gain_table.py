@@ -95,6 +95,8 @@ class GainTable:
     directions: Sequence[Direction] = ()
     solved_spans: Sequence[Span] = ()
     """The frequencies that were solved on, in Hz, if they are known better than by the bands."""
+    unsolved_windows: Sequence[Span] = ()
+    """The whole spans of the windows that have no gains, even where they overlap one that has."""
 
     def __init__(
         self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
