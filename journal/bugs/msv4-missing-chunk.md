@@ -11,3 +11,5 @@ Scripts: `files/msv4-missing-chunk`. State: partly fixed.
 **Test.** `tests/formats/test_msv4.py::test_a_converted_set_is_read_as_its_original`. `tests/formats/test_msv4.py::test_a_missing_chunk_of_flags_is_noticed` is expected to fail.
 
 **Cost.** Opening a set looks for each of those files.
+
+**Review.** An independent review read the check, and agrees that an absent chunk of flags cannot be told from one without flags. It made no trials of its own.

@@ -11,3 +11,5 @@ Scripts: `accuracy/narrow-cube-loses-terms`. State: fixed.
 **Test.** `tests/formats/test_fits.py::test_planes_that_are_close_in_frequency_are_matched`, `tests/formats/test_fits.py::test_planes_that_lie_on_no_polynomial_each_hold_throughout_their_sub_band`
 
 **Cost.** Such a model needs the memory of one image for each plane, where it had four. More than 64 such planes are refused. A model's `terms` have a new field, `edges`, which is empty by default.
+
+**Review.** An independent review predicted six of WSClean's sub-band models that lie on no polynomial, and every channel matched a direct sum to 1e-7. The test that replaced `test_planes_that_lie_on_no_polynomial_are_smoothed_and_the_user_is_told` is stricter: it keeps both refusals, and asks for every plane exactly where the old one accepted a misfit of over 70%. The review found [a wrong image when cleaning began from such a model](converted-model-with-old-residual.md).

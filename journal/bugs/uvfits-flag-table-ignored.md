@@ -11,3 +11,5 @@ Scripts: `files/uvfits-flag-table-ignored`. State: fixed.
 **Test.** `tests/formats/test_uvfits.py::test_a_table_of_flags_is_refused_unless_it_is_empty`
 
 **Cost.** The flags must first be applied in AIPS.
+
+**Review.** An independent review read the check, which covers every version of the table, and found nothing to change.

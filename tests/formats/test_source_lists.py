@@ -69,19 +69,20 @@ def test_points_between_pixels_keep_their_phases_and_spectra(tmp_path):
 
 
 @pytest.mark.parametrize(("major", "minor"), [(100, 30), (900, 0), (900, 700), (1500, 200)])
-def test_a_gaussian_of_any_width_has_the_visibilities_of_its_points(tmp_path, major, minor):
+@pytest.mark.parametrize("ra", [6, 30])
+def test_a_gaussian_of_any_width_has_the_visibilities_of_its_points(tmp_path, major, minor, ra):
     """Pixels are about 90 arcseconds. The source is so far east that its north is not ours."""
-    sources = sources_of(tmp_path, f"g,GAUSSIAN,6deg,-68.7deg,1,,,,{major},{minor},25,true")
+    sources = sources_of(tmp_path, f"g,GAUSSIAN,{ra}deg,-68.7deg,1,,,,{major},{minor},25,true")
     nodes, weights = np.polynomial.hermite_e.hermegauss(120)
     along, across = np.meshgrid(nodes * major, nodes * minor)
     offsets = (along + 1j * across).ravel() / math.sqrt(8 * math.log(2))
     fluxes = np.outer(weights, weights).ravel() / weights.sum() ** 2
     kept = fluxes > 1e-12
-    angles, distances = (25 + np.angle(offsets[kept], deg=True)) * units.deg, np.abs(offsets[kept])
-    places = SkyCoord(6, -68.7, unit="deg").directional_offset_by(angles, distances * units.arcsec)
+    angles = (25 + np.angle(offsets[kept], deg=True)) * units.deg
+    distances = np.arcsin((np.abs(offsets[kept]) * units.arcsec).to_value("rad")) * units.rad
+    places = SkyCoord(ra, -68.7, unit="deg").directional_offset_by(angles, distances)
     exact = visibilities_of(places, fluxes[kept, None])
-    # The image's Gaussian lies on the tangent plane, which is tilted by 2 degrees from the sky's.
-    assert reference.error(drawn_visibilities(sources), exact) < 1e-3
+    assert reference.error(drawn_visibilities(sources), exact) < 5e-7
 
 
 @pytest.mark.parametrize(
@@ -153,6 +154,14 @@ def test_a_power_law_is_fitted_over_a_wide_band(low, high, index):
     hertz = np.linspace(low, high, 999)
     found = model.read(slice(100, 101), slice(70, 71)).ravel() @ model.terms.powers(hertz)
     assert reference.error(found, (hertz / 1e8) ** index) < 1e-7
+
+
+@pytest.mark.parametrize("index", [-2.5, 2.5])
+def test_the_faint_end_of_a_steep_spectrum_survives_single_precision(index):
+    model = drawn_on_image(source_at(70, 100, index=index), 0.5, Pointing(0.01, -1.2, 5e7, 8e7))
+    hertz, terms = np.linspace(1e7, 9e7, 99), model.read(slice(100, 101), slice(70, 71)).ravel()
+    found = terms.astype(np.float32) @ model.terms.powers(hertz)
+    np.testing.assert_allclose(found, (hertz / 1e8) ** index, rtol=3e-7)
 
 
 def test_a_spectrum_that_cannot_be_fitted_is_refused():

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+import scipy
 
 from skyfacet.data.sky import Beam
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
@@ -16,3 +17,50 @@ def test_noise_that_was_cleaned_beside_a_bright_source_is_no_source():
     restored = restore(scene, Beam(WIDTH, WIDTH, 0), 1.0)
     assert restored[30, 37] > 10 * NOISE
     assert sorted(find_sources(scene, restored, NOISE)["flux"]) == pytest.approx([10 * NOISE, 1])
+
+
+WIDE = 192
+Y, X = np.indices((WIDE, WIDE))
+AREA = np.pi / (4 * np.log(2)) * WIDTH**2
+
+
+def gaussian(y, x, width, flux):
+    shape = 0.5 ** ((2 * np.hypot(Y - y, X - x) / width) ** 2)
+    return flux * shape / shape.sum()
+
+
+def listed(model):
+    """List the sources of a model whose unit is the noise."""
+    noise = np.random.default_rng(0).normal(size=model.shape)
+    noise = scipy.ndimage.gaussian_filter(noise, WIDTH / 3.3)
+    box = CleaningBox.around((slice(0, WIDE),) * 2, WIDE)
+    scene = BoxImages(box, np.float32(noise / noise.std()), np.float32(model), None, WIDTH)
+    return find_sources(scene, restore(scene, Beam(WIDTH, WIDTH, 0), 1.0), 1.0)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("peak", [5, 20])
+@pytest.mark.parametrize("of_points", [False, True])
+def test_sources_behind_a_halo_are_listed_apart_from_it(sign, peak, of_points):
+    model = gaussian(96, 96, 90, 1)
+    model *= peak / AREA / model.max()
+    if of_points:  # as Hogbom's CLEAN leaves it
+        model *= 4 * (Y % 2) * (X % 2)
+    halo = model[model * WIDTH**2 > 1].sum()
+    wanted = [(96, 96, halo), (60, 60, 20), (64, 130, 45), (110, 90, 30), (130, 135, 200)]
+    for y, x, flux in wanted[1:-1]:
+        model[y, x] += flux
+    model += gaussian(*wanted[-1][:2], WIDTH, wanted[-1][2])
+    found = listed(sign * model)
+    assert len(found) == len(wanted)
+    for y, x, flux in wanted:
+        [own] = found[np.hypot(found["y"] - y, found["x"] - x) < 0.7]
+        assert own["flux"] == pytest.approx(sign * flux, rel=0.06, abs=3)
+
+
+@pytest.mark.parametrize(("width", "peak"), [(10, 1000), (30, 1000), (60, 8), (60, 51)])
+def test_a_smooth_source_is_not_broken_up(width, peak):
+    model = gaussian(96, 96, width, 1)
+    model *= peak / AREA / model.max()
+    [found] = listed(model)
+    assert found["flux"] == pytest.approx(model[model * WIDTH**2 > 1].sum(), rel=0.03)

@@ -1,5 +1,6 @@
 """A model and its data are made to suit each other before a run is accepted."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -62,6 +63,17 @@ def test_data_are_shifted_to_a_model_that_is_all_but_centred_on_them(service):
     assert centre_of(service, service.client.predict("obs", model)) == centre
     with pytest.raises(BadInputError, match="give --centre"):
         service.client.invert("obs", IMAGE, subtract=model)
+
+
+@pytest.mark.parametrize("digits", [12, 13, 15])
+def test_a_header_that_rounds_the_phase_centre_is_taken_to_mean_it(service, digits):
+    ra, dec, image = 3.456789012345678, -0.7654321098765432, replace(IMAGE, pixel=1e-8)
+    push(service, "obs", right_ascension=ra, declination=dec)
+    written = (float(f"{math.degrees(each):.{digits}g}") for each in (ra - math.tau, dec))
+    model = Model.from_array(np.ones((image.size,) * 2), image.pixel)
+    model = replace(model, centre=tuple(map(math.radians, written)))
+    assert centre_of(service, service.client.predict("obs", model)) is None
+    service.client.invert("obs", image, subtract=model)
 
 
 def test_observations_with_nearly_the_same_centre_are_shifted_to_the_first(service):

@@ -25,7 +25,15 @@ from skyfacet.api.schemas import (
 from skyfacet.client.api import Api, new_id
 from skyfacet.data.contents import band_centre_and_width
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Direction, ImageGeometry, Pointing, Stokes, stokes_in, stokes_name
+from skyfacet.data.sky import (
+    Direction,
+    ImageGeometry,
+    Pointing,
+    Stokes,
+    is_rounding_of,
+    stokes_in,
+    stokes_name,
+)
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -385,7 +393,9 @@ class Jobs(Api):
             model.check_pointing(pointing)
         self.plan(name, model.geometry, options)  # to be refused before anything is stored
         self.nodes()
-        return upload_model(self, model, pointing.at(model.centre), progress)
+        if model.centre and not is_rounding_of(model.centre, pointing.direction):
+            pointing = pointing.at(model.centre)
+        return upload_model(self, model, pointing, progress)
 
     def _queue(self, new: NewRun) -> RunStatus:
         id, imaging = new_id(), new if isinstance(new, PlanRequest) else None

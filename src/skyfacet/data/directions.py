@@ -40,10 +40,9 @@ def direction_at(l: float, m: float, centre: Direction) -> Direction:
     return centre[0] + east, math.atan2(z, math.hypot(x, y))
 
 
-def north_at(direction: Direction, centre: Direction) -> float:
-    """Return where north points at some direction, as an angle from m through l about a centre."""
-    l, m, _ = _uvw_axes(centre) @ _uvw_axes(direction)[1]
-    return math.atan2(l, m)
+def rotation_between(old: Direction, new: Direction) -> NDArray[np.float64]:
+    """Return the matrix that turns (l, m, n) or (u, v, w) about one centre to about another."""
+    return _uvw_axes(new) @ _uvw_axes(old).T
 
 
 @dataclass(frozen=True)
@@ -103,7 +102,7 @@ class PhaseShift:
 
     @cached_property
     def _rotation(self) -> NDArray[np.float64]:
-        return _uvw_axes(self.new) @ _uvw_axes(self.old).T
+        return rotation_between(self.old, self.new)
 
 
 def _uvw_axes(centre: Direction) -> NDArray[np.float64]:

@@ -226,6 +226,20 @@ def same_centre(
     return moved <= max(pixels * image.pixel, DIRECTION_ROUNDING)
 
 
+def is_rounding_of(written: Direction, exact: Direction) -> bool:
+    """Return whether one direction is what a FITS header keeps of another, in 12 to 15 digits.
+
+    AIPS writes 12, CASA 13 and WSClean 15.
+    """
+
+    def is_rounded(found: float, degrees: float) -> bool:
+        degrees += 360 * round((found - degrees) / 360)
+        kept = (float(f"{degrees:.{digits}g}") for digits in range(12, 16))
+        return any(math.isclose(found, each, rel_tol=5e-16) for each in (degrees, *kept))
+
+    return all(map(is_rounded, map(math.degrees, written), map(math.degrees, exact)))
+
+
 def separation(one: Sequence[float], other: Sequence[float]) -> float:
     """Return the angle between two directions (right ascension, declination), in radians."""
     east, north = (math.sin((a - b) / 2) ** 2 for a, b in zip(one, other, strict=True))

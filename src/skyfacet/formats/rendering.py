@@ -7,23 +7,27 @@ a list is refused if it would be drawn wrongly.
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
+from skyfacet.data import linear
 from skyfacet.data.contents import LOWEST_FREQUENCY
-from skyfacet.data.directions import PhaseShift, direction_cosines, north_at
+from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
 from skyfacet.data.sky import (
     DIRECTION_ROUNDING,
     HALF_POWER,
     SAFE_FIELD_DEGREES,
     SMALLEST_IMAGE,
+    Direction,
     ImageGeometry,
     Pointing,
 )
-from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, fit_terms, frequencies_across
+from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, frequencies_across
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
 
@@ -39,6 +43,7 @@ _PIXEL_ERROR = 2e-7  # of each pixel's own visibilities, which large weights mag
 _ON_PIXEL = 1e-8  # pixels
 _DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
+_FAINTEST_FIT = 1e-4  # of the spectra's peak: the least flux by which an error is judged
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
 _POINTS_AT_ONCE = 2**12
 
@@ -120,8 +125,11 @@ class DrawnSources:
                 "the image: make it larger, or remove them from the list."
             )
         self._sigmas = _sigmas(sources).T / geometry.pixel  # [source, (major, minor)]
-        self._angles = [
-            each.angle + (north_at(each.direction, pointing.direction) if each.own_north else 0)
+        self._angles = [each.angle for each in sources]
+        self._projections = [
+            _Projection(each.direction, pointing.direction, geometry.pixel)
+            if each.own_north and (each.major or each.minor)
+            else _Flat()
             for each in sources
         ]
         widths, self._size = _SIGMAS * self._sigmas.max(axis=1), geometry.size
@@ -145,7 +153,8 @@ class DrawnSources:
         for index in np.flatnonzero(extended).tolist():
             place = self._places[index]
             if self._is_smooth(index):
-                sigmas = np.linalg.norm(self._axes(index) * self._sigmas[index, :, None], axis=0)
+                axes = self._axes(index) * self._sigmas[index, :, None]
+                sigmas = np.linalg.norm(self._projections[index].to_image(axes), axis=0)
                 errors[index] = ndtr(
                     -np.array([place + 0.5, self._size - 0.5 - place]) / sigmas
                 ).sum()
@@ -190,15 +199,17 @@ class DrawnSources:
         if self._is_smooth(index):
             sigmas, (y0, x0) = self._sigmas[index], self._places[index]
             scaled = self._axes(index) / sigmas[:, None]
-            major, minor = (np.add.outer(a * (y - y0), b * (x - x0)) for a, b in scaled)
-            return np.exp(-(major**2 + minor**2) / 2) / (math.tau * sigmas.prod())
+            rows, columns, areas = self._projections[index].to_source(y[:, None] - y0, x - x0)
+            major, minor = (a * rows + b * columns for a, b in scaled)
+            return areas * np.exp(-(major**2 + minor**2) / 2) / (math.tau * sigmas.prod())
         points, fluxes = self._points(index)
         rows, columns = map(self._interpolation.weights_on, points.T, (y, x))
         return (rows.T * fluxes) @ columns
 
     def _is_smooth(self, index: int) -> bool:
         """Return whether a source is a Gaussian so wide that it can be sampled as it is."""
-        return bool(self._sigmas[index].min() * (1 - self._passed) >= _SMOOTH)
+        sigma = self._sigmas[index].min() * self._projections[index].foreshortening
+        return bool(sigma * (1 - self._passed) >= _SMOOTH)
 
     def _axes(self, index: int) -> Floats:
         """Return the directions of a source's axes, as [(major, minor), (y, x)]."""
@@ -212,7 +223,45 @@ class DrawnSources:
             _as_points(sigma, self._passed) for sigma in self._sigmas[index]
         )
         offsets = (along[:, None, None] * major + across[:, None] * minor).reshape(-1, 2)
-        return self._places[index] + offsets, np.outer(first, second).ravel()
+        places = self._places[index] + self._projections[index].to_image(offsets)
+        return places, np.outer(first, second).ravel()
+
+
+class _Flat:
+    """The offsets in pixels within a Gaussian that lies in the image's plane, as WSClean's do."""
+
+    foreshortening = 1.0
+
+    def to_image(self, offsets: Floats) -> Floats:
+        """Turn offsets [point, (y, x)] in the source's plane into offsets in the image."""
+        return offsets
+
+    def to_source(self, y: Floats, x: Floats) -> tuple[Floats, Floats, Floats | float]:
+        """Turn offsets in the image into y and x in the source's plane, and pixels' areas there."""
+        return y, x, 1.0
+
+
+class _Projection(_Flat):
+    """Those within a Gaussian that faces the observer, which the image turns and foreshortens."""
+
+    def __init__(self, source: Direction, centre: Direction, pixel: float) -> None:
+        self._rotation, self._pixel = rotation_between(source, centre), pixel
+        self.foreshortening = self._rotation[2, 2]
+
+    def to_image(self, offsets: Floats) -> Floats:
+        l, m, _ = self._rotation @ self._chord((0, 0, 1), *offsets.T)
+        return np.column_stack([m, -l]) / self._pixel
+
+    def to_source(self, y: Floats, x: Floats) -> tuple[Floats, Floats, Floats]:
+        chord = self._chord(self._rotation[:, 2], y, x)
+        l, m, drop = np.tensordot(self._rotation.T, chord, 1)
+        return m / self._pixel, -l / self._pixel, (1 + drop) / (self.foreshortening + chord[2])
+
+    def _chord(self, start: Sequence[float] | Floats, y: Floats, x: Floats) -> Floats:
+        """Return the change in (l, m, n) from `start` to these offsets in pixels, as [3, ...]."""
+        (l0, m0, n0), l, m = start, -x * self._pixel, y * self._pixel
+        loss = np.minimum(l * (2 * l0 + l) + m * (2 * m0 + m), 0.99 * n0**2)  # of n squared
+        return np.array(np.broadcast_arrays(l, m, -loss / (n0 + np.sqrt(n0**2 - loss))))
 
 
 class _Interpolation:
@@ -297,18 +346,24 @@ def _fit_spectra(
         spectra = np.column_stack([each.flux(pointing.stokes, frequencies) for each in sources])
     if not np.isfinite(spectra).all():
         raise BadInputError("A source's spectrum overflows in this band: check its SpectralIndex.")
-    # A steep spectrum's faint end may be all that there is of it in most channels.
+    # A steep spectrum's faint end may be imaged alone, so errors are judged by the flux at each
+    # frequency if possible. Terms that are expanded about that end do not cancel there.
     sizes = np.linalg.norm(spectra, axis=1)
-    typical = np.maximum(sizes, np.median(sizes))
-    for reference, logarithmic in (((low + high) / 2, False), (math.sqrt(low * high), True)):
-        for count in range(1, MAX_TERMS + 1):
-            terms = TaylorTerms(reference, count, logarithmic)
-            fluxes, powers = fit_terms(spectra, frequencies, terms), terms.powers(frequencies).T
-            misfits = np.linalg.norm(powers @ fluxes - spectra, axis=1)
-            summed = np.sqrt(powers**2 @ (fluxes**2).sum(axis=1))
-            is_stable = np.linalg.norm(summed) <= _MAX_CANCELLATION * np.linalg.norm(sizes)
-            if is_stable and (misfits <= _SPECTRAL_ERROR * typical).all():
-                return terms if count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
+    forms = (
+        TaylorTerms((low + high) / 2, 1),
+        TaylorTerms(float(frequencies[sizes.argmin()]), 1, logarithmic=True),
+        TaylorTerms(math.sqrt(low * high), 1, logarithmic=True),
+    )
+    floors = _FAINTEST_FIT * sizes.max(), np.median(sizes)
+    for floor, form, count in product(floors, forms, range(1, MAX_TERMS + 1)):
+        terms, units = replace(form, count=count), np.maximum(sizes, floor or 1)[:, None]
+        powers, wanted = terms.powers(frequencies).T / units, spectra / units
+        scales = np.linalg.norm(powers, axis=0).clip(np.finfo(float).tiny)
+        fluxes = linear.lstsq(powers / scales, wanted) / scales[:, None]
+        misfit = np.linalg.norm(powers @ fluxes - wanted, axis=1).max()
+        summed = np.sqrt(powers**2 @ (fluxes**2).sum(axis=1)).max()
+        if misfit <= _SPECTRAL_ERROR and summed <= _MAX_CANCELLATION:
+            return terms if count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
     raise BadInputError(
         f"The sources' spectra change too much from {low / 1e6:.6g} to {high / 1e6:.6g} MHz to be "
         "fitted accurately: check their SpectralIndex, or ingest parts of the band apart."

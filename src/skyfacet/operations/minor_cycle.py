@@ -137,6 +137,10 @@ class MinorCycle(ResidualOperation):
             "converged": float(orders.last and all(each.reached for each in parts)),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
         }
+        model = gathered.materials.model
+        if model and model.terms and not model.terms.is_ordinary:
+            # It has become an ordinary polynomial, whose residual has yet to be seen.
+            statistics |= {"converted": 1.0, "converged": 0.0, "nothing_to_gain": 0.0}
         tiles = chain.from_iterable(zip(*(each.tiles for each in parts), strict=True))
         spectra = gathered.materials.spectra
         labels = {

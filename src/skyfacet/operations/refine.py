@@ -351,7 +351,7 @@ class _FacetSums:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
         refinement, facet, model = self._refinement, self._facet, self._refinement.model
         rows, columns = region = facet.job.layout.facet_region(facet.index)
-        reference = model.terms.reference if model.terms else 1.0
+        reference = self._ordinary_form().reference
         known = [place for each in self._table.directions for place in each.patches]
         fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference, known)
         band = self._table.band
@@ -372,6 +372,13 @@ class _FacetSums:
         wanted += len(offered) * (wanted > 0)
         return refitted, offered + fitter.brightest(pixels, corner, max(wanted, 0))
 
+    def _ordinary_form(self) -> TaylorTerms:
+        """Return the ordinary polynomial in which `_read_model` gives the model's spectra."""
+        terms = self._refinement.model.terms or TaylorTerms(1.0, 1)
+        if terms.is_ordinary:
+            return terms
+        return TaylorTerms(sum(self._table.band) / 2, terms.ordinary_count)
+
     def _read_model(self, place: Place, reach: int) -> Floats:
         model = self._refinement.model
         size = model.geometry.size
@@ -380,8 +387,7 @@ class _FacetSums:
             self._facet.read(model, (y, x), "model", each) for each in (0, *model.term_planes)
         ]
         if model.terms and not model.terms.is_ordinary:
-            form = TaylorTerms(model.terms.reference, model.terms.ordinary_count)
-            conversion = model.terms.conversion_to(form, self._table.band)
+            conversion = model.terms.conversion_to(self._ordinary_form(), self._table.band)
             planes[1:] = np.tensordot(conversion, planes[1:], 1)
         margins = [(max(reach - each, 0), max(each + reach + 1 - size, 0)) for each in place]
         return np.pad(np.array(planes, float), [(0, 0), *margins])

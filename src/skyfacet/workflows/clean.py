@@ -103,7 +103,8 @@ class Cleaner:
         before = self.comparable_rounds(round)[-2:][0]
         if self.discard_if_diverged(before, round):
             return True
-        return not round.statistics["iterations"] and gains_of(self.residual) == self.gains
+        changed = round.statistics["iterations"] or round.statistics.get("converted")
+        return not changed and gains_of(self.residual) == self.gains
 
     def is_conclusive(self, round: StepOutcome) -> bool:
         """Return whether a round measured the same kind of residual as the rest of its
@@ -128,6 +129,8 @@ class Cleaner:
 
     def discard_if_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
         """Discard a round if the step that next measured the residual found a far higher peak."""
+        if round.statistics.get("converted"):  # the peak is what the model's new form leaves out
+            return False
         diverged = after.statistics["peak"] > DIVERGED * round.statistics["peak"]
         if diverged:
             self.history.discard_from(round)

@@ -9,19 +9,16 @@ from numpy.typing import NDArray
 
 from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.science.deconvolution.deblending import FAINTEST_SOURCE, separate_sources
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
 
-FAINTEST_SOURCE = 5.0
-"""The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
-
 _REACH = 3  # widths of the beam, where it is 1e-11
 _FITS_AT_ONCE = 8192  # pixels
 _POINT_EXCESS = 0.3  # of a flux over its peak, below which a source is nearly a point
-_CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are separate sources
 _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels without ringing
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
@@ -150,17 +147,13 @@ def find_sources(
 ) -> NDArray[np.void]:
     """Find the sources in a box, by joining components within about a beam of each other.
 
-    A source belongs to the box whose core has its peak. Its flux is that of its components, and
-    what cleaning has left at that peak. Its spectral index is that of `indices` there.
+    Those that stand out from wider emission are listed apart from it. A source belongs to the box
+    whose core has its peak. Its flux is that of its components, and what cleaning has left at that
+    peak. Its spectral index is that of `indices` there.
     """
-    islands, _ = scipy.ndimage.label(
-        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, int(scene.beam / 2) * 2 + 1)
-    )
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
-    for region, own in _deblended(islands, restored, noise):
-        places = np.argwhere(own) + [side.start for side in region]
-        components, heights = scene.model[region][own].astype(np.float64), restored[region][own]
+    for places, components, heights, has_background in separate_sources(scene, restored, noise):
         top = np.abs(heights).argmax()
         ours = all(
             side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
@@ -172,34 +165,15 @@ def find_sources(
             middle = np.average(places, axis=0, weights=weights)
             variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
             width = math.sqrt(2 * HALF_POWER * max(variance, 0))
-            # A bright point between pixels is spread widely, and its centroid is poor.
+            # A bright point between pixels is spread widely, and its centroid is poor. So is
+            # that of a source on a slope.
             excess = max(flux / heights[top] - 1, 0)
-            if abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS:
+            if has_background or (abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS):
                 middle = _peak_between_pixels(restored, places[top], middle)
                 width = min(width, scene.beam * math.sqrt(excess))
             index = np.nan if indices is None else indices[tuple(places[top])]
             found.append((*(middle + corner), flux, heights[top], width, index))
     return np.array(found, SOURCE)
-
-
-def _deblended(
-    islands: NDArray[np.integer], restored: Pixels, noise: float
-) -> Iterator[tuple[Region, NDArray[np.bool_]]]:
-    """Yield each source's region and its pixels there.
-
-    The kernels of bright points between pixels are wide, and may touch. So an island with several
-    bright cores is shared among them.
-    """
-    for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
-        own = islands[region] == label
-        heights = restored[region] * own
-        level = max(_CORE_LEVEL * heights.max(), FAINTEST * noise)
-        cores, count = scipy.ndimage.label(heights > level)
-        if count < 2:
-            yield region, own
-            continue
-        nearest = cores[*scipy.ndimage.distance_transform_edt(cores == 0, None, False, True)]
-        yield from ((region, own & (nearest == core)) for core in range(1, count + 1))
 
 
 def _peak_between_pixels(

@@ -1,0 +1,24 @@
+# The catalogue merged sources that lay behind diffuse emission
+
+Scripts: `science/catalogue-merges-sources`. State: fixed.
+
+**How it showed.** Of 16 points of 15 to 45 sigma behind a faint halo, the catalogue had 4. The others' flux went to the halo's row.
+
+**Cause.** Components that touch were one source, and a halo's touch everything. Only cores above 50 sigma were split off.
+
+**Fix.** Each peak that stands 5 sigma above its surroundings, and falls to a level background all round, is first taken from its island. Its flux is that of its components less the background, which rings around it measure. This does not rely on the halo being smooth in the model, so it serves for Hogbom's CLEAN too. What remains is listed as before, except that noise no longer makes cores at the 50 sigma level.
+
+| field | rows before | rows now |
+|---|---|---|
+| the script's 16 points and halo | 5 | 17, each at a true source |
+| the same, with Hogbom's CLEAN | 10 | 17, each at a true source |
+| 16 points of 8 to 800 sigma, and a halo of 6 Jy | 14, of which 6 were at no source | 17, each at a true source |
+| the same, with Hogbom's CLEAN | 11, of which 4 were at no source | 15, each at a true source |
+| those points alone | 16 | 16 |
+| 6 Gaussians of 3 to 20 pixels, and 2 points | 8 | 8 |
+| M87, with the VLBA | 2, with the core 17 pixels from its peak | 5: the core at its peak, and parts of the jet |
+| the ring of HD 142527, with ALMA | 2 | 1 |
+
+**Test.** `tests/science/test_restoring.py::test_sources_behind_a_halo_are_listed_apart_from_it`, `tests/science/test_restoring.py::test_a_smooth_source_is_not_broken_up`
+
+**Cost.** Listing the sources of these small images took up to 0.05 s, where it had taken 0.01 s.

@@ -1,0 +1,142 @@
+"""Sharing a model's components among the sources that its restored image shows."""
+
+import math
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
+from skyfacet.science.deconvolution.subpixel import FAINTEST
+
+Floats = NDArray[np.float64]
+
+FAINTEST_SOURCE = 5.0
+"""The least peak and flux of a listed source, in sigmas. A peak alone may be a neighbour's wing."""
+
+_CORE_LEVEL = 0.02  # of an island's peak: parts that are apart above this are separate sources
+_ALONE = 0.02  # of a source's flux: if the rest of its island has less, that is its ripples
+_RADII = 1, 1.5, 2, 3, 4  # beams, within which a source may fall to its background
+_LEVELLED = 0.2  # of a source's height: the most that it may fall from its radius to twice that
+_RIDGE = 0.3  # of its height: a peak whose surroundings stay so high is a part of something else
+_TAPER = 3  # pixels, over which the ripples of a point between pixels cancel
+_ANGLES = np.linspace(0, math.pi, 16, endpoint=False)
+
+
+class SourcePixels(NamedTuple):
+    """The pixels of one source, without any wider emission that lies behind it."""
+
+    places: NDArray[np.intp]  # [pixel, (y, x)]
+    components: Floats  # Jy
+    heights: Pixels  # in the restored image, Jy/beam
+    has_background: bool = False  # whose unevenness is then among its components
+
+
+def separate_sources(scene: BoxImages, restored: Pixels, noise: float) -> Iterator[SourcePixels]:
+    """Yield the sources of each island of components that are within about a beam of each other.
+
+    Diffuse emission joins all that it touches, so the sources that stand out from an island are
+    taken from it first.
+    """
+    width = int(scene.beam / 2) * 2 + 1
+    islands, _ = scipy.ndimage.label(
+        scipy.ndimage.maximum_filter(scene.model_above_noise_mask, width)
+    )
+    for label, region in enumerate(scipy.ndimage.find_objects(islands), start=1):
+        margin = math.ceil(3 * scene.beam)
+        y, x = (slice(max(side.start - margin, 0), side.stop + margin) for side in region)
+        island = _Island(islands[y, x] == label, scene.model[y, x], restored[y, x], noise)
+        for each in (*island.take_compact_sources(scene.beam), *island.share_among_cores()):
+            yield each._replace(places=each.places + np.array([y.start, x.start]))
+
+
+class _Island:
+    """An island's pixels, and copies of the images around it, from which sources are taken."""
+
+    def __init__(
+        self, own: NDArray[np.bool_], model: Pixels, restored: Pixels, noise: float
+    ) -> None:
+        self._own, self._noise = own, noise
+        self._model, self._restored = model.astype(np.float64), restored.copy()
+        self._flux = self._model.sum(where=own)
+
+    def take_compact_sources(self, beam: float) -> Iterator[SourcePixels]:
+        """Yield each peak that falls to a level background, and leave that in its place."""
+        if self._own.sum() < math.pi * (2 * beam) ** 2:
+            return
+        heights = np.abs(self._restored)
+        is_peak = heights == scipy.ndimage.maximum_filter(heights, 3)
+        peaks = np.argwhere(is_peak & self._own & (heights > FAINTEST_SOURCE * self._noise))
+        for peak in peaks[np.argsort(-heights[*peaks.T], kind="stable")]:
+            radii = (each * beam for each in _RADII)
+            radius = next((each for each in radii if self._stands_out(peak, each)), None)
+            if radius and (source := self._take(peak, radius, beam)):
+                yield source
+
+    def _stands_out(self, peak: NDArray[np.intp], radius: float) -> bool:
+        top = self._restored[*peak]
+        near, far = (np.sign(top) * _ring(self._restored, peak, radius * k) for k in (1, 2))
+        background = np.median(far)
+        height = abs(top) - background
+        return bool(
+            abs(top) - np.median(near) > FAINTEST_SOURCE * self._noise
+            and np.median(near) - background < _LEVELLED * height + self._noise
+            and near.max() - background < _RIDGE * height + self._noise
+        )
+
+    def _take(self, peak: NDArray[np.intp], radius: float, beam: float) -> SourcePixels | None:
+        """Take a source from the island, unless it is all that there is of that."""
+        reach = math.ceil(3 * radius + 2 * beam)
+        corner = np.maximum(peak - reach, 0)
+        y, x = map(slice, corner, peak + reach + 1)
+        model, restored, middle = self._model[y, x], self._restored[y, x], peak - corner
+        distances = np.hypot(*(np.indices(model.shape) - middle[:, None, None]))
+        shares = (0.5 + (2 * radius - distances) / _TAPER).clip(0, 1) * self._own[y, x]
+        own, smooth = shares > 0, scipy.ndimage.gaussian_filter(model, beam / 2)
+        components = (shares * (model - _background(smooth, middle, radius, distances)))[own]
+        heights = (shares * (restored - _background(restored, middle, radius, distances)))[own]
+        flux, rest = components.sum(), abs(self._flux - components.sum())
+        if min(flux * np.sign(restored[*middle]), rest) < self._noise or rest < _ALONE * abs(flux):
+            return None
+        model[own] -= components
+        restored[own] -= heights
+        self._flux -= flux
+        return SourcePixels(np.argwhere(own) + corner, components, heights.astype(np.float32), True)
+
+    def share_among_cores(self) -> Iterator[SourcePixels]:
+        """Yield what is left as one source, or as one for each bright core.
+
+        The kernels of bright points between pixels are wide, and may touch.
+        """
+        heights = self._restored * self._own
+        level = max(_CORE_LEVEL * heights.max(), FAINTEST * self._noise)
+        cores, _ = scipy.ndimage.label(heights > level)
+        # Noise breaks the rim of a smooth core into pieces.
+        firm = np.unique(cores[heights > level + FAINTEST_SOURCE * self._noise])
+        parts: Iterable[NDArray[np.bool_]] = [self._own]
+        if len(firm) > 1:
+            between = ~np.isin(cores, firm)
+            nearest = cores[*scipy.ndimage.distance_transform_edt(between, None, False, True)]
+            parts = (self._own & (nearest == core) for core in firm)
+        for own in parts:
+            yield SourcePixels(np.argwhere(own), self._model[own], self._restored[own])
+
+
+def _ring(image: NDArray[np.floating], middle: NDArray[np.intp], radius: float) -> Floats:
+    """Return the means of opposite points on a circle, in which a slope cancels."""
+    offsets = radius * np.array([np.cos(_ANGLES), np.sin(_ANGLES)])
+    one, other = (
+        scipy.ndimage.map_coordinates(image, middle[:, None] + each, float, order=1, mode="nearest")
+        for each in (offsets, -offsets)
+    )
+    return (one + other) / 2
+
+
+def _background(
+    image: NDArray[np.floating], middle: NDArray[np.intp], radius: float, distances: Floats
+) -> Floats:
+    """Estimate what lies behind a source at these distances from it, from two rings around it."""
+    near, far = (np.median(_ring(image, middle, radius * each)) for each in (2, 3))
+    return near + (far - near) * ((distances / radius) ** 2 - 2**2) / (3**2 - 2**2)
