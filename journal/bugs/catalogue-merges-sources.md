@@ -21,4 +21,4 @@ Scripts: `science/catalogue-merges-sources`. State: fixed.
 
 **Test.** `tests/science/test_restoring.py::test_sources_behind_a_halo_are_listed_apart_from_it`, `tests/science/test_restoring.py::test_a_smooth_source_is_not_broken_up`
 
-**Cost.** Listing the sources of these small images took up to 0.05 s, where it had taken 0.01 s.
+**Cost.** Listing the sources of these small images took under 0.1 s, which is about three times what it took before.
