@@ -16,6 +16,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.nodes import leader_of
+from skyfacet.store.hedged import HedgedStore
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
@@ -229,3 +230,16 @@ def test_no_unit_is_convicted_while_the_catalog_is_out_too() -> None:
 @pytest.mark.xfail(strict=True, reason="A read that hangs cannot be told from a unit that does.")
 def test_a_store_that_hangs_on_some_objects_fails_no_run() -> None:
     play(reads_hang, 2, False)
+
+
+def a_pass_is_long(desk: Desk) -> None:
+    marks, HedgedStore.remote = set[str](), False  # as a folder is
+    before(FacetWorker, "expect_mark", marks.add)
+    before(Gridder, "grid", lambda *_: time.sleep(100))
+    desk.cluster.nodes[desk.leader].processes["coordinator"].kill()
+    desk.submit("invert", "run", facets=1)
+    desk.wait(lambda: len(marks) > 5, 90)
+
+
+def test_a_facet_worker_hears_of_the_stores_marks_during_a_pass() -> None:
+    play(a_pass_is_long, 1)

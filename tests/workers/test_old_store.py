@@ -22,12 +22,14 @@ def write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, writes_meanw
     leaders.mark()
     store = IdentifiedStore(open_store(root), lambda: catalog.get("store").value.decode())
     job = Job("job", "run", observe(catalog, leaders), plan_of().layout, 1, 1, 1, 1, Invert())
-    FacetWorker(store, GIB)._open(replace(job, store_mark=latest_mark(catalog)))
+    (worker := FacetWorker(store, GIB))._open(replace(job, store_mark=latest_mark(catalog)))
     shutil.copytree(root, tmp_path / "True")
     for number in range(4):
         leaders.mark()
         if writes_meanwhile:
             write(store, f"runs/run/{number}", b"data")
+        else:
+            worker.expect_mark(latest_mark(catalog))
     root.rename(tmp_path / "mounted")
     (tmp_path / str(copied_during_the_pass)).rename(root)
     with pytest.raises(OldStoreError):
@@ -39,6 +41,5 @@ def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_du
     write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, True)
 
 
-@pytest.mark.xfail(strict=True, reason="A worker is told of no mark after its pass has begun.")
 def test_a_copy_from_after_the_workers_last_write_is_noticed(tmp_path):
     write_beneath_a_dropped_mount(tmp_path, True, False)

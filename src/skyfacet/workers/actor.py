@@ -61,6 +61,12 @@ class WorkerActor(ABC, Generic[State]):
         return os.getpid()
 
     @served_by_thread_pool("control")
+    def expect_mark(self, mark: str) -> None:
+        """From now on, acknowledge no write to a copy of the store that is older than this mark."""
+        if isinstance(self._store, IdentifiedStore):
+            self._store.expect_mark(mark)
+
+    @served_by_thread_pool("control")
     def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[WorkerHoldings]]:
         """Answer a coordinator's first call.
 
@@ -150,8 +156,7 @@ class WorkerActor(ABC, Generic[State]):
     def _holding(self, job: str, state: State) -> WorkerHoldings: ...
 
     def _open(self, job: Job) -> State:
-        if isinstance(self._store, IdentifiedStore):
-            self._store.expect_mark(job.store_mark)
+        self.expect_mark(job.store_mark)
         with self._jobs_lock:
             if job.id in self._ended:
                 raise WorkAbandonedError
