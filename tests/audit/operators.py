@@ -13,9 +13,10 @@ from random import Random
 from typing import TypeVar
 
 import numpy as np
+from xxhash import xxh3_128_hexdigest as digest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.store import Store
+from skyfacet.store import Ref, Store, damage_to
 from tests.audit import files, sky
 from tests.audit.team import Astronomer, Team
 from tests.audit.team_judge import SOLUTION
@@ -98,24 +99,39 @@ class Scrubber:
         self._team, self._token, self._store, self._backends = team, token, store, backends
 
     def find_damage(self, seed: int) -> None:
-        """Ingest an observation, lose or spoil one of its objects, scrub, and delete it."""
-        dice, read_all = Random(seed), bool(seed % 2)
-        Astronomer(self._team, self._token, seed)
+        """Ingest an observation, lose or spoil one of its objects, scrub, and delete it.
+
+        An upload that got no answer may store its object late, and so mend it. A miss is excused
+        once for each such upload, if the object is whole again, and the damage is then done anew.
+        """
+        dice, read_all, store = Random(seed), bool(seed % 2), self._store
+        in_doubt = Astronomer(self._team, self._token, seed).uploads_in_doubt
         id = self._team.insist("GET", f"/observations/n{seed}")["answer"]["id"]
-        keys = _persist(lambda: sorted(self._store.keys(f"observations/{id}/chunks/")))
-        data = bytearray(_persist(partial(self._store.get, key := dice.choice(keys))))
+        keys = _persist(lambda: sorted(store.keys(f"observations/{id}/chunks/")))
+        data = bytearray(_persist(partial(store.get, key := dice.choice(keys))))
+        whole = Ref(key, len(data), digest(data))
         data[dice.randrange(len(data))] ^= 0x10
-        store = self._store
-        _persist(partial(store.put, key, data) if read_all else partial(store.delete, key))
-        self.scrub(read_all, key)
+        for excuses in range(in_doubt[whole.checksum], -1, -1):
+            _persist(partial(store.put, key, data) if read_all else partial(store.delete, key))
+            problems = self._problems(read_all)
+            missed = not any(key in each for each in problems)
+            if not (missed and excuses) or _persist(partial(damage_to, store, whole)):
+                break
+            self._note(read_all, "", problems)
+        self._note(read_all, key, problems)
         self._team.insist("DELETE", f"/observations/n{seed}/sealed?id={id}")
 
     def scrub(self, read_all: bool, planted: str) -> None:
-        """Repeat until one has looked at everything."""
+        self._note(read_all, planted, self._problems(read_all))
+
+    def _problems(self, read_all: bool) -> list[str]:
+        """Repeat until one scrub has looked at everything."""
         flags, line = [*self._backends, *["--read-all"] * read_all], {"code": 1, "error": ""}
         while line["code"] and "see above" not in line["error"]:
             line = command(self._team, self._token, "scrub", *flags)
-        problems = line["out"].splitlines() if line["code"] else []
+        return line["out"].splitlines() if line["code"] else []
+
+    def _note(self, read_all: bool, planted: str, problems: list[str]) -> None:
         self._team.record.note("scrubbed", read_all=read_all, planted=planted, problems=problems)
 
 

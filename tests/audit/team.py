@@ -12,6 +12,7 @@ from random import Random
 from types import ModuleType
 
 import numpy as np
+from xxhash import xxh3_128_hexdigest as digest
 
 from tests.audit import nights
 from tests.audit.users import POINTING, Line, Load, upload
@@ -125,6 +126,8 @@ class Astronomer:
     def __init__(self, team: Team, token: str, seed: int) -> None:
         self._team, self._seed, self._dice = team, seed, Random(seed)
         self._insist = partial(team.insist, token=token)
+        self.uploads_in_doubt: dict[str, int] = {}
+        """By the checksum of a body: the tries that may yet store it."""
         self._model, self._id = f"s{seed}", self._ingest(seed)
         self._observation = f"/observations/n{seed}/sealed?id={self._id}"
 
@@ -208,7 +211,8 @@ class Astronomer:
         for parcel in np.split(np.arange(len(chunks)), 3):
             body = b"".join(nights.encode(chunks[index]) for index in parcel)
             indices = "".join(f"&index={index}" for index in parcel)
-            self._insist("PUT", f"{path}/chunks?id={id}{indices}", body)
+            sent = self._insist("PUT", f"{path}/chunks?id={id}{indices}", body)
+            self.uploads_in_doubt[digest(body)] = sent["in_doubt"]
         self._insist("POST", f"{path}/seal?id={id}", {"chunks": len(chunks)})
         return id
 

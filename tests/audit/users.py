@@ -155,12 +155,13 @@ class Load:
         return self.record.note("http", **line, status=reply.status_code)
 
     def insist(self, method: str, path: str, body: Any = None, **manner: str) -> Line:
-        """Repeat, as the documents allow, until the answer is final."""
-        seconds = 4
+        """Repeat, as the documents allow, until the answer is final. Count the tries in doubt."""
+        seconds, in_doubt = 4, 0
         while True:
             line = self.ask(method, path, random.choice(self.urls), body, seconds, **manner)
             if line["status"] not in (0, 408, 429, 503):
-                return line
+                return line | {"in_doubt": in_doubt}
+            in_doubt += line["status"] != 429 and line["answer"] != "ConnectError"
             seconds = min(seconds + 2 * (line["answer"] == "ReadTimeout"), 40)
             time.sleep(0.3)
 
