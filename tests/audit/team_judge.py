@@ -62,7 +62,7 @@ class TeamJudge(Judge):
 
     def _steps_add_up(self, statuses: list[Line]) -> None:
         for status in (line["answer"] for line in statuses):
-            steps, ready = status["steps"], made(status) + status["gain_tables"]
+            steps, ready = status["steps"], made(status) + status["gain_tables"] + _measured(status)
             worth = sum(step["share"] * step["progress"] for step in steps)
             whole = abs(sum(step["share"] for step in steps) - 1) < 1e-9
             self._hold(whole and (status["progress"] or 0) <= worth + 1e-9, "steps add up", status)
@@ -334,8 +334,13 @@ def _same(gains: np.ndarray | None, others: np.ndarray | None) -> bool:
     return gains is not None and others is not None and np.array_equal(gains, others, True)
 
 
+def _measured(status: Line) -> list[str]:
+    """The finished passes over outliers. Their result is a figure and a manifest, with no image."""
+    return [step["name"] for step in status["steps"] if "outliers_peak" in step["statistics"]]
+
+
 def _stages(status: Line) -> dict[str, str]:
-    listed = dict.fromkeys(status["products"] + status["gain_tables"], "listed")
+    listed = dict.fromkeys(status["products"] + status["gain_tables"] + _measured(status), "listed")
     return listed | {step["name"]: "expired" for step in status["steps"] if step["expired"]}
 
 
