@@ -70,6 +70,21 @@ def test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line(sha
     assert run.image[64 + 10, 64 + 20] == pytest.approx(0.2, rel=0.05)
 
 
+@pytest.mark.parametrize(
+    "case",
+    [
+        Case(10, BRIGHT, antennas=40, degrees=75),
+        Case(11, BRIGHT, "Y", antennas=24, degrees=75),
+        Case(12, BRIGHT, "east-west", antennas=14, dumps=40, degrees=60),
+    ],
+    ids=lambda case: case.layout,
+)
+def test_large_errors_of_phase_are_corrected_without_a_model(case):
+    run = case.service.selfcal(**case.request)
+    errors = case.errors(run)
+    assert run.has_gains and errors.flux < 0.03 and errors.position < 0.1
+
+
 def test_interference_is_still_rejected_from_calibrated_data():
     case = Case(7, FAINT, interference=100)
     run, cleaned = beside_cleaning(case)

@@ -64,12 +64,21 @@ def test_slight_errors_are_corrected_only_if_that_beats_cleaning_alone(kind, rms
         ({"shift": 0.8, "moved_sky": 1, "antennas": 64}, "moved the sky"),
         ({"phase_rms": 80}, "from outside the image"),
         ({"phase_rms": 50, "sidelobe": 0.4}, "from outside the image"),
+        ({"phase_rms": 80, "possible_shift": 20}, "from outside the image"),
         ({"flux_lost": 0.2}, "lost 20%"),
+        ({"flux_lost": 0.7, "phase_rms": 80, "possible_shift": 2, "outside_sources": 1}, "70%"),
     ],
 )
 def test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources(kind, found, reason):
     state = finished(kind, {"rms": 100}, **found)
     assert is_cleaning_alone(state) and reason in state.run.warnings[0]
+
+
+@each_kind
+@pytest.mark.parametrize("lost", [0, 0.2])
+def test_large_phases_are_corrected_if_the_delays_rule_out_a_far_shift(kind, lost):
+    state = finished(kind, {"rms": 100}, phase_rms=80, possible_shift=0.5, flux_lost=lost)
+    assert "gains" in state.run.agenda.aliases
 
 
 def test_under_a_firm_limit_the_comparison_reads_only_the_thinned_data():

@@ -174,10 +174,12 @@ class ChainRefinement:
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         amplitudes = self.amplitudes or self._had_amplitudes
+        antennas = total.good / len(self.solving.intervals.times) or 1
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
             "change": total.change,
             "shift": total.shift,
-            "antennas": total.good / len(self.solving.intervals.times) or 1,
+            "possible_shift": total.possible_shift(antennas),
+            "antennas": antennas,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
             "directions": len(directions),

@@ -465,15 +465,18 @@ class SelfCalibrator(Cleaner):
         if not (gains_of(self.residual) and measure):
             return "its last cycle had no gains worth applying"
         return self._doubt_of_positions(solve) or safeguards.reason_to_roll_back(
-            measure.statistics, image.statistics, solve
+            measure.statistics, image.statistics, self._with_sidelobe(solve)
         )
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
         if self.settings.anchored or not solve:
             return None
         centred = any(each.statistics.get("moved_sky") for each in self._finished_solves)
-        sidelobe = self.rounds[-1].statistics.get("sidelobe", 0) if self.rounds else 0
-        return safeguards.reason_to_doubt_positions(solve, sidelobe, centred)
+        return safeguards.reason_to_doubt_positions(self._with_sidelobe(solve), centred)
+
+    def _with_sidelobe(self, solve: dict[str, float]) -> dict[str, float]:
+        last = self.rounds[-1].statistics if self.rounds else {}
+        return solve | {"sidelobe": last.get("sidelobe", 0)}
 
     # What cleaning asks of self-calibration
 
@@ -582,11 +585,13 @@ class SelfCalibrator(Cleaner):
         """
         found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
         unclear = self.cleans_alone_first and not (usable and safeguards.errors_are_clear(found))
-        if unclear or (self.may_start_again and self._doubt_of_positions(found)):
+        only_starts = stage.solver.refinement and "change" not in found  # and finds no delays
+        doubted = self.may_start_again and not only_starts and self._doubt_of_positions(found)
+        if unclear or doubted:
             self._lengthen_intervals(solve, stage)
             return self._leave_out_first_cycle()
         self.cleans_alone_first = False
-        if stage.solver.refinement and "change" not in found:  # it only gives refinement a start
+        if only_starts:
             self.gains = solve.result if usable and safeguards.errors_are_clear(found) else None
             self.starts_afresh = bool(self.gains and self.rounds and found.get("moved_sky"))
             return True

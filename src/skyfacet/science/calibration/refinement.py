@@ -51,6 +51,7 @@ _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are f
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
+_LEAST_WEIGHT = 1e-12  # of the delays: one channel says nothing of a shift
 _WIDE_BAND = 1.1  # top over bottom: in a narrower one, the least delay would be a large shift
 
 Complex = NDArray[np.complex128]
@@ -79,6 +80,7 @@ class RefinementStatistics(NamedTuple):
     rows: float
     shift_squares: float  # of the phases by which the gains move the sky
     recentred: float  # blocks in which the delays have shown where the sky lies
+    delay_products: Floats  # see `_delay_products`
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
@@ -101,6 +103,18 @@ class RefinementStatistics(NamedTuple):
     def shift(self) -> float:
         """How far the gains move the sky, as the rms phase that it gives a baseline, in radians."""
         return math.sqrt(2 * self.shift_squares / (self.good or 1))
+
+    def possible_shift(self, antennas: float) -> float:
+        """Return the largest `shift` that the delays allow, however often the phases have wrapped.
+
+        Delays that no shift explains may be clocks, and count once for each of the `antennas`.
+        """
+        products = self.delay_products
+        pull, weight = products[:2, 2], max(products[3, 3], _LEAST_WEIGHT)
+        explained = max(pull @ lstsq(products[:2, :2], pull, rcond=1e-6), 0)
+        clocks = max(products[2, 2] - explained - self.good, 0) / antennas
+        most = math.sqrt(explained) + _SIGNIFICANT_SIGMAS * math.sqrt(1 + clocks)
+        return most * math.sqrt(2 / weight)
 
     @property
     def spoils_bandpass(self) -> bool:
@@ -230,6 +244,7 @@ def refine_fast_terms(
         rows=float(sums[..., columns.ROWS].sum()),
         shift_squares=float(moving @ moving),
         recentred=float(hidden.any()),
+        delay_products=_delay_products(estimate.imag, combined, shifts),
     )
 
 
@@ -378,6 +393,21 @@ def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Float
     is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
     hidden = np.tensordot(shift * is_real, patterns, 1)
     return hidden * (np.std(hidden[..., 0]) < FARTHEST)
+
+
+def _delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the sums for fitting a shift of the sky to the delays alone.
+
+    They are the weighted products of four columns: the delays of a shift in l, those of one in m,
+    those that were found, and the delay that goes with a radian of a shift's phase.
+    """
+    patterns = np.array([each - _mean(each, precisions, 1) for each in patterns])
+    per_radian = np.abs(patterns[..., 1]).sum() / (np.abs(patterns[..., 0]).sum() or 1)
+    shared = precisions[..., 0, 1] ** 2 / precisions[..., 0, 0].clip(1e-300)  # with the phase
+    weights = (precisions[..., 1, 1] - shared).clip(0).ravel()
+    delays = np.reshape([*patterns[..., 1], phases[..., 1]], (3, -1))
+    values = np.vstack([delays, np.full(weights.shape, per_radian)])
+    return (values * weights) @ values.T
 
 
 def _common_change(

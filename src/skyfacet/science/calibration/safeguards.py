@@ -55,6 +55,7 @@ _SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
 _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
 _COHERENT = 0.7  # of 34 degrees, which a far shift passes however high the sidelobes are
+_NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can be mistaken
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
@@ -122,21 +123,34 @@ def errors_are_large(solve: Figures) -> bool:
     return bool(phases or amplitudes)
 
 
-def reason_to_doubt_positions(solve: Figures, sidelobe: float, centred: bool) -> str | None:
+def phases_look_random(solve: Figures) -> bool:
+    """Return whether these gains may be following a source that is far from the model's.
+
+    Phase errors leave a source exp(-variance) of its peak. If that is no more than the PSF's
+    highest `sidelobe`, then the peak may have been one.
+    """
+    highest = min(max(SIDELOBE_MARGIN * solve.get("sidelobe", 0), _INCOHERENT), _COHERENT)
+    return _coherence(solve) < highest
+
+
+def _coherence(solve: Figures) -> float:
+    return math.exp(-(math.radians(solve.get("phase_rms", 0)) ** 2))
+
+
+def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
     """Return how these gains may have moved the sky, or None if they leave it in its place.
 
     A shift of the sky is exactly a set of antenna phases, so no residual can show one. A bright
-    source on or beyond the image's edge pulls the gains towards it.
+    source on or beyond the image's edge pulls the gains towards it. The phases of a far shift look
+    random, but come with large delays, which true errors of phase do not have.
 
     Args:
-        solve: The statistics of the gains.
-        sidelobe: The PSF's highest. Phase errors leave a source exp(-variance) of its peak. If that
-            is no more than a sidelobe, the peak may have been one, of a source that is elsewhere.
+        solve: The statistics of the gains, and the PSF's highest `sidelobe`.
         centred: Whether the antennas' delays have shown where the sky lies: see `centring`. The
             gains may then undo as much of a shift as errors of their size make by chance.
     """
     variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)
-    if math.exp(-variance) < min(max(SIDELOBE_MARGIN * sidelobe, _INCOHERENT), _COHERENT):
+    if phases_look_random(solve) and solve.get("possible_shift", math.inf) > _NEAR_SHIFT:
         return "its gains may have moved a source from outside the image into it"
     by_chance = _SHIFT_SIGMAS * math.sqrt(
         max(variance - shift**2 / 2, 0) / solve.get("antennas", 1)
@@ -182,13 +196,15 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figur
     It must have a clearly lower residual, or a lower one with half the deepest negative. Its
     sources must keep their restored brightness, which the data measure. They hardly measure a
     model's total flux. If the sources stand twice as far above the residual, then errors of
-    amplitude may have brightened them a little, and sources outside the image by any amount.
-    Otherwise the errors were too slight to have hidden half of any source.
+    amplitude may have brightened them a little. Errors of phase scatter a share of each source into
+    false peaks, half of which are positive. Sources outside the image explain any loss, unless the
+    gains may be following one of them. If the residual has not fallen so far, the errors were too
+    slight to have hidden half of any source.
 
     Args:
         uncalibrated: The statistics of the residual without gains.
         calibrated: Those of the image with gains, and of its `SourceSums`.
-        solve: Those of the gains.
+        solve: Those of the gains, and the PSF's highest `sidelobe`.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     fewer_rings = calibrated["deepest_negative"] > uncalibrated["deepest_negative"] / 2
@@ -196,7 +212,8 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figur
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     most = MAX_FLUX_LOST
     if calibrated["rms"] < DECISIVE_NOISE * rms * (1 - lost):
-        most = 1 if solve.get("outside_sources") else _MAX_FLUX_LOST_TO_AMPLITUDES
+        most = max(_MAX_FLUX_LOST_TO_AMPLITUDES, (1 - _coherence(solve)) / 2)
+        most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
     elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
         return "with gains it had sources that the data without them do not show"
     if lost > most:
