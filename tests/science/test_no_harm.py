@@ -19,6 +19,8 @@ from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.calibration.refinement import refine_fast_terms
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING
 from skyfacet.science.weighting import Weighting
+from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.store import read
 from tests.support.random_skies import PIXEL, Case, Source, harms
 
 FAINT = Source(-41, -26, 0.2), Source(30, 8, 0.137), Source(-41, -7, 0.094), Source(-2, -34, 0.064)
@@ -83,6 +85,20 @@ def test_large_errors_of_phase_are_corrected_without_a_model(case):
     run = case.service.selfcal(**case.request)
     errors = case.errors(run)
     assert run.has_gains and errors.flux < 0.03 and errors.position < 0.1
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the gains move it onto the model's brightest")
+def test_a_starting_model_does_not_draw_a_far_source_into_the_image(monkeypatch):
+    sky = Case(13, BRIGHT, antennas=24)
+    case = replace(sky, sources=(*BRIGHT, Source(300, 170, 40)))
+    cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    true = sky.service.clean(**sky.request, cleaning=FINAL_CLEANING).history.latest("model")
+    model = true.result.image(sky.service.store)
+    for tile in filter(None, model.tiles):
+        case.service.store.put(tile.key, read(sky.service.store, tile))
+    monkeypatch.setattr(WorkflowBuilder, "_find_model", lambda *_: model)
+    run = case.service.selfcal(**case.request, model="model")
+    assert not harms(case.errors(run), case.errors(cleaned))
 
 
 def test_interference_is_still_rejected_from_calibrated_data():

@@ -125,3 +125,25 @@ def test_whatever_is_found_a_run_without_gains_gives_cleaning_alone(kind):
         assert len(set(names)) == len(names), seed
         assert state.name == "image" and not state.run.step.thin, seed
         assert "gains" in state.run.agenda.aliases or is_cleaning_alone(state), seed
+
+
+def test_gains_are_kept_where_outliers_ruled_the_image_of_cleaning_alone():
+    """The cycles then begin from the dirty image, so none of them measures that residual."""
+    state = finished("whole", {"rms": 9, "noise": 9, "converged": 1}, phase_rms=3)
+    assert "gains" in state.run.agenda.aliases
+
+
+def test_thinned_cycles_of_slight_errors_make_their_own_model():
+    """The model of cleaning alone has absorbed the errors, and would keep some of them."""
+    state = finished("thinned", {"rms": 1.5}, phase_rms=3)
+    series = [step.series for step in state.run.steps if step.kind == "model"]
+    assert "3" in series[: series.index(UNCALIBRATED)] and "gains" in state.run.agenda.aliases
+
+
+def test_a_cycle_goes_on_while_it_cleans_what_new_gains_have_bared():
+    state = begun("whole")
+    while state.name != "model-3-1":
+        state = end(state)
+    state = end(end(state, rms=1, peak=5, noise=1))
+    state = end(end(state, rms=2, peak=300, noise=0.4))
+    assert state.name == "model-3-3"

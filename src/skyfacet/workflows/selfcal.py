@@ -173,9 +173,10 @@ class SelfCalibrator(Cleaner):
         self.may_start_again = self.compares and not (
             self.judges_sample or settings.branch or settings.model
         )
-        """Whether the first cycle is under way, and is left out unless it finds clear errors."""
-        self.cleans_alone_first = self.may_start_again
-        """Whether cleaning alone follows the first cycle, as it does unless errors are clear."""
+        """Whether the first cycle is under way, and is left out if its gains are in doubt."""
+        self.cleans_alone_first = self.may_start_again and not settings.thinned
+        """Whether cleaning alone follows the first cycle, as it does unless errors are clear.
+        Thinned cycles cost little, and make a model that has absorbed none of the errors."""
         self.alone: list[StepOutcome] = []
         """The steps of cleaning alone, once it has been done."""
         self.warnings_of_alone: list[str] = []
@@ -306,6 +307,7 @@ class SelfCalibrator(Cleaner):
         self._clean_alone(self.settings.data, SELDOM)
         rounds = [each for each in self.alone if each.kind == "model" and each.finished]
         if rounds and self.stages and self.outliers and _has_bright_outliers(first, rounds[0]):
+            self.history.rename(self.restore(), "uncalibrated-image")  # which measures its residual
             self._switch_to([])  # the model is mostly of them, so the cycles must make their own
             return
         if rounds and _is_empty(rounds[-1]):
@@ -896,7 +898,9 @@ def _has_little_to_gain(
         return False
     before = rounds[-2].statistics
     gaining = last["rms"] < (_SHALLOW_GAIN if is_shallow else _DEEP_GAIN) * before["rms"]
-    return not (gaining or 2 * last["peak"] < before["peak"])
+    # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.
+    bared = last["peak"] > 2 * before["peak"] and last["noise"] < _SHALLOW_GAIN * before["noise"]
+    return not (gaining or bared or 2 * last["peak"] < before["peak"])
 
 
 def _has_found_outside_sources(solves: list[StepOutcome]) -> bool:
