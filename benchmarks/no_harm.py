@@ -19,6 +19,7 @@ _PLAIN = Cleaning(auto_mask=5, auto_threshold=1)
 _FIGURES = "rms", "peak", "model_flux", "phase_rms", "phase_significance", "amplitude_rms"
 _FIGURES += (
     "shift",
+    "possible_shift",
     "outside_sources",
     "rejected_fraction",
     "flux_lost",

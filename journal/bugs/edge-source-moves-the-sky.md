@@ -10,4 +10,6 @@ Scripts: `science/edge-source-moves-the-sky`. State: partly fixed.
 
 **Test.** `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`, `tests/workflows/test_comparison.py::test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources`
 
-**Cost.** True phase errors of over 67 degrees, or of 34 to 67 on an array with high sidelobes, are corrected only with `--model`.
+**Cost.** True phase errors of over 67 degrees, or of 34 to 67 on an array with high sidelobes, need `--model` where a narrow band or large clock errors keep the delays from ruling out a far shift.
+
+**Review.** An independent review found that the fix [threw away good gains](large-phase-errors-left-uncorrected.md), and that [a starting model is still unguarded](starting-model-draws-a-far-source.md).

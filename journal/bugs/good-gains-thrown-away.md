@@ -11,3 +11,5 @@ Scripts: `science/good-gains-thrown-away`. State: fixed.
 **Test.** `tests/workflows/test_safeguards.py::test_gains_are_kept_only_if_they_improve_the_image`
 
 **Cost.** The last step reads up to two more images.
+
+**Review.** An independent review found that the false peaks of large phase errors [counted as lost sources](large-phase-errors-left-uncorrected.md). The changed test keeps its five cases and their outcomes, and is as strict.

@@ -11,3 +11,5 @@ Scripts: `science/outliers-erase-sources`. State: partly fixed.
 **Test.** `tests/test_other_programs.py::test_a_run_that_keeps_no_gains_flags_nothing`, which replaces a test that wanted such a run to flag its outliers, `tests/science/test_no_harm.py::test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line`, `tests/science/test_no_harm.py::test_interference_is_still_rejected_from_calibrated_data`, `tests/workflows/test_comparison.py::test_outliers_stay_in_the_image_if_they_add_up_to_a_source`
 
 **Cost.** One more read for a clean without gains, and one more, of the thinned data if there are any, for a run with outliers. Calibrated data with interference go through the cycles. `--cycles 0` rejects nothing. `GET /runs/ID/last-pass` has a new field, `outliers`, which the client needs.
+
+**Review.** An independent review tried interference of 30 to 1,000 sigma on 12 skies. Six were calibrated with their outliers rejected, and in the others it hid every source, as it did before the fix. By reading, it found a path that [gave up good gains](slight-errors-stay-in-the-model.md). The replaced test is as strict: it compares every flag, and still compares the residual with WSClean's. The audit's expected values follow the new rules at the same tolerances.

@@ -11,3 +11,5 @@ Scripts: `science/thinned-run-ruins-calibrated-data`. State: fixed.
 **Test.** `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`, `tests/workflows/test_comparison.py::test_slight_errors_are_corrected_only_if_that_beats_cleaning_alone`, `tests/workflows/test_comparison.py::test_whatever_is_found_a_run_without_gains_gives_cleaning_alone`
 
 **Cost.** A thinned run of under 1e11 visibilities that finds no clear errors reads all its data 5 to 21 times, where it read them 4 to 13 times. Under a firm limit the comparison takes some passes over the thinned data, which may leave fewer reads for the rest. It exceeds the limit if thinning has had to stop, or if the thinned data are a large part of the whole. Progress stands near its end during a comparison that comes after the cycles.
+
+**Review.** An independent review ran starting models, firm limits and one branch on a cluster, with errors of 0 to 120 degrees. Without a far source, every flux was within 3%. It found that the fix [made thinned runs with slight errors worse](slight-errors-stay-in-the-model.md). A thinned run whose first phases are under 10 degrees now goes through its cycles before the comparison. A run that also cleans without gains may store up to twice what it reserved, which is charged when it ends.

@@ -174,9 +174,8 @@ class SelfCalibrator(Cleaner):
             self.judges_sample or settings.branch or settings.model
         )
         """Whether the first cycle is under way, and is left out if its gains are in doubt."""
-        self.cleans_alone_first = self.may_start_again and not settings.thinned
-        """Whether cleaning alone follows the first cycle, as it does unless errors are clear.
-        Thinned cycles cost little, and make a model that has absorbed none of the errors."""
+        self.cleans_alone_first = self.may_start_again
+        """Whether cleaning alone follows the first cycle, as it does unless errors are clear."""
         self.alone: list[StepOutcome] = []
         """The steps of cleaning alone, once it has been done."""
         self.warnings_of_alone: list[str] = []
@@ -586,7 +585,11 @@ class SelfCalibrator(Cleaner):
         Return whether the cycle goes on.
         """
         found, usable = solve.statistics, has_enough_unflagged_gains(solve.statistics)
-        unclear = self.cleans_alone_first and not (usable and safeguards.errors_are_clear(found))
+        # Slight phases can lead no model astray, and thinned cycles cost little. So those make
+        # their own model, since that of cleaning alone would keep some of the errors.
+        is_slight = solve.data.thin and found["phase_rms"] <= safeguards.CLEAR_PHASE_DEGREES
+        goes_on = usable and (is_slight or safeguards.errors_are_clear(found))
+        unclear = self.cleans_alone_first and not goes_on
         only_starts = stage.solver.refinement and "change" not in found  # and finds no delays
         doubted = self.may_start_again and not only_starts and self._doubt_of_positions(found)
         if unclear or doubted:
