@@ -51,8 +51,9 @@ error to 0.01, and took one more read, or 0.06 more if thinned. Seed 404 went fr
 - Of 60 new cases with errors of 30 to 90 degrees, 57 had the same error as before, within 10%. One that had been ruined now keeps no gains. Two were worse:
   32 antennas with 75 degrees and a band of 1% went from 1.9 to 3.6 sigmas, and a faint sky with 90 degrees gave up gains that had left its fluxes 24% off.
 - None of seeds 5000 to 5079 came to harm. That was before thinned runs with large but doubtful phases went back to cleaning alone first.
+  Of 5100 to 5139, run after it, one did, as it had before the review: five antennas with a source on the edge moved 0.31 beams, and cleaning alone 0.20.
 - The settings of the guide's rows 405 and 409 were not recorded in full, so cases like them were run. That like 409 had an error of 1.00 before and after, in 9.4 reads where it took 4.2.
-  That like 405 had 0.99 before and after, but its diffuse flux went from 9.5% too low to 13.4%, which misses the aim. The cause was not found.
+  That like 405 had 0.99 before and after, but its diffuse flux went from 9.5% too low to 13.4%, which misses the aim. The cause was not found, but it is not the new floor on Gaussians: without that, the figure is the same.
 
 **Tried and dropped.** Making the model afresh after slight errors were found doubled its flux on seven and nine antennas. Raising `_MIN_RESPONSE` to 0.5 removed the
 halo that slow errors leave on such arrays in one case of eight. That halo holds up to 42% of the true flux, although the image's error is below that of plain cleaning in all eight.
