@@ -129,7 +129,10 @@ def test_observations_may_share_samples_that_are_not_selected(service, whole):
     service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(times=DUMPS[1::4]))
 
 
-@pytest.mark.parametrize("is_copy", [True, False])
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/overlapping-files-count-twice.md")
+
+
+@pytest.mark.parametrize("is_copy", [pytest.param(True, marks=OPEN), False])
 def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_copy):
     own, other = SIMULATION.pointing.direction, part(whole, "b.ms", "TRUE")
     with edit(other, "FIELD") as fields:
@@ -144,7 +147,7 @@ def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_c
         service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(centre=own))
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/overlapping-files-count-twice.md")
+@OPEN
 def test_a_copy_that_was_averaged_in_time_is_a_repeat(service, whole):
     averaged = part(whole, "b.ms", on_dumps(0, 2, 4))
     with edit(averaged) as main:

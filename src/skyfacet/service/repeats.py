@@ -2,7 +2,6 @@
 
 Most pairs share no dump or no channel, which their contents show. The rest may hold different
 baselines, so their rows are compared: all that could repeat, or a spread of dumps if very many.
-A shift of the phase centre changes neither a row's length nor where the antennas pointed.
 """
 
 import zlib
@@ -14,7 +13,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SAME_POINTING, Pointing, separation
 from skyfacet.errors import BadInputError
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
@@ -77,7 +75,7 @@ class _Member:
         return np.unique(np.concatenate(hashes))
 
     def _hashes(self, index: int) -> NDArray[np.uint64]:
-        """Hash the time, antennas and length of each of a chunk's selected rows with weight."""
+        """Hash the time, antennas and uvw of each of a chunk's selected rows that has weight."""
         sampling = self._source.sampling(index)
         times, pairs = sampling.times, sampling.antennas
         assert times is not None
@@ -86,8 +84,7 @@ class _Member:
         names = np.array([zlib.crc32(self._contents.antennas[each].encode()) for each in used])
         ends = np.sort(names[places].reshape(-1, 2), axis=1)
         hashes = np.zeros(len(times), np.uint64)
-        lengths = np.linalg.norm(sampling.uvw, axis=1).astype(np.float32)
-        for column in np.column_stack([times, ends, lengths]).view(np.uint64).T:
+        for column in np.column_stack([times, ends, np.abs(sampling.uvw)]).view(np.uint64).T:
             hashes = (hashes ^ hashes >> np.uint64(29) ^ column) * _MIXER
         counts = (self.first <= times) & (times <= self.last) & (pairs[:, 0] != pairs[:, 1])
         return hashes[counts if sampling.weighted_rows is None else counts & sampling.weighted_rows]
@@ -102,31 +99,20 @@ def require_distinct_samples(
     """
     if all(each.recipe and not each.made_by for each in observations):
         return
-    groups = list[list[tuple[Observation, WholeSource]]]()
-    for each, source in zip(observations, sources, strict=True):
-        if each.contents or each.streamed:
-            alike = (own for own in groups if _same_signal(own[0][0].pointing, each.pointing))
-            if group := next(alike, None):
-                group.append((each, source))
-            else:
-                groups.append([(each, source)])
-    for group in groups:
-        if group[1:]:
-            _compare([_Member(*pair, selection) for pair in group])
-
-
-def _same_signal(one: Pointing, other: Pointing) -> bool:
-    """An array may record several beams at once, whose samples differ although their rows agree."""
-    apart = min(separation(one.aim, other.aim), separation(one.direction, other.direction))
-    return one.stokes == other.stokes and apart <= SAME_POINTING
+    for stokes in {each.pointing.stokes for each in observations}:
+        pairs = [
+            (each, source)
+            for each, source in zip(observations, sources, strict=True)
+            if each.pointing.stokes == stokes and (each.contents or each.streamed)
+        ]
+        if pairs[1:]:
+            _compare([_Member(*pair, selection) for pair in pairs])
 
 
 def _compare(members: list[_Member]) -> None:
     # By frequency and member, each time with its rank. Every pair's first is read before the rest.
     suspects = defaultdict[float, dict[_Member, dict[float, int]]](lambda: defaultdict(dict))
     for pair in combinations(members, 2):
-        if pair[0].channels.keys().isdisjoint(pair[1].channels.keys()):
-            continue
         times = pair[0].shared_times(pair[1])
         for frequency in pair[0].shared_frequencies(pair[1]) if times else ():
             for ranks in (suspects[frequency][each] for each in pair):
