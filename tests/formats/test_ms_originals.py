@@ -193,6 +193,18 @@ def test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains(t
     )
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/user-flags-taken-back.md"
+)
+def test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_originals(tmp_path):
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, "I", 1)], blemished=False)
+    wanted = weights_read(path)
+    peeling = partial(correction, peeling=lambda where: np.full(where.shape, 30j, np.complex64))
+    write_corrected_column(path, peeling(path, 2))
+    forget_the_record(path)
+    np.testing.assert_array_equal(weights_read(path), wanted)
+
+
 def test_a_column_that_another_program_has_rewritten_is_no_longer_ours(exported):
     update(exported, "CORRECTED_DATA = 5 * DATA where ROWID() == 77")
     theirs = column(exported, "CORRECTED_DATA")

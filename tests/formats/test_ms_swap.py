@@ -126,6 +126,19 @@ def test_a_part_of_a_joined_set_is_refused_since_the_whole_would_not_open(tmp_pa
     write_model_column(other := build(tmp_path / ".ms"), predictions(other))
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="journal/bugs/part-of-a-joined-set.md")
+def test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part(tmp_path):
+    for folder in ("parts", "elsewhere"):
+        (tmp_path / folder).mkdir()
+    parts = [build(tmp_path / "parts" / f"{n}.ms") for n in (0, 1)]
+    with table(list(map(str, parts)), ack=False) as both:
+        both.rename(whole := str(tmp_path / "elsewhere" / "whole.ms"))
+    table(whole, ack=False).close()
+    with suppress(BadInputError):
+        write_model_column(parts[0], predictions(parts[0]))
+    table(whole, ack=False).close()
+
+
 def test_sets_that_were_alike_can_be_joined_after_their_exports(tmp_path):
     for path in (paths := [build(tmp_path / f"{n}.ms") for n in (0, 1)]):
         with edit(path) as main:  # beside TIME, so that it has to stay

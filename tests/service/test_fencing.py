@@ -163,6 +163,18 @@ def test_a_command_that_was_given_up_cannot_follow(service, run, later):
     assert not service.client.status(run).paused
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/refused-delete-happens-later.md"
+)
+def test_a_command_without_a_fence_whose_close_was_lost_cannot_follow(service, run):
+    wire, headers = LosingWire("/pause"), service.http.headers
+    with httpx.Client(transport=wire, headers=headers) as plain, pytest.raises(httpx.ReadTimeout):
+        plain.post(f"{service.url}/runs/{run}/pause")
+    service.http.post(f"/runs/{run}/resume").raise_for_status()
+    wire.deliver()
+    assert not service.client.status(run).paused
+
+
 def test_a_client_that_is_interrupted_fences_its_command_off_as_it_closes(service, run):
     wire = LosingWire("/pause", KeyboardInterrupt())
     with pytest.raises(KeyboardInterrupt), Client(service.url, TOKEN, transport=wire) as client:

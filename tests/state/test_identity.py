@@ -136,6 +136,19 @@ def test_an_old_copy_accepts_and_deletes_nothing_until_it_is_trusted(
         store.put("a/d", b"astray")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/old-copy-of-the-store-takes-data.md",
+)
+def test_a_copy_that_was_made_since_the_last_mark_accepts_nothing(tmp_path, catalog):
+    (store := open_cluster_store(str(tmp_path / "store"), catalog)).mark()
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    store.put("a/b", b"which the copy lacks")
+    with pytest.raises(OldStoreError):
+        open_cluster_store(str(tmp_path / "copy"), catalog).put("a/c", b"astray")
+
+
 def test_of_two_copies_that_are_marked_at_once_only_one_counts(tmp_path, catalog, monkeypatch):
     def overtaken(*_):
         monkeypatch.undo()

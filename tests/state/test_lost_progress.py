@@ -39,6 +39,14 @@ def test_progress_is_withheld_while_lost_work_is_redone(tmp_path):
         assert ("%" in display.saved(status)) == (shown is not None)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/progress-overstates.md")
+def test_progress_does_not_count_a_checkpoint_whose_damage_nobody_has_read(tmp_path):
+    fenced = started(catalog := MemoryCatalog(), tmp_path)
+    for copy in save(fenced, 0.5).copies:
+        (tmp_path / copy.key).write_bytes(b"suns")
+    assert not run_status(Runs(catalog, fenced.store).get("run")).progress
+
+
 def test_a_scrub_reads_each_copy_of_a_checkpoint(tmp_path):
     fenced, found = started(catalog := MemoryCatalog(), tmp_path), []
     key = save(fenced, 0.5).copies[1].key

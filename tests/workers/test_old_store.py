@@ -15,7 +15,7 @@ from skyfacet.workers.facet_worker import FacetWorker
 from tests.support.plans import GIB, observe, plan_of
 
 
-def write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, writes_meanwhile):
+def write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, writes_meanwhile, marks=4):
     root, catalog = tmp_path / "store", MemoryCatalog()
     (leaders := open_cluster_store(str(root), catalog)).mark()
     shutil.copytree(root, tmp_path / "False")
@@ -24,7 +24,7 @@ def write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, writes_meanw
     job = Job("job", "run", observe(catalog, leaders), plan_of().layout, 1, 1, 1, 1, Invert())
     (worker := FacetWorker(store, GIB))._open(replace(job, store_mark=latest_mark(catalog)))
     shutil.copytree(root, tmp_path / "True")
-    for number in range(4):
+    for number in range(marks):
         leaders.mark()
         if writes_meanwhile:
             write(store, f"runs/run/{number}", b"data")
@@ -43,3 +43,10 @@ def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_du
 
 def test_a_copy_from_after_the_workers_last_write_is_noticed(tmp_path):
     write_beneath_a_dropped_mount(tmp_path, True, False)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/store-swapped-under-a-worker.md"
+)
+def test_a_copy_from_after_the_last_mark_is_noticed(tmp_path):
+    write_beneath_a_dropped_mount(tmp_path, True, False, marks=0)
