@@ -1,6 +1,6 @@
 # One node that could not write stopped every run
 
-Scripts: `cluster/one-node-cannot-write`. State: fixed.
+Scripts: `cluster/one-node-cannot-write`. State: partly fixed.
 
 **How it showed.** The store was read-only on one node of three. An invert waited for "the store" for as long as that node was up, and `skyfacet nodes` showed nothing.
 
@@ -17,3 +17,6 @@ The leader is probed too when a step is slow to end, and gives way if it is set 
 **Review.** An independent review found that a node which spoils only objects larger than the probe still stopped runs, whether it led or not. The probe is now as large as the spoilt object, up to 64 MiB,
 and the larger one is deleted at once (`tests/simulation/test_second_opinions.py::test_a_node_that_spoils_only_large_writes_stops_no_run`).
 A node that spoils only objects of more than 64 MiB would still have to be stopped by hand.
+
+**Still open.** A node that spoils only objects of more than 64 MiB passes its probe, so it is not set aside.
+`tests/state/test_probes.py::test_a_probe_finds_a_node_that_spoils_only_objects_of_this_size[65]` shows it, and is expected to fail.

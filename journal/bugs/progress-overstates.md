@@ -1,6 +1,6 @@
 # Progress overstated what was saved after a checkpoint was lost
 
-Scripts: `state/progress-overstates`, `audit/progress-overstates-after-damage`. State: fixed.
+Scripts: `state/progress-overstates`, `audit/progress-overstates-after-damage`. State: partly fixed.
 
 **How it showed.** With both copies of the checkpoints damaged, a run went on reporting 0.4 while nothing was saved.
 
@@ -16,3 +16,6 @@ yet read cannot be known; a scrub with `--read-all` reads both copies.
 
 The project's two judges had to learn of null, and one campaign failed whenever a watcher met it. They allow it only while work
 that was damaged is being redone, and now also object to a figure that is given meanwhile.
+
+**Still open.** Between the damage to both copies and its discovery, the figure still counts the lost work.
+`tests/state/test_lost_progress.py::test_progress_does_not_count_a_checkpoint_whose_damage_nobody_has_read` shows it, and is expected to fail.

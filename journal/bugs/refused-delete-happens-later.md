@@ -15,3 +15,6 @@ Both scripts' cases are fixed. A command may still happen late if its sender was
 **Cost.** Protocol: `POST /fences`, the header `Skyfacet-Fence` and the status 412, all optional for plain HTTP. The clients need nodes of this version. A command costs one more commit, or two and a round trip with a fence. A slow command starts again if its user sends another about the same thing meanwhile, and so does a seal that outlasts its client's timeout. Each user has up to 4,097 empty keys in the catalog. An upload without an id costs one more read. So does every GET, and the first after a command also costs a commit, and 0.1 s if a read has held that command up.
 
 **Review.** An independent review closed the case that was expected to fail, in which only a read follows a killed process's command. It had 32 senders seal at once, where a seal took six times their first timeout and one API served them all. The seal ended, but after 48 s instead of 3 s, because the tries that had been given up held the user's places for planning. The changes to `Service.contents()`, `test_metrics.py` and `test_users.py` are as strict as before: they leave out only keys and a route that hold no user's data.
+
+**Still open.** A command that carries no fence, and whose close was lost, still happens late.
+`tests/service/test_fencing.py::test_a_command_without_a_fence_whose_close_was_lost_cannot_follow` shows it, and is expected to fail.

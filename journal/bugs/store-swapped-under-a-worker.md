@@ -1,6 +1,6 @@
 # A run completed with its tiles in an old copy of the store
 
-Scripts: none. State: fixed.
+Scripts: none. State: partly fixed.
 
 **How it showed.** The audit of this round dropped a working node's mount, with an old copy beneath it. In the seconds before the
 node noticed, three runs had tiles or gains named that only the copy held.
@@ -19,3 +19,6 @@ A copy that was made within about the last ten seconds, or since a gridder's las
 **Review.** An independent review read the fix for marks that race with a listing, marks that were never named, and `scrub --trust-store`, and found no false refusal.
 It found that any copy made since a facet worker's last write passed, and added the calls every 5 s
 (`test_a_copy_from_after_the_workers_last_write_is_noticed`, and `tests/simulation/test_second_opinions.py::test_a_facet_worker_hears_of_the_stores_marks_during_a_pass`).
+
+**Still open.** A worker takes a copy that has the last mark that it knows for the store.
+`tests/workers/test_old_store.py::test_a_copy_from_after_the_last_mark_is_noticed` shows it, and is expected to fail.

@@ -1,6 +1,6 @@
 # The kept weights and flags were trusted after another program had written
 
-Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/later-weights-ignored`, `files/derived-column-unflagged`. State: fixed.
+Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/later-weights-ignored`, `files/derived-column-unflagged`. State: partly fixed.
 
 **How it showed.** After one export of corrected data, samples that the user flagged were imaged and then unflagged, later weights were ignored and then deleted, and appended rows got weight 0. A column made from the corrected data was imaged with the interference that the export had flagged.
 
@@ -18,3 +18,6 @@ Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/la
 - Correcting another column of one field made every field's scaled weights the originals. Each field now records which kept column has its own (`test_correcting_another_column_of_one_field_leaves_the_others_their_originals`).
 
 It left two rules as they are, since neither undoes anything that a user wrote. A column of which less than half is rewritten keeps its original weights, and a copy that loses its files' times keeps the export's flags. `test_flags_that_another_program_adds_later_are_kept` still compares every flag, and is as strict as before.
+
+**Still open.** A peeled set of one correlation that has no record is read with its scaled weights.
+`tests/formats/test_ms_originals.py::test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_originals` shows it, and is expected to fail.

@@ -217,12 +217,15 @@ class Judge:
         statuses.sort(key=lambda line: line["start"])
         answers, ends = [s["answer"] for s in statuses], np.array([s["end"] for s in statuses])
         marks = np.array([(a["progress"] or 0, RANKS[a["state"]], len(made(a))) for a in answers])
+        harms = [s["start"] for s in self._events["fault"] if f"{path[1:]}/" in s.get("target", "")]
         for line, mark in zip(statuses, marks, strict=True):
             answer, withheld = line["answer"], line["answer"]["progress"] is None
             redoing = answer["lost_progress"] > 1e-9 and any(
                 "redone" in x for x in answer["warnings"]
             )
             self._hold(withheld == redoing, "progress is null just while work is redone", line)
+            damaged = min(harms, default=np.inf) < line["end"]
+            self._hold(damaged or not withheld, "progress is null only after damage", line)
             state, slack = answer["state"], [withheld, answer["paused"], 0]
             onward = (marks[ends < line["start"]] <= mark + slack).all()
             final = mark[1] < 2 or state == answers[-1]["state"]

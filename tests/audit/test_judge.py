@@ -38,6 +38,11 @@ def shares_that_exceed_the_whole(line: Line) -> None:
         line["answer"]["steps"][0]["share"] += 0.01
 
 
+def work_lost_with_no_damage(line: Line) -> None:
+    if isinstance(line["answer"], dict) and "steps" in line["answer"]:
+        line["answer"] |= {"progress": None, "lost_progress": 0.1, "warnings": ["It is redone."]}
+
+
 def an_inflated_significance(line: Line) -> None:
     if isinstance(line["answer"], dict) and "summary" in line["answer"]:
         line["answer"]["summary"]["phase_significance"] *= 1.01
@@ -55,6 +60,7 @@ TAMPERINGS = {
     a_chunk_counted_twice: "counts are exact",
     a_deleted_thing_is_back: "deleted things are gone",
     shares_that_exceed_the_whole: "steps add up",
+    work_lost_with_no_damage: "progress is null only after damage",
 }
 
 

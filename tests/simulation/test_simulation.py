@@ -82,9 +82,10 @@ def test_a_planted_bug_is_caught(bug: str) -> None:
     "kind", ["observations/chunks", "models", "runs/plan", "runs/predicted", "runs/checkpoints"]
 )
 def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) -> None:
-    outcome = simulate("--faults", 250, "--by-kind", "writes", "--unconfirmed", kind)
-    found = r"Promise \d is broken|The store has (lost|damaged)|the model has not arrived"
-    assert re.search(found, outcome.stdout)
+    """Most episodes end when a model that lacks a tile is refused, before any tile is named."""
+    faults = (5000, "--keep-going") if kind == "models" else (250,)
+    outcome = simulate("--faults", *faults, "--by-kind", "writes", "--unconfirmed", kind)
+    assert re.search(r"Promise \d is broken|The store has (lost|damaged)", outcome.stdout)
     assert outcome.returncode == 1
 
 

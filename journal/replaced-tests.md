@@ -1,0 +1,18 @@
+# Tests that were replaced
+
+A test that is wrong may be replaced only by one that is as strict. An independent review checked
+these changes. Two had become looser, and are strict again. It ran the tests of those two, and judged
+the others by reading.
+
+| Change | Verdict |
+|---|---|
+| The audit's judge allows progress to be null (3138378) | **Looser, and restored.** It took the service's word that work had been lost. It now also requires an earlier fault that damaged one of that run's objects, and `tests/audit/test_judge.py` tampers with a record to show it. |
+| The campaigns' checker allows progress to be null (3138378) | As strict. Null needs earlier damage to that run, and every figure is still compared with the highest before it. A figure that is given while work is known to be lost is now an error too. |
+| `test_an_object_that_is_named_without_being_read_back_is_caught` accepted "the model has not arrived" | **Looser, and restored.** That is the refusal of a model, so the test passed although no bad tile had been named, and every kind of object had the same excuse. The earlier pattern is back. For models the simulation now goes on past refusals, for 20 episodes with the same seed. Three of the first ten named a damaged tile. |
+| `Scrubber.find_damage` excuses a miss | As strict. It does so only if the object is whole again, and only once for each upload of those bytes that got no answer. The damage is then done anew, and the last scrub must find it. The excused scrubs are still judged for false alarms. |
+| `team_judge._measured` | As strict. Only the new step that measures outliers has that statistic, and only in its result. Its manifest must then be readable, as a product's must. The judge does not check the figure itself. |
+| The meter in `tests/simulation/scale.py` starts before the submission | As strict. The only limit on its counts is that there are as many calls to `grid` as units. No such call can precede the submission, and the old meter missed the first ones. |
+| `test_every_read_comes_from_the_primary_copy` | Stricter. The test that it replaces required the reads that [abort a damaged OSD](bugs/flipped-bit-kills-osd.md). That one wanted 80% of the bytes from one OSD. This one wants each OSD's exact number of objects, on both routes. |
+| `_is_running` in `tests/support/servers.py` | As strict. It differs only for a process whose id has been taken by another, and which has therefore ended. |
+| `paused` in the same file | Stricter. The test's body now begins only when the processes have stopped, and the pause is no shorter. |
+| The fake nodes in `test_adoption_window.py` | As strict. They gain `failed_starts`, with the real record's default of 0. No assertion changed. |
