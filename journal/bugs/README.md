@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 146 bugs, 117 are fixed, 26 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -15,7 +15,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A killed export could leave a set that would not open, or that hung every later export](killed-export-hangs.md) | fixed |
 | [An export onto a full disk aborted, and kept the room that it had taken](full-disk-aborts.md) | fixed |
 | [Any user could destroy any stored observation](regroup-deletes-anothers-observation.md) | fixed |
-| [The kept weights and flags were trusted after another program had written](user-flags-taken-back.md) | fixed |
+| [The kept weights and flags were trusted after another program had written](user-flags-taken-back.md) | **partly fixed** |
 | [An export took the wrong column for the one that had been ingested](ingested-column-overwritten.md) | fixed |
 | [An export deleted another program's calibrated data](calibrated-column-replaced.md) | fixed |
 | [A command wrote over a file that it had been given to read](outputs-overwrite-inputs.md) | fixed |
@@ -23,7 +23,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [One machine with an old disk voted or answered, and acknowledged data were lost](old-osd-disk-loses-data.md) | fixed |
 | [A frozen node woke, and carried out requests that had been refused or reversed](refused-delete-happens-later.md) | **partly fixed** |
 | [One bad write spoilt a regrouped copy, a prediction or an accepted chunk, or failed a run](regroup-seals-a-damaged-copy.md) | fixed |
-| [A node with an old copy of the store acknowledged data that the cluster never had](old-copy-of-the-store-takes-data.md) | fixed |
+| [A node with an old copy of the store acknowledged data that the cluster never had](old-copy-of-the-store-takes-data.md) | **partly fixed** |
 | [A new catalog adopted another's store, and its sweep deleted a complete run there](second-catalog-sweeps-store.md) | fixed |
 | [A Ceph store that filled while its monitors had no quorum never answered again](overfilled-store-never-answers.md) | fixed |
 | [`site status` succeeded while Ceph lacked copies, or held nothing at all](status-succeeds-without-the-copies.md) | fixed |
@@ -67,7 +67,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A cube of close planes lost the highest terms of its spectrum](narrow-cube-loses-terms.md) | fixed |
 | [Up to a fifth of a subtracted source stayed in the image](subtracted-list-is-not-subtracted.md) | fixed |
 | [A source list was predicted wrongly on long flagged baselines](list-wrong-on-flagged-baselines.md) | fixed |
-| [A power law over a wide band was predicted from a fit that was known to miss](power-law-over-a-wide-band.md) | fixed |
+| [A power law over a wide band was predicted from a fit that was known to miss](power-law-over-a-wide-band.md) | **partly fixed** |
 | [Phase centres that nearly agreed were taken to be the same](nearly-the-same-centre.md) | fixed |
 | [The model of a wholly flagged sub-band spoiled the other sub-bands](flagged-sub-band-model.md) | fixed |
 | [A source list's unknown columns were dropped](list-columns-ignored.md) | fixed |
@@ -86,7 +86,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [An export to a Measurement Set ignored a product that the run did not have](product-typo-ignored.md) | fixed |
 | [Which outliers are rejected depends on the gridders' memory](outliers-depend-on-memory.md) | **open** |
 | [Very small weights failed a run, or spoilt its image in silence](imaging-weights-in-float32.md) | fixed |
-| [Progress overstated what was saved after a checkpoint was lost](progress-overstates.md) | fixed |
+| [Progress overstated what was saved after a checkpoint was lost](progress-overstates.md) | **partly fixed** |
 | [Progress went back, unexplained, after the catalog was restored](restore-takes-progress-back.md) | **partly fixed** |
 
 ## Holes in security
@@ -121,7 +121,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | bug | state |
 |---|---|
 | [One sick node failed runs that the others could have finished](one-bad-node-convicts-a-unit.md) | fixed |
-| [One node that could not write stopped every run](one-node-cannot-write.md) | fixed |
+| [One node that could not write stopped every run](one-node-cannot-write.md) | **partly fixed** |
 | [Four outside kills failed a healthy clean](four-kills-fail-a-clean.md) | fixed |
 | [A store that hung for hours failed a run](hung-store-fails-a-run.md) | **partly fixed** |
 | [An error in a routine call to a worker failed a run, or ended every coordinator](worker-error-fails-a-finished-run.md) | fixed |
@@ -142,7 +142,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [After a restore of the catalog, a run waited for ever for objects that it had deleted itself](restored-run-waits-for-ever.md) | fixed |
 | [Half-written checkpoints took the room that their next attempts needed](half-written-checkpoints-deadlock.md) | fixed |
 | [A run filled the store with its own checkpoints, and then waited for room for ever](checkpoints-fill-the-store.md) | fixed |
-| [One unreadable file was taken for an outage of the whole store](bad-sector-hangs-run.md) | fixed |
+| [One unreadable file was taken for an outage of the whole store](bad-sector-hangs-run.md) | **partly fixed** |
 | [A monitor whose machine was replaced by one with another address never started](replaced-monitor-new-address.md) | fixed |
 | [With five etcd members, an empty one could not rejoin while another was away](five-members-cannot-refill-one.md) | fixed |
 | [A worker that died while it was starting was replaced only after a minute](worker-that-dies-while-starting.md) | fixed |
@@ -166,7 +166,7 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [The new safeguards threw away the gains of data with large phase errors](large-phase-errors-left-uncorrected.md) | fixed |
 | [An error of the leader's machine, or one slow node, failed a sound run](leader-fails-a-run-on-its-own-word.md) | fixed |
 | [Ceph's manager outlived `serve`](manager-outlives-serve.md) | fixed |
-| [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | fixed |
+| [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | **partly fixed** |
 | [What was peeled from Stokes V was written as Stokes I](peeled-as-stokes-i.md) | fixed |
 | [Sealing a regrouped copy began again at every outage](sealing-a-copy-starts-again.md) | fixed |
 | [`serve` under another machine's name took that machine's OSD out of the store](serve-under-another-name.md) | fixed |
@@ -174,5 +174,5 @@ Of 146 bugs, 125 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
 | [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | **partly fixed** |
 | [With a starting model, the gains can move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | **open** |
-| [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
+| [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | **partly fixed** |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
