@@ -1,6 +1,6 @@
 # The catalogue merged sources that lay behind diffuse emission
 
-Scripts: `science/catalogue-merges-sources`. State: fixed.
+Scripts: `science/catalogue-merges-sources`. State: partly fixed.
 
 **How it showed.** Of 16 points of 15 to 45 sigma behind a faint halo, the catalogue had 4. The others' flux went to the halo's row.
 
@@ -22,3 +22,5 @@ Scripts: `science/catalogue-merges-sources`. State: fixed.
 **Test.** `tests/science/test_restoring.py::test_sources_behind_a_halo_are_listed_apart_from_it`, `tests/science/test_restoring.py::test_a_smooth_source_is_not_broken_up`
 
 **Cost.** Listing the sources of these small images took under 0.1 s, which is about three times what it took before.
+
+**Review.** An independent review compared the lists before and after the fix, on drawn models: crowded fields of points, elongated beams, negative sources and pairs. Fields of points gave nearly the same rows as before. It found that a resolved source took flux from a neighbour about three beams away, which was listed with 0.36 to 0.86 of its flux where it had been right before. A source now ends at the valley before such a neighbour: see `test_a_resolved_source_takes_no_flux_from_its_neighbour`. Two faults remain for bright, resolved sources whose wings overlap. The fainter can still lose flux, 40% in the worst case tried, and the wings that both leave can be listed as a third row. `test_two_bright_sources_whose_wings_overlap_are_two_rows` is expected to fail.

@@ -64,3 +64,17 @@ def test_a_smooth_source_is_not_broken_up(width, peak):
     model *= peak / AREA / model.max()
     [found] = listed(model)
     assert found["flux"] == pytest.approx(model[model * WIDTH**2 > 1].sum(), rel=0.03)
+
+
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize("gap", [12, 14, 16, 18])
+def test_a_resolved_source_takes_no_flux_from_its_neighbour(sign, gap):
+    model = gaussian(96, 80, WIDTH, 2000) + gaussian(96, 80 + gap, WIDTH, 600)
+    found = np.sort(listed(sign * model), order="x")
+    assert sign * found["flux"] == pytest.approx([2000, 600], rel=0.03)
+    assert found["x"] == pytest.approx([80, 80 + gap], abs=0.2)
+
+
+@pytest.mark.xfail(strict=True, reason="The wings that both sources leave are listed as a third.")
+def test_two_bright_sources_whose_wings_overlap_are_two_rows():
+    assert len(listed(gaussian(96, 80, 8, 20000) + gaussian(96, 104, 8, 1500))) == 2

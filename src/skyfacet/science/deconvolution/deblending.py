@@ -72,7 +72,7 @@ class _Island:
         for peak in peaks[np.argsort(-heights[*peaks.T], kind="stable")]:
             radii = (each * beam for each in _RADII)
             radius = next((each for each in radii if self._stands_out(peak, each)), None)
-            if radius and (source := self._take(peak, radius, beam)):
+            if radius and (source := self._take(peak, radius, beam, peaks)):
                 yield source
 
     def _stands_out(self, peak: NDArray[np.intp], radius: float) -> bool:
@@ -86,14 +86,44 @@ class _Island:
             and near.max() - background < _RIDGE * height + self._noise
         )
 
-    def _take(self, peak: NDArray[np.intp], radius: float, beam: float) -> SourcePixels | None:
-        """Take a source from the island, unless it is all that there is of that."""
+    def _valleys(
+        self, peak: NDArray[np.intp], radius: float, others: NDArray[np.intp]
+    ) -> Iterator[Floats]:
+        """Yield the offset to the valley before each compact neighbour in a source's reach."""
+        image = self._restored
+        background = np.median(_ring(image, peak, 2 * radius))
+        least = FAINTEST_SOURCE * self._noise
+        for other in others:
+            way = np.linspace(peak, other, 2 * np.abs(other - peak).max() + 1)
+            heights = abs(scipy.ndimage.map_coordinates(image, way.T, float, order=1) - background)
+            within = heights[np.hypot(*(way - peak).T) <= 2 * radius + _TAPER / 2]
+            floor = within.argmin()
+            prominence = abs(image[*other] - np.median(_ring(image, other, radius)))
+            if (
+                within[-1] - within[floor] > least
+                and heights[-1] - within[floor] > _CORE_LEVEL * heights[0]
+                and prominence > least + abs(background)  # so it is no lump of that
+            ):
+                yield way[floor] - peak
+
+    def _take(
+        self, peak: NDArray[np.intp], radius: float, beam: float, peaks: NDArray[np.intp]
+    ) -> SourcePixels | None:
+        """Take a source from the island, unless it is all that there is of that.
+
+        A resolved source ends at the valley between it and any of the other `peaks`.
+        """
         reach = math.ceil(3 * radius + 2 * beam)
         corner = np.maximum(peak - reach, 0)
         y, x = map(slice, corner, peak + reach + 1)
         model, restored, middle = self._model[y, x], self._restored[y, x], peak - corner
-        distances = np.hypot(*(np.indices(model.shape) - middle[:, None, None]))
+        offsets = np.indices(model.shape) - middle[:, None, None]
+        distances = np.hypot(*offsets)
         shares = (0.5 + (2 * radius - distances) / _TAPER).clip(0, 1) * self._own[y, x]
+        # The ripples of a point between pixels cancel only if all of them are taken.
+        others = peaks[np.hypot(*(peaks - peak).T) < reach] if radius > beam else peaks[:0]
+        for valley in self._valleys(peak, radius, others):
+            shares[valley[0] * offsets[0] + valley[1] * offsets[1] > np.square(valley).sum()] = 0
         own, smooth = shares > 0, scipy.ndimage.gaussian_filter(model, beam / 2)
         components = (shares * (model - _background(smooth, middle, radius, distances)))[own]
         heights = (shares * (restored - _background(restored, middle, radius, distances)))[own]
