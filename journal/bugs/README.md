@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 146 bugs, 117 are fixed, 26 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 146 bugs, 116 are fixed, 27 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -75,7 +75,7 @@ Of 146 bugs, 117 are fixed, 26 partly fixed and 3 open. [The known issues](../..
 | [A rectangular dirty image was predicted with the hidden pixels around it](rectangle-as-a-model.md) | fixed |
 | [A result that is much smaller than its input misses 1e-6](source-outside-the-image.md) | **open** |
 | [An earlier run's gains and images were left beside a new image](stale-gains-file.md) | fixed |
-| [The catalogue merged sources that lay behind diffuse emission](catalogue-merges-sources.md) | fixed |
+| [The catalogue merged sources that lay behind diffuse emission](catalogue-merges-sources.md) | **partly fixed** |
 | [A window that was not solved on got its neighbours' gains](unsolved-window-corrected.md) | **partly fixed** |
 | [An H5parm gave two antennas of one name the same gains](repeated-antenna-names.md) | fixed |
 | [An ICRS phase centre was written as FK5](icrs-called-fk5.md) | fixed |

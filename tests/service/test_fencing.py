@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import httpx
 import pytest
 
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
@@ -321,3 +322,10 @@ def test_a_request_under_way_commits_nothing_once_its_right_has_gone(service, lo
     assert isinstance(answer.exception(), UnauthorisedError | ForbiddenError | UnavailableError)
     assert len(users.tokens("ann")) == 1
     assert service.client.received("obs") == []
+
+
+def test_commands_about_different_things_do_not_refuse_each_other(service):
+    paths = [f"/users/user{number}" for number in range(160)]
+    fences = {path: service.http.post(FENCES_PATH, params={"path": path}).text for path in paths}
+    for path, fence in fences.items():
+        assert service.http.put(path, json={}, headers={FENCE_HEADER: fence}).is_success

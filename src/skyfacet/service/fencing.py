@@ -12,7 +12,9 @@ fences/NAME             each of the user's commands,      the sender's connectio
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
 
-A command's subject is the run, observation, model, user or node that it concerns.
+A command's subject is the run, observation, model, user or node that it concerns. Subjects share a
+bounded set of keys, so each has several, and its fence is the oldest of their versions. Taking a
+fence rewrites them all, which commands about other subjects hardly ever do between them.
 
 If one of the first two has changed, the check is made again and the commit is repeated, so a user's
 concurrent commands all succeed. If the sender had gone on, the connection is closed by then.
@@ -27,6 +29,7 @@ it was sent to, and those are the same whenever they arrive.
 """
 
 import hashlib
+import textwrap
 import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
@@ -48,6 +51,7 @@ YIELD_SECONDS = 0.1
 
 _HELD_UP = b"held up"
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
+_KEYS_PER_SUBJECT = 4
 
 
 class SenderLeftError(UnavailableError):
@@ -61,7 +65,8 @@ class Sender:
     credential: Credential
     has_left: Callable[[], bool]
     user_fence: int | None = None  # None unless the request is a command that has begun
-    subject_fence: dict[str, int] = field(default_factory=dict)  # if the command carries one
+    subject_fence: int | None = None  # if the command carries one
+    subject_keys: list[str] = field(default_factory=list)  # the first should have that version
     uploaded: int = 0  # bytes
     admitted: bool = False  # see `FencedCatalog.admit`
 
@@ -76,7 +81,9 @@ class Sender:
     @property
     def expected(self) -> dict[str, int]:
         """The versions that a commit must expect."""
-        user, expected = self.credential.user, dict(self.subject_fence)
+        user, expected = self.credential.user, {}
+        if self.subject_fence is not None:
+            expected[self.subject_keys[0]] = self.subject_fence
         if user is not CLUSTER:
             expected[user_key(user.name)] = self.credential.version
         if self.user_fence is not None:
@@ -89,18 +96,17 @@ class Sender:
         Raises if one shows that the request must not go on.
         """
         before, user = self.expected, self.credential.user
-        entries = catalog.get_many(before) if before else {}
-        now = {key: entries[key].version if key in entries else ABSENT for key in before}
+        keys = list(dict.fromkeys([*before, *self.subject_keys]))
+        entries = catalog.get_many(keys) if keys else {}
+        now = {key: entries[key].version if key in entries else ABSENT for key in keys}
         if user is not CLUSTER:
             self._refresh_credential(entries.get(user_key(user.name)))
-        for key, fence in self.subject_fence.items():
-            if now[key] != fence:
-                raise FencedError(
-                    "Another of your commands has come between: send this one again.",
-                    fence=now[key],
-                )
+        self.subject_keys.sort(key=now.__getitem__)
+        if self.subject_keys and (fence := now[self.subject_keys[0]]) != self.subject_fence:
+            sentence = "Another of your commands has come between: send this one again."
+            raise FencedError(sentence, fence=fence)
         self.user_fence = now.get(_user_fence_key(user))
-        return now != before
+        return any(now[key] != version for key, version in before.items())
 
     def _refresh_credential(self, entry: Entry | None) -> None:
         user, token, _ = self.credential
@@ -175,7 +181,7 @@ class FencedCatalog:
         sender = current_sender()
         sender.require_waiting()
         user = sender.credential.user
-        keys = _user_fence_key(user), _subject_fence_key(user, path)
+        keys = _user_fence_key(user), *_subject_fence_keys(user, path)
         version = self.commit({}, dict.fromkeys(keys, b""))
         assert version is not None
         return version
@@ -190,7 +196,7 @@ class FencedCatalog:
             sender.user_fence = self.take_fence(path)
         else:
             user = sender.credential.user
-            sender.subject_fence = {_subject_fence_key(user, path): fence}
+            sender.subject_fence, sender.subject_keys = fence, _subject_fence_keys(user, path)
             sender.user_fence = self.commit({}, {_user_fence_key(user): b""})
 
     def begin_read(self) -> None:
@@ -236,7 +242,8 @@ def _user_fence_key(user: User) -> str:
     return f"fences/{user.name}"
 
 
-def _subject_fence_key(user: User, path: str) -> str:
+def _subject_fence_keys(user: User, path: str) -> list[str]:
     subject = "/".join(path.split("/")[:3])  # such as /runs/ID
     digest = hashlib.sha256(subject.encode(errors="replace")).hexdigest()
-    return f"{_user_fence_key(user)}/{digest[:_SUBJECT_DIGITS]}"
+    pieces = textwrap.wrap(digest, _SUBJECT_DIGITS)[:_KEYS_PER_SUBJECT]
+    return [f"{_user_fence_key(user)}/{piece}" for piece in pieces]
