@@ -1,7 +1,7 @@
 # The promises, checked again
 
 The brief and the documents made 102 promises at 30df955, of which 68 were broken. This page is an independent audit of the same list during the last round.
-Fixes were landing while it ran, so each row below names its commit. **The last soak was of 33a2a3f.**
+Fixes were landing while it ran, so each row below names its commit. [The last section](#the-repeat-at-79bfc32) repeats it at 79bfc32.
 
 ## What was run
 
@@ -159,3 +159,34 @@ So the limit of 300 s would have raised the alarm again. It is unchanged. In cam
 | P100 | `up` cleans up | kept | The campaign on `up`. |
 | P101 | Runs that cannot fit | kept | Script run, OK: [refusal-asks-for-too-little](bugs/refusal-asks-for-too-little.md). |
 | P102 | The client tries another node | kept | Soaks and campaigns: the commands and the client went on past frozen and dead nodes. Script run, OK, though its page says partly fixed: [woken-node-undoes-later-commands](bugs/refused-delete-happens-later.md). |
+
+## The repeat at 79bfc32
+
+An independent review repeated the audit at 79bfc32, with new seeds. The four clusters ran side by side on twelve crowded cores, and each ran once.
+
+| | seed | store | nodes | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|---|
+| soak | 5200 | folder, made to call itself remote | 7 | 29 | 11,630 | 30 | 9.6e-8 in images; one prediction lost chunks | first alarm |
+| soak | 5201 | folder | 6 | 19 | 9,711 | 39 | 9.9e-8 | second alarm |
+| soak | 5202 | Ceph | 6 | 24 | 8,603 | 27 | 1.4e-7 | second alarm |
+| campaign | 5203 | Ceph | 6 | 26 | 49,398 | 50 | 1.9e-7 | no breach |
+
+That is 98 faults and 146 runs. No acknowledged chunk was lost, and none of the 56 commands that waited at a frozen node undid a later one.
+One more fault of soak 5200, a crash after a sweep's commit, never met its moment.
+
+1. **Soak 5200 lost two objects of a complete prediction, and both copies of another run's checkpoint. The test was wrong.** The judge reported P3, P6, P9, P10, P20 and P96,
+   all just after an old copy of the store was put beneath a working node. To exercise caches and packing, this soak patches the folder store to call itself remote.
+   That also turns off the workers' check of the store's mark, which remote stores do not need. No setting makes a real folder remote.
+   The swap at the worst moment was then run once in each of three ways. With the patch it lost a complete run's tiles at the first swap. With the patch and the check kept on,
+   and with no patch, four swaps each did no harm. Nor did the two swaps of soak 5201, which has no patch. Soak 5200 was not run again, so it does not count as clean,
+   although its other eight predictions were within 1e-6. Its patch must keep the check on before it is used again.
+2. **Progress overstated in three runs after both copies of a checkpoint were damaged.** This is the third finding above, which remains.
+
+The scripts of the known bugs were run at 7e28576, six changes to the source earlier, except for the 15 that need a site. Of those 138, 132 printed OK.
+Four still show [a result that is far smaller than its input](bugs/source-outside-the-image.md), or [outliers that depend on memory](bugs/outliers-depend-on-memory.md).
+`bad-sector-in-a-chunk` fails in [a clause that is itself wrong](bugs/bad-sector-hangs-run.md). `nearly-the-same-centre` gave no verdict; its cause was fixed afterwards, and this review did not run it again.
+At 79bfc32, `refused-delete-happens-later` and `woken-node-undoes-later-commands` printed OK.
+
+**P1, P6, P9, P10, P15, P16, P17, P57, P84 and P87 are still broken,** for the reasons in the table above. The script of P28 now prints OK, but its page still has an open case, so it stays broken too.
+This repeat did not try the other cases that [the known issues](../README.md#known-issues) leave open, and at full strength they break more promises:
+among them P3, P8, P56 and P76 (a copy of a folder store that is only seconds old), P29, P32, P42, P47, P50 and P61. The promises that the table gives as not checked were not checked this time either.

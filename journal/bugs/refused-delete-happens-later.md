@@ -19,4 +19,4 @@ Both scripts' cases are fixed. A command may still happen late if its sender was
 **Still open.** A command that carries no fence, and whose close was lost, still happens late.
 `tests/service/test_fencing.py::test_a_command_without_a_fence_whose_close_was_lost_cannot_follow` shows it, and is expected to fail.
 
-**A bug that the fix caused.** Subjects shared 4,096 keys, one each, so a command was sometimes refused with 412 because of another about a different run. `tests/test_overload.py` met that in three runs of four, once among some 155 submissions where it was counted. A subject now has four of those keys, and its fence is the oldest of their versions, so other subjects void it only by rewriting all four. Taking a fence writes three more empty keys in the same commit. `tests/service/test_fencing.py::test_commands_about_different_things_do_not_refuse_each_other` fails without this.
+**A bug that the fix caused.** Subjects shared 4,096 keys, one each, so a command was sometimes refused with 412 because of another about a different run. `tests/test_overload.py` met that in three runs of four, once among some 155 submissions where it was counted. A subject now has four of those keys, and its fence is the oldest of their versions, so other subjects void it only by rewriting all four. Taking a fence writes three more empty keys in the same commit. `tests/service/test_fencing.py::test_commands_about_different_things_do_not_refuse_each_other` fails without this. An independent review of this change found no late commit, no livelock and no refusal before all four keys were rewritten, by reading and in 20,000 random interleavings, though by calculation a command that waits while its user fences more than about 1,300 other subjects is now more likely to be sent again than it was.
