@@ -34,6 +34,7 @@ from skyfacet.scheduler.schedule import (
     UnitAttempt,
 )
 from skyfacet.scheduler.stragglers import BrokenConnections
+from skyfacet.scheduler.unit_quarantine import STRIKES, TRIALS
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 from skyfacet.store import Ref
@@ -474,6 +475,18 @@ class TestFailingUnits:
     @pytest.mark.parametrize("died", [False, True])
     def test_a_unit_that_fails_every_time_fails_the_run(self, died: bool) -> None:
         assert self.run(False, died) == [FailRunOrder("Unit 0 fails every time. It breaks.")]
+
+    def test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing(self) -> None:
+        """The coordinator suspends the run, and does not fail it, only if it is told that."""
+        schedule = inverting(units=1)
+        for now in range(STRIKES + TRIALS):
+            attempt = feed(schedule, Worker(f"g{now}", f"node{now % 3}", 4 * GIB), now)
+            if now < STRIKES + TRIALS - 1:
+                schedule.failed(attempt, "A chunk is missing.", now)
+            else:
+                schedule.worker_lost(attempt.gridder, now)
+        (order,) = taken(schedule, FailRunOrder)
+        assert order.reason.endswith("A chunk is missing.")
 
     def test_deaths_prove_nothing_while_other_workers_die_too(self) -> None:
         assert self.run(outside_faults=True, died=True) == []

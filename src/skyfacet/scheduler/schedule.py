@@ -339,9 +339,10 @@ class Schedule(ABC):
         if not (attempt.trial and unit == self.quarantine.accused):
             self.quarantine.count_failure(unit, node, now)
             return
-        self.quarantine.trials.record(node, died, now - attempt.since, now)
-        if self.quarantine.trials.is_guilty(self._witnesses_of_unit(unit, now)):
-            self.actions.append(FailRunOrder(f"Unit {unit} fails every time. {reason}"))
+        trials = self.quarantine.trials
+        trials.record(node, reason, died, now - attempt.since, now)
+        if trials.is_guilty(self._witnesses_of_unit(unit, now)):
+            self.actions.append(FailRunOrder(f"Unit {unit} fails every time. {trials.reason}"))
 
     def _work(self, part: str, number: int) -> Work:
         return self.work._replace(kind=(self.work.kind, part), number=number)
@@ -564,9 +565,9 @@ class Schedule(ABC):
         self._facet_deaths[facet] += died
         counts &= not died or self._facet_deaths[facet] > STRIKES
         trials = self._facet_trials.setdefault(facet, Trials())
-        trials.record(node, died, min(died_after or 0.0, LONGEST_FACET_TRIAL), now, counts)
+        trials.record(node, reason, died, min(died_after or 0.0, LONGEST_FACET_TRIAL), now, counts)
         if trials.is_guilty(self.facet_witnesses(now, facet)):
-            self.actions.append(FailRunOrder(f"Facet {facet} fails every time. {reason}"))
+            self.actions.append(FailRunOrder(f"Facet {facet} fails every time. {trials.reason}"))
 
     def on_facet_succeeded(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that a facet has saved or finished its work, so its failures were not its own."""

@@ -28,6 +28,7 @@ LONGEST_RETRY = 30.0
 class _Failure(NamedTuple):
     node: str
     died: bool
+    reason: str
 
 
 class Trials:
@@ -45,6 +46,11 @@ class Trials:
         """The nodes of the failures that are held against it."""
         return {failure.node for failure in self._failures}
 
+    @property
+    def reason(self) -> str:
+        """Why it fails. An error says more than a death, which may have come from outside."""
+        return min(reversed(self._failures), key=lambda failure: failure.died).reason
+
     def due(self, node: str, witnesses: Witnesses) -> float:
         """Return when a unit may next be tried on this node."""
         if witnesses.agree(self.nodes):
@@ -61,11 +67,13 @@ class Trials:
         pause = min(FIRST_HEAD_START * 2 ** min(self._repeats, 10), LONGEST_RETRY)
         return self._next_trial + pause * (node in self.suspected_nodes)
 
-    def record(self, node: str, died: bool, lasted: float, now: float, counts: bool = True) -> None:
+    def record(
+        self, node: str, reason: str, died: bool, lasted: float, now: float, counts: bool = True
+    ) -> None:
         """Record a failure. Unless it `counts`, it only sends the next trial to another node."""
         self._repeats = self._repeats + 1 if node in self.suspected_nodes else 0
         self.suspected_nodes.add(node)
-        self._failures += [_Failure(node, died)] * counts
+        self._failures += [_Failure(node, died, reason)] * counts
         rest = (lasted + 1) * 2 ** min(len(self._failures), TRIALS)
         self._next_trial = now + (rest if died and counts else 0)
 
@@ -90,7 +98,7 @@ class UnitQuarantine:
         self._strikes[unit] += 1
         if self.accused is None and self._strikes[unit] >= STRIKES:
             self.accused = unit
-            self.trials.record(node, False, 0.0, now, counts=False)
+            self.trials.record(node, "", False, 0.0, now, counts=False)
 
     def on_unrelated_worker_death(self) -> None:
         self.trials.on_unrelated_worker_death()
