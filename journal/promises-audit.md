@@ -1,7 +1,7 @@
 # The promises, checked again
 
 The brief and the documents made 102 promises at 30df955, of which 68 were broken. This page is an independent audit of the same list during the last round.
-Fixes were landing while it ran, so each row below names its commit. [The last section](#the-repeat-at-79bfc32) repeats it at 79bfc32.
+Fixes were landing while it ran, so each row below names its commit. The last two sections repeat it, [at 79bfc32](#the-repeat-at-79bfc32) and [at 9320938](#the-repeat-at-9320938).
 
 ## What was run
 
@@ -190,3 +190,34 @@ At 79bfc32, `refused-delete-happens-later` and `woken-node-undoes-later-commands
 **P1, P6, P9, P10, P15, P16, P17, P57, P84 and P87 are still broken,** for the reasons in the table above. The script of P28 now prints OK, but its page still has an open case, so it stays broken too.
 This repeat did not try the other cases that [the known issues](../README.md#known-issues) leave open, and at full strength they break more promises:
 among them P3, P8, P56 and P76 (a copy of a folder store that is only seconds old), P29, P32, P42, P47, P50 and P61. The promises that the table gives as not checked were not checked this time either.
+
+## The repeat at 9320938
+
+Another independent review repeated the audit at 9320938, with the same seeds on purpose. The four clusters ran side by side on twelve crowded cores, and each ran once.
+
+| | seed | store | nodes | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|---|
+| soak | 5200 | folder, made to call itself remote | 7 | 29 | 12,099 | 41 | 1.4e-7 | no breach |
+| soak | 5201 | folder | 6 | 20 | 10,585 | 42 | 9.3e-8 | first alarm |
+| soak | 5202 | Ceph | 6 | 21 | 7,466 | 27 | 1.9e-7 | second alarm; ended by its limit of 900 s |
+| campaign | 5203 | Ceph | 6 | 27 | 53,748 | 49 | 1.9e-7 | no breach |
+
+That is 97 faults and 159 runs. No result that was compared was wrong, and no acknowledged chunk was lost. Four more faults never met their moment.
+Four swaps of the store at the worst moment did no harm.
+
+1. **Progress overstated in one run, for less than 8 s, after both copies of its checkpoint were damaged.** This is the third finding above, so P10 is still broken.
+2. **A user of soak 5202 still waited 300 s after the faults. The recorder was wrong.** Every run had ended. The recorder weighs a prediction by reading each key that the store lists,
+   and tries again for ever after an error. For one cancelled prediction Ceph listed 14 keys: the 13 committed chunks, which were served, and one that was never committed and could not be read.
+   The store's contract lets a listing name a put that never finished. The recorder also raised an exception as it shut down. Its last reading of kept results was cut short,
+   and the soak was not run again, so it does not count as clean.
+
+**The change to soak 5200.** Its patch now keeps the workers' check of the store's mark on, and the review, which did not write that change, accepts it.
+The diagnosis was right: in three cases in one process, a real folder and the new patch both refused a write to an old copy, and the old patch accepted it.
+Both accept a copy from after the last mark, which is [a known issue](bugs/store-swapped-under-a-worker.md). The change touches no limit, workload or seed, and gives the system nothing that a real folder lacks.
+It still gives less, because the coordinator sends new marks to facet workers during a pass only if the store is not remote. So this soak can still raise a false alarm.
+It put an old copy beneath a working node once, which did no harm.
+
+**A case of P33 is open.** If a unit's last trial raises another error, such as one node's lack of memory, [the run fails and does not wait for its missing chunk](bugs/death-hides-a-missing-chunk.md).
+The other broken promises are as in the last section.
+
+This review did not run the scripts of the known bugs. In separate runs, the 15 that need a site all printed OK at 79bfc32, and `nearly-the-same-centre` printed OK at 52217fa.

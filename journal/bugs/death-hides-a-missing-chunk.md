@@ -12,3 +12,5 @@ failed its trials with that error. A drained node was stopped during the last tr
 **Test.** `tests/scheduler/test_schedules.py::TestFailingUnits::test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing`
 
 **Cost.** Work that raises an error once and then kills its workers is reported with that error.
+
+**Review.** An independent review gave the schedulers all 81 orders of a missing chunk, another error and a death over four trials, for units and for facets, and found that no death hides the missing chunk, but that a later error of another kind, such as one node's lack of memory, still does, so that the run fails and does not wait.
