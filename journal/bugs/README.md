@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 147 bugs, 117 are fixed, 27 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -161,7 +161,7 @@ Of 147 bugs, 117 are fixed, 27 partly fixed and 3 open. [The known issues](../..
 | [Cleaning from a model of sub-bands restored one model with the residual of another](converted-model-with-old-residual.md) | fixed |
 | [The coordinator's own commits could fill etcd, after which an admin could not cancel](coordinator-fills-etcd.md) | **partly fixed** |
 | [The mark of corrected data belonged to a column, and survived its rewriting](correction-keyword-outlives-its-data.md) | **partly fixed** |
-| [A run failed, and did not wait for its missing chunk, because a gridder stopped at the wrong moment](death-hides-a-missing-chunk.md) | fixed |
+| [A run failed, and did not wait for its missing chunk, because a gridder stopped at the wrong moment](death-hides-a-missing-chunk.md) | **partly fixed** |
 | [An ingest onto a full store never said that it was full](full-store-is-not-reported.md) | fixed |
 | [A listed Gaussian far from the phase centre was too wide towards it](gaussian-not-foreshortened.md) | fixed |
 | [The new safeguards threw away the gains of data with large phase errors](large-phase-errors-left-uncorrected.md) | fixed |

@@ -488,6 +488,15 @@ class TestFailingUnits:
         (order,) = taken(schedule, FailRunOrder)
         assert order.reason.endswith("A chunk is missing.")
 
+    @pytest.mark.xfail(strict=True, reason="journal/bugs/death-hides-a-missing-chunk.md")
+    def test_another_error_in_the_last_trial_does_not_hide_it_either(self) -> None:
+        schedule = inverting(units=1)
+        reasons = ["A chunk is missing."] * (STRIKES + TRIALS - 1) + ["MemoryError"]
+        for now, reason in enumerate(reasons):
+            attempt = feed(schedule, Worker(f"g{now}", f"node{now % 3}", 4 * GIB), now)
+            schedule.failed(attempt, reason, now)
+        assert taken(schedule, FailRunOrder)[0].reason.endswith("A chunk is missing.")
+
     def test_deaths_prove_nothing_while_other_workers_die_too(self) -> None:
         assert self.run(outside_faults=True, died=True) == []
 
