@@ -233,7 +233,7 @@ def test_a_store_that_hangs_on_some_objects_fails_no_run() -> None:
 
 
 def a_pass_is_long(desk: Desk) -> None:
-    marks, HedgedStore.remote = set[str](), False  # as a folder is
+    marks, HedgedStore.place = set[str](), lambda _: "here"  # as a folder has
     before(FacetWorker, "expect_mark", marks.add)
     before(Gridder, "grid", lambda *_: time.sleep(100))
     desk.cluster.nodes[desk.leader].processes["coordinator"].kill()

@@ -11,6 +11,7 @@ from skyfacet.operations.base import Job
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore, OldStoreError, latest_mark, open_cluster_store
 from skyfacet.store import write
+from skyfacet.store.directory import DirectoryStore
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.support.plans import GIB, observe, plan_of
 
@@ -41,7 +42,9 @@ def test_a_write_beneath_a_dropped_mount_is_not_acknowledged(tmp_path, copied_du
     write_beneath_a_dropped_mount(tmp_path, copied_during_the_pass, True)
 
 
-def test_a_copy_from_after_the_workers_last_write_is_noticed(tmp_path):
+@pytest.mark.parametrize("remote", [False, True])
+def test_a_copy_from_after_the_workers_last_write_is_noticed(tmp_path, monkeypatch, remote):
+    monkeypatch.setattr(DirectoryStore, "remote", remote)
     write_beneath_a_dropped_mount(tmp_path, True, False)
 
 

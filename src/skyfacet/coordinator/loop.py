@@ -63,7 +63,7 @@ from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, 
 from skyfacet.state.records import LivePassProgress, Node, QueueState, Run
 from skyfacet.state.runs import Runs, is_lost_to_restore
 from skyfacet.state.users import Users
-from skyfacet.store import exists
+from skyfacet.store import exists, is_folder
 from skyfacet.workers.facet_worker import FacetWorker
 
 log = logging.getLogger(__name__)
@@ -212,7 +212,7 @@ class Coordinator:
                 self._spawn(loop())
             for chore in (self._keep_standing, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
-            if not self._runs.store.remote:
+            if is_folder(self._runs.store):
                 self._spawn(_run_with_restarts(self._spread_marks))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

@@ -27,7 +27,7 @@ from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
 from skyfacet.state.versions import record_format, require_known_format
-from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
+from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_folder, is_in_memory, write
 
 RECHECK_SECONDS = 30.0
 """How long a check of the store's identity is trusted. A missing object always causes a new
@@ -130,6 +130,7 @@ class IdentifiedStore:
         self._store = store
         self._identity = identity
         self._trusted_until = 0.0
+        self.place = getattr(store, "place", None)
 
     @property
     def remote(self) -> bool:
@@ -191,10 +192,10 @@ class IdentifiedStore:
     def expect_mark(self, mark: str) -> None:
         """Acknowledge no write to a folder that has neither this mark nor one as late.
 
-        A mount can drop at any moment, and an old copy may lie beneath it. A remote store cannot
+        A mount can drop at any moment, and an old copy may lie beneath it. Ceph and S3 cannot
         change in that way.
         """
-        if not self.remote and _number_of(mark) > _number_of(self._expected):
+        if is_folder(self) and _number_of(mark) > _number_of(self._expected):
             self._expected = mark
 
     def _require_expected_mark(self) -> None:

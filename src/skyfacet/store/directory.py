@@ -152,6 +152,12 @@ class DirectoryStore:
             self._require_mounted()
             return Health(shutil.disk_usage(self._root).used, max(self._room(), 0))
 
+    def place(self) -> str:
+        """Name the folder that the path now leads to, as this machine has it mounted."""
+        with self._unavailable_on_failure():
+            found = self._root.stat()
+        return checksum(f"{os.uname().nodename} {found.st_dev} {found.st_ino}".encode())[:16]
+
     def _open(self, key: str) -> FileIO:
         return FileIO(f"{self._root}/{check_key(key)}")
 
