@@ -1,6 +1,6 @@
 # An upgrade stranded all that an earlier version had stored
 
-Scripts: `state/upgrade-strands-all-data`. State: partly fixed.
+Scripts: `state/upgrade-strands-all-data`. State: fixed.
 
 **How it showed.** In a home of 748e812, observations were listed but could not be imaged, complete runs vanished from the list,
 and the message advised deleting them.
@@ -8,9 +8,12 @@ and the message advised deleting them.
 **Cause.** The records, chunks and tables had changed their formats, and nothing said which format a catalog held.
 
 **Fix.** The catalog now carries a format number. A catalog with only records of 748e812, or with a later number, is refused by
-every node and command before anything is changed. A home that 30df955 wrote is kept in the tests, with finished, paused and
-queued runs, an unfinished ingest and an exported set. **Converting a home of 748e812 is still to do.**
+every node and command before anything is changed. The refusal names `skyfacet site convert`, which copies the users, observations, models and runs
+into a new catalog and store (`state/conversion.py`). It only reads the originals, so that no failure of its own can harm them.
+Chunks keep their indices, because predictions and selections rely on those. The simulator cuts its chunks differently now, so a streamed
+simulation and its predictions are left behind, and named. What 30df955 wrote is read as it is.
 
-**Test.** `tests/state/test_earlier_homes.py`, in which `test_a_home_of_the_first_round_can_be_opened` is expected to fail.
+**Test.** `tests/state/test_conversion.py` converts a home that 748e812 wrote. Its images, gains and predictions are exported bit for bit as that version exported them.
+`tests/state/test_earlier_homes.py` opens a home of 30df955, with finished, paused and queued runs, an unfinished ingest and an exported set.
 
-**Cost.** The catalog has a new key, `format`.
+**Cost.** The catalog has a new key, `format`. A conversion needs room for a second copy, and reads and writes every object once, in one process.

@@ -13,6 +13,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service.limits import MIB
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.commits import FencedRun
+from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import encode
 from skyfacet.state.runs import Runs, write_document
 from skyfacet.workflows import complete_step
@@ -20,11 +21,41 @@ from tests.support.selfcal import STEP_FIGURES
 from tests.support.service import SIMULATION
 
 
+def finish(service, id, statistics_of):
+    """Complete each step of a run, with no results."""
+    runs, fence = Runs(service.catalog, service.store), service.catalog.commit({}, {"leader": b""})
+    while (run := runs.get(id)).state != "complete":
+        accepted = run.step.observation.accepted
+        manifest = encode(Manifest(accepted, (accepted,)))
+        ref = write_document(service.store, run.id, "manifest", manifest)
+        complete_step(FencedRun(runs, run, fence), ref, statistics_of(run.step))
+
+
 def test_a_run_that_selects_has_a_coverage(service):
     service.add_node()
     service.simulate()
     run = service.client.invert("obs", SIMULATION.image, selection=Selection(channels=(0, 4)))
     assert sum(service.http.get(f"/runs/{run.id}/coverage").json()["counts"]) > 0
+
+
+def test_a_run_in_sub_bands_has_a_coverage(service):
+    service.add_node()
+    service.simulate()
+    runs = [service.client.invert("obs", SIMULATION.image, channels_out=n) for n in (1, 3)]
+    finish(service, runs[1].id, lambda step: {})
+    whole, joined = (service.http.get(f"/runs/{run.id}/coverage").json() for run in runs)
+    assert joined == whole
+
+
+def test_a_run_can_be_shown_after_its_observation_is_deleted(service):
+    service.add_node()
+    service.simulate()
+    service.client.cancel(run := service.client.invert("obs", SIMULATION.image).id)
+    service.client.delete_observation(service.client.observation("obs"))
+    deletion = Deletion(service.catalog, service.store)
+    deletion.empty(*deletion.list_deleted_folders())
+    assert service.http.get(f"/runs/{run}/outline").json()["footprints"] == []
+    assert not any(service.http.get(f"/runs/{run}/coverage").json()["counts"])
 
 
 def test_two_simulations_of_one_array_may_be_imaged_together(service):
@@ -47,12 +78,7 @@ def test_a_branch_from_a_cycle_that_kept_no_model_is_refused(service):
     service.add_node()
     service.simulate()
     parent = service.client.selfcal("obs", SIMULATION.image)
-    runs, fence = Runs(service.catalog, service.store), service.catalog.commit({}, {"leader": b""})
-    while (run := runs.get(parent.id)).state != "complete":
-        accepted = run.step.observation.accepted
-        manifest = encode(Manifest(accepted, (accepted,)))
-        ref = write_document(service.store, run.id, "manifest", manifest)
-        complete_step(FencedRun(runs, run, fence), ref, diverging_in_cycle_2(run.step))
+    finish(service, parent.id, diverging_in_cycle_2)
     request = parent.provenance.settings | {"parent": {"run": parent.id, "cycle": 2}}
     assert service.http.put("/runs/branch", json=request).status_code == 409
 

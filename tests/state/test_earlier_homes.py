@@ -116,10 +116,3 @@ def test_a_later_format_is_refused(tmp_path):
     catalog.commit({}, {"format": str(FORMAT_VERSION + 1).encode()})
     with pytest.raises(BadInputError, match="later version"):
         require_known_format(catalog)
-
-
-@pytest.mark.xfail(strict=True, raises=BadInputError, reason="Nothing converts format 1 yet.")
-def test_a_home_of_the_first_round_can_be_opened(tmp_path):
-    catalog = open_catalog(f"sqlite://{tmp_path}/catalog")
-    catalog.commit({}, {"observations/obs": b'{"name": "obs", "id": "1", "owner": "ann"}'})
-    require_known_format(catalog)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, DamagedError
 
 if TYPE_CHECKING:
     from skyfacet.site.description import Site
@@ -139,6 +139,39 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
         raise BadInputError(f"{host} is not one of the members in {site}.")
     etcd_backup.restore(file, directory.absolute() / "etcd", found.members.index(host), found.etcd)
     print("Restored. Start `serve` on every machine, without --bootstrap or --trust-disk.")
+
+
+@commands.command()
+def convert(
+    old_home: Annotated[
+        Path | None, typer.Argument(help="Of `skyfacet up`. Its data go to SKYFACET_HOME.")
+    ] = None,
+    old_catalog: Annotated[str | None, typer.Option(help="Default: OLD_HOME's.")] = None,
+    old_store: Annotated[str | None, typer.Option(help="Default: OLD_HOME's.")] = None,
+    catalog: Annotated[str | None, typer.Option(help="Default: SKYFACET_HOME's.")] = None,
+    store: Annotated[str | None, typer.Option(help="Default: SKYFACET_HOME's.")] = None,
+) -> None:
+    """Copy what commit 748e812 stored to a new catalog and store. The originals are only read."""
+    from skyfacet.client.address import default_home
+    from skyfacet.machine import make_private_folder
+    from skyfacet.state import conversion
+    from skyfacet.state.backends import open_catalog
+
+    os.umask(0o077)
+    if old_home:
+        old_catalog = old_catalog or f"sqlite://{old_home.absolute()}/catalog.sqlite"
+        old_store = old_store or str(old_home.absolute() / "store")
+    if not (old_catalog and old_store):
+        raise BadInputError("Name the old home, or give both --old-catalog and --old-store.")
+    if old_catalog.startswith("sqlite://") and not Path(old_catalog.partition("//")[2]).is_file():
+        raise BadInputError(f"There is no catalog at {old_catalog}: name the old home.")
+    if not (catalog and store):
+        make_private_folder(default_home())
+    new = open_catalog(catalog or f"sqlite://{default_home()}/catalog.sqlite")
+    store = store or str(default_home() / "store")
+    if damaged := conversion.convert(open_catalog(old_catalog), old_store, new, store, print):
+        raise DamagedError(f"The rest is converted, but {damaged:,} could not be read: see above.")
+    print("Converted. The old catalog and store are unchanged.")
 
 
 def _read(path: Path) -> "Site":

@@ -380,7 +380,7 @@ class Client(Jobs):
         reports: dict[Path, CorrectionReport] = {}
         for name in names if residual else ():
             api.require_stokes_i(name)
-        centre = status.provenance.settings["selection"]["centre"]
+        centre = status.provenance.settings.get("selection", {}).get("centre")
         with ExitStack() as stack:
 
             @cache

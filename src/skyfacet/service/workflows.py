@@ -269,6 +269,7 @@ class WorkflowBuilder:
 
     def _selfcal_workflow(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
         parent = self._context.runs.get(new.parent.run) if new.parent else None
+        was_anchored = bool(parent and self._is_anchored(parent))  # or refused, if it was converted
         first = new.parent.cycle + 1 if new.parent else 1
         inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
         setups = (self._solve_setup(each.calibration) for each in new.cycles)
@@ -319,7 +320,7 @@ class WorkflowBuilder:
             max_reads=max_reads,
             limit_is_firm=bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION,
             comparison=comparison,
-            anchored=bool(model or (parent and self._is_anchored(parent))),
+            anchored=bool(model) or was_anchored,
             screened=bool(parent and not stages and _has_screened(parent, new.strategy.outliers)),
             branch=str(first - 1) if parent else None,
             copies=copies,

@@ -133,7 +133,7 @@ def decode_coordinates(section: Bytes) -> tuple[Sampling, int]:
     header = _read_header(section)
     if len(section) < header.section_sizes[0]:
         raise BadInputError("This chunk is cut short: send it again.")
-    arrays, rows = _ArrayReader(section, _HEADER.size), header.rows
+    arrays, rows = ArrayReader(section, _HEADER.size), header.rows
     frequencies = arrays.next("<f8", header.channels)
     uvw, numbers = arrays.next("<f8", rows, 3), arrays.next("<i8", rows)
     times = arrays.next("<f8", rows) if header.labelled else None
@@ -147,12 +147,12 @@ def decode_coordinates(section: Bytes) -> tuple[Sampling, int]:
 
 def decode_weights(section: Bytes, shape: tuple[int, int]) -> NDArray[np.float32]:
     """View a chunk's second section as [row, weight column]."""
-    return _ArrayReader(section, 0).next("<f4", *shape)
+    return ArrayReader(section, 0).next("<f4", *shape)
 
 
 def decode_visibilities(section: Bytes, shape: tuple[int, int]) -> NDArray[np.complex64]:
     """View a chunk's third section as [row, channel]."""
-    return _ArrayReader(section, 0).next("<c8", *shape)
+    return ArrayReader(section, 0).next("<c8", *shape)
 
 
 def _read_header(data: Bytes) -> _Header:
@@ -174,7 +174,7 @@ def _bytes_of(array: NDArray[Any], dtype: str) -> memoryview:
     return np.ascontiguousarray(array, dtype).reshape(-1).view(np.uint8).data
 
 
-class _ArrayReader:
+class ArrayReader:
     """A cursor that reads consecutive arrays out of one buffer."""
 
     def __init__(self, data: Bytes, offset: int) -> None:

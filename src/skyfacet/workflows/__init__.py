@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from skyfacet.errors import ConflictError
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
@@ -42,7 +43,13 @@ def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -
 def workflow_of(store: Store, run: Run) -> Workflow:
     """Read a run's workflow from the store."""
     name, settings = msgspec.json.decode(read(store, run.workflow))
-    return decode({kind.__name__: kind for kind in WORKFLOWS}[name], settings.encode())
+    for kind in WORKFLOWS:
+        if kind.__name__ == name:
+            return decode(kind, settings.encode())
+    raise ConflictError(
+        f"Run {run.id} was made by another version of Skyfacet, so no run can go on from it: "
+        "start a new one, with its model if you wish."
+    )
 
 
 def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:

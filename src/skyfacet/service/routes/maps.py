@@ -9,9 +9,11 @@ from numpy.typing import NDArray
 from pydantic import Field
 
 from skyfacet.api.schemas import Identifier, ResponseBody
-from skyfacet.data.chunks import Chunk
+from skyfacet.data.chunks import FOOTPRINT, Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
+from skyfacet.state.records import Observation
 from skyfacet.state.views import open_source
 
 UV_CELLS = 256
@@ -91,16 +93,27 @@ def get_activity(context: Shared, id: Identifier) -> PassActivity:
     )
 
 
+def _is_deleted(context: Context, observation: Observation) -> bool:
+    """Return whether any of a run's data have been deleted. Its results outlive them."""
+    try:
+        for each in observation.originals:
+            context.observations.get(each.name, each.id)
+    except NotFoundError:
+        return True
+    return False
+
+
 def _coverage(context: Context, id: str) -> Coverage:
     run = context.runs.get(id)
     observation = max((each.observation for each in run.steps), key=lambda x: x.accepted.chunks)
-    source = open_source(context.store, observation)
-    farthest = max(
-        float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max())
-        for page in source.footprint_pages()
-    )
+    if _is_deleted(context, observation):
+        return Coverage(reach=1.0, counts=[0] * UV_CELLS**2, share=0.0)
+    source, farthest, total = open_source(context.store, observation), 0.0, 0
+    for page in source.footprint_pages():  # a mean of sub-bands accepts some chunks twice
+        farthest = max(farthest, float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max()))
+        total += len(page)
     reach = 1.06 * min(farthest, 0.5 / context.runs.plan(run).layout.image.pixel) or 1.0
-    total, counts = observation.accepted.chunks, np.zeros((UV_CELLS, UV_CELLS))
+    counts = np.zeros((UV_CELLS, UV_CELLS))
     chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)
     deadline, read = time.monotonic() + COVERAGE_SECONDS, 0
     while read < len(chosen) and time.monotonic() < deadline:
@@ -125,8 +138,10 @@ def _count_samples(chunk: Chunk, reach: float) -> NDArray[np.float64]:
 def _outline(context: Context, id: str) -> PassOutline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
-    chunks = plan.sample()[0][: 0 if run.kind == "regroup" else None]  # its units are not chunks
-    sample = open_source(context.store, run.step.observation).footprints(chunks)
+    if run.kind == "regroup" or _is_deleted(context, run.step.observation):
+        sample = np.empty(0, FOOTPRINT)  # a regrouping's units are not chunks
+    else:
+        sample = open_source(context.store, run.step.observation).footprints(plan.sample()[0])
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)
     sizes = sample["rows"].astype(int) * sample["channels"]
     return PassOutline(
