@@ -37,6 +37,6 @@ def test_an_image_beside_a_bright_source(widths):
     assert error_beside_a_source(widths) <= 1e-6
 
 
-@pytest.mark.parametrize("shortest", [0, pytest.param(0.125, marks=OPEN)])
+@pytest.mark.parametrize("shortest", [0, 0.125])
 def test_a_model_that_the_baselines_resolve_out(shortest):
     assert error_of_a_smooth_model(shortest) <= 1e-6

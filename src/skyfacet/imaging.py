@@ -1,5 +1,6 @@
 """Invert and predict in one process: the cluster's steps, with function calls for its messages."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -11,6 +12,7 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
+from skyfacet.planning.cancelling import KernelChoice, Probes
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform import (
     FacetAccumulator,
@@ -49,7 +51,8 @@ def invert(
     data = Chunk(whole, np.asarray(visibilities, np.complex64), np.asarray(weights, np.float32))
     data.check()
     whole = replace(whole, weighted_rows=data.weighted_rows)
-    pieces, plan = _plan(whole, image, options, memory, data)
+    pieces, footprints = _cut(whole, image, data)
+    plan = _plan(footprints, image, options, memory, options.accuracy)
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
     workspace = Workspace()
@@ -92,7 +95,16 @@ def predict(
         raise BadInputError("Give the model as a square array of finite pixels.")
     whole = _sampling(uvw, frequencies)
     whole.check()
-    pieces, plan = _plan(whole, ImageGeometry(len(model), pixel), options, memory)
+    image = ImageGeometry(len(model), pixel)
+    pieces, footprints = _cut(whole, image)
+    probes = Probes.choose(
+        image,
+        [footprints],
+        math.prod(whole.shape),
+        lambda own: (pieces[i].sampling(whole) for i in own),
+    )
+    kernel = KernelChoice.of(options.accuracy, probes.excess(probes.block_sums(model, 0, 0)))
+    plan = _plan(footprints, image, options, memory, kernel.planned)
     layout = plan.layout
     facets = [
         FacetModel(layout, facet, model[layout.facet_region(facet)], plan.slots)
@@ -145,22 +157,29 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
     return Sampling(uvw, np.atleast_1d(np.asarray(frequencies, np.float64)), np.arange(len(uvw)))
 
 
-def _plan(
-    whole: Sampling,
-    image: ImageGeometry,
-    options: PlanOptions,
-    memory: int,
-    data: Chunk | None = None,
-) -> tuple[list[_ChunkSlices], Plan]:
+def _cut(
+    whole: Sampling, image: ImageGeometry, data: Chunk | None = None
+) -> tuple[list[_ChunkSlices], NDArray[np.void]]:
+    """Cut the samples into chunks, and find their footprints."""
     blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
     groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
     pieces = [_ChunkSlices(rows, block) for rows in groups for block in blocks]
     chunk = (lambda index: pieces[index].chunk(data)) if data else None
-    footprints = trim_outlier_rows(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
-    plan = make_plan(image, footprints, WorkerResources(1, 1, memory // 2, memory // 2), options)
-    return pieces, plan
+    return pieces, trim_outlier_rows(image, footprints, lambda i: pieces[i].sampling(whole), chunk)
+
+
+def _plan(
+    footprints: NDArray[np.void],
+    image: ImageGeometry,
+    options: PlanOptions,
+    memory: int,
+    accuracy: float,
+) -> Plan:
+    duties = replace(options.duties, finer_accuracy=min(accuracy, options.duties.finer_accuracy))
+    resources = WorkerResources(1, 1, memory // 2, memory // 2)
+    return make_plan(image, footprints, resources, replace(options, duties=duties))
 
 
 def _row_groups(

@@ -645,6 +645,10 @@ class ManifestInfo(ResponseBody):
     accepted: Counts = Field(description="By ingest.")
     counted: list[Counts] = Field(description="Invert: by each facet. Predict: one, over all.")
     image: ImageInfo | None
+    accuracy: float | None = Field(
+        default=None,
+        description="The relative error that it is within, if the step has bounded it.",
+    )
 
 
 class GainsInfo(ResponseBody):

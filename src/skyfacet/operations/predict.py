@@ -15,6 +15,10 @@ class Predict(Map):
 
     KIND = "predict"
 
+    reached: float | None = (
+        None  # its relative error, which is `accuracy` unless it all but cancels
+    )
+
     def result_bytes(self, data: Dataset) -> int:
         return VISIBILITY_BYTES * data.observation.accepted.visibilities
 
@@ -22,4 +26,4 @@ class Predict(Map):
         return predicted
 
     def result(self, gathered: PassResults) -> Result:
-        return Result(gathered.manifest(), {})
+        return Result(gathered.manifest(accuracy=self.reached), {})

@@ -227,7 +227,7 @@ def _footprints_to_boxes(
     steps = along * steps_per_cell(faceting, direction, slope) + end_steps
     # Rows' lengths vary within a chunk, so near the limit it has some of each kind.
     rays = (2.5 * (1.2 - steps / (MAX_STEPS_PER_CHANNEL * channels))).clip(0, 1)
-    rays *= end_steps <= MAX_STEPS_PER_CHANNEL * channels
+    rays *= (end_steps <= MAX_STEPS_PER_CHANNEL * channels) & (not faceting.fine)
     area = np.minimum(
         (high[:2] - low[:2] + 1).prod(axis=0),
         (outer - inner) * ((directions[1] - directions[0]) * (outer + inner) / 2 + TILE),

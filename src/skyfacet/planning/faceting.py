@@ -20,6 +20,14 @@ MAX_FACETS_PER_AXIS = 32
 SUPPORTS = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
 """The kernels on offer, as their taps along u and v and their taps along w."""
 
+FINE_KERNELS = {1e-8: 2.5, 2.5e-9: 3.0, 2e-10: 4.0}
+"""The oversamplings for results that all but cancel, by the accuracy that each stands for.
+
+Each accuracy is eight times its kernel's worst error, about as for an ordinary kernel.
+"""
+
+_FINE_WINDOW_BINS = 19  # a wider window leaks less, but magnifies rounding by more
+
 _TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
@@ -42,18 +50,21 @@ def candidate_facetings(
             f"An accuracy of {options.accuracy:g} cannot be met, as results are single precision: "
             f"ask for {FINEST_ACCURACY:g} to {COARSEST_ACCURACY:g}."
         )
+    accuracy = max(options.kernel_accuracy, FINEST_ACCURACY)
     if options.facets is not None:
-        yield _with_facet_count(image, options.facets, options.accuracy)
+        yield _with_facet_count(image, options.facets, accuracy)
         return
-    usable = _usable_facetings(image, options.accuracy)
+    usable = _usable_facetings(image, accuracy)
     preferred = [faceting for faceting in usable if _has_enough_facets(faceting, resources)]
     yield from preferred or [min(usable, key=lambda faceting: faceting.max_direction_cosine)]
 
 
 def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float) -> Faceting:
     """Return the same facets with wider kernels, which cost more for a sample, and need fewer cells
-    and layers.
+    and layers. Beyond `FINEST_ACCURACY` they are the widest, whatever `supports` says.
     """
+    if accuracy < FINEST_ACCURACY:
+        return _with_fine_kernel(faceting, FINE_KERNELS[accuracy_on_offer(accuracy)])
     across, up = supports
     # Their tapers are steeper, which magnifies what the window leaks at the image's edge.
     more_bins = (across - faceting.support) // 2 + up - faceting.w_support
@@ -64,6 +75,27 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
         period=_grid_period(faceting.facets_per_axis, across, accuracy),
         w_oversampling=_oversampling(up, _W_KERNEL_SHARE * _error_budget(accuracy)),
         window_bins=faceting.window_bins + more_bins,
+    )
+
+
+def accuracy_on_offer(wanted: float) -> float:
+    """Return the accuracy of the kernel that a plan takes: the finest if none will do."""
+    if wanted >= FINEST_ACCURACY:
+        return wanted
+    return max((each for each in FINE_KERNELS if each <= wanted), default=min(FINE_KERNELS))
+
+
+def _with_fine_kernel(faceting: Faceting, oversampling: float) -> Faceting:
+    """Return the same facets with the widest kernels, on a grid so fine along all three axes."""
+    across, up = SUPPORTS[-1]
+    return replace(
+        faceting,
+        support=across,
+        w_support=up,
+        period=int(fast_size(oversampling * FACET_QUANTA * faceting.facets_per_axis)),
+        w_oversampling=oversampling,
+        window_bins=_FINE_WINDOW_BINS,
+        fine=True,
     )
 
 

@@ -15,7 +15,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
 from skyfacet.planning.boxes import AXES, SLAB, Floats, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
-from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
+from skyfacet.planning.faceting import FINEST_ACCURACY, SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
@@ -171,10 +171,12 @@ def _plan_on(
     @cache
     def search(support: tuple[int, int]) -> _LayoutSearch:
         return _LayoutSearch(
-            with_support(faceting, support, options.accuracy), groups, resources, options
+            with_support(faceting, support, options.kernel_accuracy), groups, resources, options
         )
 
     supports = SUPPORTS if options.supports is None else (options.supports,)
+    if options.kernel_accuracy < FINEST_ACCURACY:
+        supports = SUPPORTS[-1:]
     layout = search(supports[-1]).initial_layout()
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < _MAX_CUTS:

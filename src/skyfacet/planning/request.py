@@ -78,6 +78,7 @@ class ExtraPassWork:
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
     sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
+    finer_accuracy: float = 1.0  # for which to choose its kernel, if its result all but cancels
 
     def with_spectrum(self, terms: int, edges: Sequence[float]) -> Self:
         """Return the same with a model of so many terms, and sub-bands with these edges in Hz."""
@@ -129,6 +130,11 @@ class PlanOptions:
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
     duties: ExtraPassWork = field(default_factory=ExtraPassWork)
     supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise
+
+    @property
+    def kernel_accuracy(self) -> float:
+        """The accuracy that the kernel should give to a result that does not cancel."""
+        return min(self.accuracy, self.duties.finer_accuracy)
 
 
 class TooLittleMemoryError(BadInputError):

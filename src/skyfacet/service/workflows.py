@@ -32,6 +32,7 @@ from skyfacet.science.calibration.thinning import (
 )
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.weighting import NATURAL
+from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
@@ -117,10 +118,15 @@ class WorkflowBuilder:
             whole = ImageData(view.observation, view, view.picks)
         self.observation = whole.observation
         model = self._find_model(new.model)
+        kernel = kernel_for(self._context.store, model, whole, new.options.accuracy)
         duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
-        data = self._dataset(whole, model.geometry, duties if model.terms else None)
+        duties = replace(duties, finer_accuracy=kernel.planned)
+        is_plain = not model.terms and kernel.planned == new.options.accuracy
+        data = self._dataset(whole, model.geometry, None if is_plain else duties)
         stored = self.documents.image("model", model)
-        return Prediction(data=data, model=stored, accuracy=new.options.accuracy)
+        return Prediction(
+            data=data, model=stored, accuracy=new.options.accuracy, reached=kernel.reached
+        )
 
     def _solve_workflow(self, new: NewSolve) -> Calibrate:
         observation = self._context.observations.get(new.observation)

@@ -153,6 +153,9 @@ class Manifest:
     sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
     scattered: tuple[Ref, ...] = ()  # for each block of a regrouping, where its loads are
     sources_have_indices: bool = False  # those of an earlier version lack that last column
+    accuracy: float | None = None
+    """The relative error that the step is within, if it has bounded that. It is the accuracy that
+    was asked for, unless the result cancels so nearly that no kernel could reach it."""
 
 
 def refs_in(value: object, is_described: bool = False) -> Iterator[Ref]:

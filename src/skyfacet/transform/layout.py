@@ -12,7 +12,7 @@ and layers of w, adds to the image in proportion to
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 
 import numpy as np
@@ -95,6 +95,8 @@ class Faceting:
     w_oversampling: float
     window_bins: int  # the width of the facet window's main lobe
     format_version: int  # of the code that planned it
+    fine: bool = field(default=False, kw_only=True)
+    """Whether it serves a result that all but cancels. Rays are then too coarse to be used."""
 
     def check_format_version(self) -> None:
         if self.format_version != FORMAT_VERSION:

@@ -1,5 +1,6 @@
 """Choose how each row of a unit is gridded: channel by channel, or along its ray."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -36,7 +37,8 @@ class GriddingMethods:
 
 def choose_methods(layout: Layout, sets: Sequence[RowSet]) -> GriddingMethods:
     """Choose for each row the quicker way to grid it: channel by channel, or along its ray."""
-    candidates = [np.flatnonzero(each.counts >= MIN_RAY_CHANNELS) for each in sets]
+    fewest = math.inf if layout.fine else MIN_RAY_CHANNELS
+    candidates = [np.flatnonzero(each.counts >= fewest) for each in sets]
     rays, swapped, chosen = _trace_candidate_rays(layout, sets, candidates)
     edges = chosen.searchsorted(np.cumsum([0, *map(len, candidates)]))
     if len(chosen) < len(rays):

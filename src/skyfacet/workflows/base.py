@@ -97,6 +97,13 @@ class StepHistory:
         self.outcomes.append(StepOutcome(name, operation, data, series, chance, record))
         return self.outcomes[-1]
 
+    def warn_of_accuracy(self, result: str, reached: float) -> None:
+        """Tell the user that a result misses the accuracy that was asked for."""
+        self.warnings.append(
+            f"{result} is so much smaller than its input that its relative error may be "
+            f"{reached:.0e}, even with the finest kernel that the cluster has room for."
+        )
+
     @property
     def forecast(self) -> list[StepOutcome]:
         """The next step, and those that would follow if no result ended anything early."""

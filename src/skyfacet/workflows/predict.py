@@ -15,6 +15,10 @@ class Prediction(Workflow):
     data: Dataset
     model: Input
     accuracy: float = FINEST_ACCURACY
+    reached: float | None = None  # the accuracy that its plan gives to this model
 
     def steps(self, history: StepHistory) -> None:
-        history.run("predict", Predict(model=self.model, accuracy=self.accuracy), self.data)
+        predict = Predict(model=self.model, accuracy=self.accuracy, reached=self.reached)
+        history.run("predict", predict, self.data)
+        if self.reached and self.reached > self.accuracy:
+            history.warn_of_accuracy("The prediction", self.reached)
