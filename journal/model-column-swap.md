@@ -21,7 +21,8 @@ So casacore now opens the set only for reading. It writes to a draft in `skyface
 copy of `table.dat` and symbolic links to the files of the existing columns. Hard links would change
 those files' ctimes. The links of a column that is to go are replaced by empty files before casacore
 removes it. The draft is synced, and opened once more as a test. Its new files are moved into the set,
-where nothing names them yet, and one rename of `table.dat` commits. The old files are deleted last.
+where nothing names them yet, and one rename of `table.dat` commits. The old files
+[stay](bugs/set-open-elsewhere.md), for any program that still has the set open.
 
 `table.lock` caches the numbers of rows and columns, and casacore rejects a table that disagrees with
 it. The cache is emptied just before the commit. Since an old `table.dat` may have a stale number of

@@ -1,15 +1,18 @@
 # An export damaged a set that another program had open
 
-Scripts: `files/set-open-elsewhere`. State: fixed.
+Scripts: `files/set-open-elsewhere`. State: partly fixed.
 
 **How it showed.** A program that had the set open, but held no lock, saved its flags into a deleted file, or wrote its old `table.dat` back, after which the set would not open. A table that was open in the exporting process crashed it.
 
-**Cause.** The export tested only casacore's lock, which a program releases between its operations.
+**Cause.** The export tested only casacore's lock, which a program releases between its operations. It then deleted the files of the columns that it had replaced, which the other program's `table.dat` still named. A program that uses no locks writes that file back whenever it closes a table that it opened for writing.
 
-**Fix.** The export is refused if another process has the set open, by casacore's own mark of use, or if this process has any of its files open. The mark is tested again just before the commit. A program that opens tables with no locking at all leaves no mark, so the open files of other processes are looked up in `/proc` too. That does not show other machines' programs, or other users'.
+**Fix.** The export is refused if another process has the set open, by casacore's own mark of use or by `/proc`, or if this process has any of its files open. That is tested again just before the commit.
 
-**Test.** `tests/formats/test_ms_swap.py::test_a_set_that_another_process_has_open_is_refused`, the three tests after it, and `test_a_program_that_uses_no_locks_is_noticed`.
+Neither shows a program without locks that is another user's or on another machine, so the export also avoids the harm. It deletes no file that an earlier `table.dat` names. If that is written back, the set is whole and as it was before the export, with the other program's work in it. If only flags are saved, they go to the column that was `FLAG`, which is kept as `SKYFACET_ORIGINAL_FLAG` or `SKYFACET_PREVIOUS_FLAG`. Its checksum shows that, so Skyfacet reads those flags too, and the next export puts them in `FLAG`.
 
-**Cost.** A set must be closed everywhere, even by readers, before an export. Reading `/proc` took 0.2 s on a very busy machine, and is done a few times for each set.
+**Test.** `tests/formats/test_ms_swap.py::test_a_set_that_another_process_has_open_is_refused` and the three tests after it, `test_a_program_that_uses_no_locks_is_noticed`, `test_an_unseen_program_that_writes_its_table_back_leaves_the_set_as_it_was`, `test_flags_that_an_unseen_program_saves_after_an_export_count`, `test_one_superseded_copy_is_kept_and_any_that_has_been_written`
 
-**Review.** An independent review held a set open with `table.nolocking`, before an export and during one. Neither was noticed, so it added the look at `/proc`.
+**Cost.** A set must be closed everywhere, even by readers, before an export. Reading `/proc` took 0.2 s on a very busy machine, and is done a few times for each set. One superseded copy of each replaced column stays on the disk, and so do all superseded flags, at two bits for each correlation in each export. The room that a repeated export needs at its peak is the same as before, but for those flags.
+
+**Why it stays open.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
+The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` shows it, and is expected to fail.

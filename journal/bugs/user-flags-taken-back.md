@@ -1,6 +1,6 @@
 # The kept weights and flags were trusted after another program had written
 
-Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/later-weights-ignored`, `files/derived-column-unflagged`. State: partly fixed.
+Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/later-weights-ignored`, `files/derived-column-unflagged`. State: fixed.
 
 **How it showed.** After one export of corrected data, samples that the user flagged were imaged and then unflagged, later weights were ignored and then deleted, and appended rows got weight 0. A column made from the corrected data was imaged with the interference that the export had flagged.
 
@@ -14,10 +14,7 @@ Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/la
 
 **Review.** An independent review ran the README's command twice on each of the four real sets, and each was still read with its originals. It found two cases in which scaled weights were read, and then scaled again. Both are fixed:
 
-- A set with no record, and with no cross hands, did not show its gains once a model had been subtracted. The difference of its two hands now does (`test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains`). With only one correlation, or two equal ones, such a set is still read as it stands.
+- A set with no record, and with no cross hands, did not show its gains once a model had been subtracted. The difference of its two hands now does (`test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains`). With only one correlation, or two equal ones, the data cannot show them. The weights then count as the export's if neither their files nor the data's are newer than the export's flags, and if in each dump they are the originals times a factor for each antenna (`test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_originals`, and the test after it).
 - Correcting another column of one field made every field's scaled weights the originals. Each field now records which kept column has its own (`test_correcting_another_column_of_one_field_leaves_the_others_their_originals`).
 
-It left two rules as they are, since neither undoes anything that a user wrote. A column of which less than half is rewritten keeps its original weights, and a copy that loses its files' times keeps the export's flags. `test_flags_that_another_program_adds_later_are_kept` still compares every flag, and is as strict as before.
-
-**Still open.** A peeled set of one correlation that has no record is read with its scaled weights.
-`tests/formats/test_ms_originals.py::test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_originals` shows it, and is expected to fail.
+It left one rule as it is, since that undoes nothing that a user wrote: a copy that loses its files' times keeps the export's flags. `test_flags_that_another_program_adds_later_are_kept` still compares every flag, and is as strict as before.

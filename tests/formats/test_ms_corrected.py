@@ -9,7 +9,13 @@ import pytest
 from casacore.tables import table, taql
 
 from skyfacet.errors import BadInputError
-from skyfacet.formats.ms import Correction, MeasurementSet, model, write_corrected_column
+from skyfacet.formats.ms import (
+    Correction,
+    MeasurementSet,
+    model,
+    superseded,
+    write_corrected_column,
+)
 from skyfacet.formats.ms import corrected as module
 from tests.support.dying import die_after
 from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
@@ -146,6 +152,8 @@ def export_and_die(path, owner, method, calls):
     """Export with the gains of level 3, and be killed just after so many calls of a method."""
     owner = {"writer": module._Writer, "table": table, "path": Path}[owner]
     wanted = correction(path, 3)
+    if method == "replace" and not (path / superseded.LIST).exists():
+        calls += 3  # a first export also adds the files of SKYFACET_PREVIOUS_FLAG
     model.SLAB_SAMPLES = 1000
     die_after(owner, method, calls)
     write_corrected_column(path, wanted)
@@ -159,8 +167,9 @@ def export_and_die(path, owner, method, calls):
         (("table", "flush", 1), False),
         (("table", "renamecol", 2), False),
         (("table", "renamecol", 5), False),
-        (("path", "replace", 13), False),  # three files for each column, and table.dat as it was
-        (("path", "replace", 14), True),
+        (("path", "replace", 13), False),
+        (("path", "replace", 15), False),  # the columns' files, and table.dat as it was
+        (("path", "replace", 16), True),
     ],
 )
 def test_a_killed_export_changes_data_weights_and_flags_together_or_not_at_all(

@@ -10,7 +10,7 @@ from casacore.tables import makearrcoldesc, maketabdesc, table
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import MeasurementSet, check_model_target, model, write_model_column
 from tests.support.dying import die_after
-from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
+from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, count_files, edit
 
 MIXED = [Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX"), Setup(np.array([1e9, 2e9]), "LL RR")]
 
@@ -159,12 +159,12 @@ def test_a_kill_while_the_old_column_is_removed_leaves_a_set_that_opens(tmp_path
     path = build(tmp_path / "a.ms", MIXED)
     predicted = predictions(path)
     write_model_column(path, predicted)
-    before = contents(path), len(list(path.iterdir()))
+    before = contents(path), count_files(path)
     kill_an_export(path, *moment)
     assert_model(path, MIXED, [gain])
     write_model_column(path, predicted)
     assert_model(path, MIXED, [1])
-    assert (contents(path), len(list(path.iterdir()))) == before
+    assert (contents(path), count_files(path)) == before
 
 
 def test_ctrl_c_between_the_two_renames_keeps_the_earlier_model(tmp_path, monkeypatch):

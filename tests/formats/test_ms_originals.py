@@ -134,16 +134,33 @@ def test_a_copy_of_the_corrected_data_is_read_with_their_weights_and_flags(expor
     np.testing.assert_array_equal(weights_read(exported, name), weights_stored(exported))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/correction-keyword-outlives-its-data.md",
-)
 def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(path):
     write_corrected_column(path, correction(path, 2))
     rows = len(column(path, "FLAG")) // 4
     update(path, f"DATA = CORRECTED_DATA where rownumber() < {rows}")
     np.testing.assert_array_equal(weights_read(path)[:rows], weights_stored(path)[:rows])
+
+
+@pytest.mark.parametrize("spectrum", [True, False])
+@pytest.mark.parametrize("condition", ["rownumber() % 9 == 4", "rownumber() % 9 != 4"])
+def test_each_row_of_a_partly_rewritten_column_keeps_the_weights_that_suit_it(
+    tmp_path, spectrum, condition
+):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    with edit(path) as main:
+        main.removecols([] if spectrum else ["WEIGHT_SPECTRUM"])
+        new = np.asarray(main.calc(condition), bool)
+    raw = weights_read(path, field=0) + weights_read(path, field=1)
+    for field in (0, 1):
+        write_corrected_column(path, correction(path, 2, field))
+    update(path, f"DATA = CORRECTED_DATA where {condition}")
+    wanted = np.where(new[:, None], weights_stored(path), raw)
+    wanted[column(path, "ANTENNA2") == 2] = 0
+    for field in (0, 1, 0, None):
+        found = weights_read(path, field=0) + weights_read(path, field=1)
+        np.testing.assert_array_equal(found, wanted)
+        if field is not None:
+            write_corrected_column(path, correction(path, 2, field))
 
 
 def test_a_residual_for_one_field_leaves_another_fields_correction_known(tmp_path):
@@ -193,9 +210,6 @@ def test_an_earlier_versions_peeled_set_needs_no_cross_hands_to_show_its_gains(t
     )
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/user-flags-taken-back.md"
-)
 def test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_originals(tmp_path):
     path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, "I", 1)], blemished=False)
     wanted = weights_read(path)
@@ -203,6 +217,21 @@ def test_an_earlier_versions_peeled_set_of_one_correlation_is_read_with_its_orig
     write_corrected_column(path, peeling(path, 2))
     forget_the_record(path)
     np.testing.assert_array_equal(weights_read(path), wanted)
+
+
+@pytest.mark.parametrize("rows", ["ROWID() == 50", "TRUE"])
+def test_later_weights_of_such_a_set_show_by_their_times_or_their_antennas(tmp_path, rows):
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, "I", 1)], blemished=False)
+    update(path, "TIME = 5e9")
+    peeling = partial(correction, peeling=lambda where: np.full(where.shape, 30j, np.complex64))
+    write_corrected_column(path, peeling(path, 20))
+    forget_the_record(path)
+    before = {file: file.stat().st_mtime_ns for file in path.glob("table.f*")}
+    update(path, f"WEIGHT_SPECTRUM = 1.01 * WEIGHT_SPECTRUM where {rows}")
+    for file, time in before.items():
+        is_later = rows == "TRUE" and file.stat().st_mtime_ns != time
+        os.utime(file, ns=(0, time + 10**9 * is_later))
+    np.testing.assert_array_equal(weights_read(path), column(path, "WEIGHT_SPECTRUM")[..., 0])
 
 
 def test_a_column_that_another_program_has_rewritten_is_no_longer_ours(exported):

@@ -23,9 +23,11 @@ from skyfacet.formats.ms import (
     write_model_column,
     write_simulation,
 )
+from skyfacet.formats.ms.tiles import find_tiled_columns
 from skyfacet.simulate import Simulation
 from tests.formats.test_ms_corrected import correction
 from tests.formats.test_ms_model import assert_model, predictions
+from tests.formats.test_ms_originals import weights_read
 from tests.support import export_trial
 from tests.support.measurement_sets import PLAIN, Setup, build, edit
 from tests.support.wsclean import column, dp3
@@ -37,7 +39,7 @@ main = table(sys.argv[1], readonly=False, lockoptions="autonoread", ack=False)
 main.unlock()
 print(flush=True)
 input()
-main.putkeyword("NOTE", "flagged by hand")
+exec(sys.argv[2])
 main.close()
 """
 
@@ -49,10 +51,10 @@ def files(path):
 
 
 @contextmanager
-def held_open(path):
-    """Have another process keep the set open, with no lock, and save a keyword at the end."""
+def held_open(path, last="main.putkeyword('NOTE', 'flagged by hand')"):
+    """Have another process keep the set open, with no lock, and save something at the end."""
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([sys.executable, "-c", HOLDER, path], **pipes) as other:
+    with subprocess.Popen([sys.executable, "-c", HOLDER, path, last], **pipes) as other:
         other.stdout.readline()
         try:
             yield
@@ -137,6 +139,116 @@ def test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part(
     with suppress(BadInputError):
         write_model_column(parts[0], predictions(parts[0]))
     table(whole, ack=False).close()
+
+
+@pytest.mark.parametrize("kind", ["msconcat", "multi-MS"])
+def test_a_joined_set_in_another_folder_opens_once_its_parts_have_had_the_same_export(
+    tmp_path, kind
+):
+    for folder in ("parts", "elsewhere"):
+        (tmp_path / folder).mkdir()
+    parts = [build(tmp_path / "parts" / f"{n}.ms") for n in (0, 1)]
+    whole, data = tmp_path / "elsewhere" / "whole.ms", column(parts[0], "DATA")
+    if kind == "msconcat":
+        msconcat(list(map(str, parts)), str(whole), concatTime=True)
+    else:
+        with table(list(map(str, parts)), ack=False) as both:
+            both.rename(str(whole))
+    for part in (*parts, parts[0], parts[0]):  # after which they may be exported to apart
+        write_corrected_column(part, correction(part, 2))
+        write_model_column(part, predictions(part))
+    np.testing.assert_array_equal(column(whole, "DATA")[:120], data)
+    np.testing.assert_array_equal(column(whole, "FLAG")[:120], column(parts[0], "FLAG"))
+
+
+def test_a_column_that_may_have_several_shapes_is_still_written_in_order(tmp_path):
+    path = build(tmp_path / "a.ms", [PLAIN, Setup(2 * PLAIN.frequencies)])
+    write_corrected_column(path, correction(path, 2))
+    with table(str(path), ack=False) as main:
+        assert main.isvarcol("FLAG") and find_tiled_columns(main, ["FLAG"])
+
+
+@pytest.fixture
+def unseen(tmp_path, monkeypatch):
+    """Make other programs like those of another machine, which use no locks."""
+    (tmp_path / "casarc").write_text("table.nolocking: true\n")
+    write_model_column(first := build(tmp_path / "b.ms"), predictions(first))  # this one uses them
+    monkeypatch.setenv("CASARCFILES", str(tmp_path / "casarc"))
+    monkeypatch.setattr(swap, "_is_open_elsewhere", lambda _: False)
+
+
+def export_both(path, level):
+    write_corrected_column(path, correction(path, level))
+    write_model_column(path, predictions(path, level))
+
+
+@pytest.mark.parametrize("earlier", [0, 1, 2])
+def test_an_unseen_program_that_writes_its_table_back_leaves_the_set_as_it_was(
+    tmp_path, unseen, earlier
+):
+    path = build(tmp_path / "a.ms")
+    for level in range(earlier):
+        export_both(path, 2 + level)
+    before, weights = export_trial.contents(path), weights_read(path)
+    with held_open(path):
+        export_both(path, 5)
+    assert export_trial.contents(path) | {"::": ""} == before | {"::": ""}
+    export_both(path, 6)
+    assert_model(path, [PLAIN], [6])
+    np.testing.assert_array_equal(weights_read(path), weights)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "DATA",
+        "FLAG",
+        pytest.param(
+            "WEIGHT_SPECTRUM",
+            marks=pytest.mark.xfail(
+                strict=True, raises=RuntimeError, reason="journal/bugs/set-open-elsewhere.md"
+            ),
+        ),
+    ],
+)
+def test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports(
+    tmp_path, unseen, name
+):
+    export_both(path := build(tmp_path / "a.ms"), 2)
+    before = column(path, name)
+    with held_open(path):
+        export_both(path, 3)
+        export_both(path, 4)
+    np.testing.assert_array_equal(column(path, name), before)
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_flags_that_an_unseen_program_saves_after_an_export_count(tmp_path, unseen, is_first):
+    path = build(tmp_path / "a.ms", blemished=False)
+    wanted = weights_read(path)
+    if not is_first:
+        export_both(path, 20)
+    wanted[:40] = 0  # some of which the export flags too
+    saving = "main.putcol('FLAG', ~main.getcol('FLAG', 0, 40), 0, 40); main.flush(); "
+    with held_open(path, saving + "import os; os._exit(0)"):  # closing would write its table back
+        export_both(path, 3)
+    for level in (4, 5):
+        np.testing.assert_array_equal(weights_read(path), wanted)
+        assert not weights_read(path, "CORRECTED_DATA")[:40].any()
+        export_both(path, level)
+        assert column(path, "FLAG")[:40].all()
+
+
+def test_one_superseded_copy_is_kept_and_any_that_has_been_written(tmp_path):
+    path, sizes = build(tmp_path / "a.ms"), []
+    for gain in range(5):
+        write_model_column(path, predictions(path, gain))
+        sizes.append(sum(file.stat().st_size for file in path.glob("table.f*_TSM*")))
+    assert sizes[1:] == [2 * sizes[0]] * 4
+    for file in path.glob("table.f*_TSM*"):
+        os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    write_model_column(path, predictions(path))
+    assert sum(file.stat().st_size for file in path.glob("table.f*_TSM*")) == 3 * sizes[0]
 
 
 def test_sets_that_were_alike_can_be_joined_after_their_exports(tmp_path):

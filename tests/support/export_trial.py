@@ -33,11 +33,11 @@ from skyfacet.formats.ms import (
 )
 from skyfacet.formats.ms.tables import filled
 from skyfacet.simulate import Simulation
-from tests.support.measurement_sets import all_chunks, edit
+from tests.support.measurement_sets import all_chunks, count_files, edit
 from tests.support.real_observations import REAL_OBSERVATIONS
 from tests.support.wsclean import dp3
 
-CALLS = "write,pwrite64,writev,sendfile,ftruncate,rename,renameat,renameat2,unlink"
+CALLS = "write,pwrite64,writev,sendfile,ftruncate,rename,renameat,renameat2,unlink,rmdir"
 ARRAYS = ["DATA", "FLAG", "WEIGHT_SPECTRUM", "CORRECTED_DATA", "MODEL_DATA"]
 TILES = {"DEFAULTTILESHAPE": np.array([4, 4, 64], np.int32)}
 
@@ -131,7 +131,7 @@ def contents(path):
     with table(str(path), ack=False) as main:
         main.unlock()
         main.lock(write=False)  # which checks the table against its lock file
-        names = [name for name in main.colnames() if "TEMPORARY" not in name]
+        names = [name for name in main.colnames() if not re.search("TEMPORARY|PREVIOUS", name)]
         found = {name: cells(main, name) for name in names}
         for name in names:
             keywords = main.getcolkeywords(name)
@@ -223,7 +223,7 @@ def one_round(path, action, every, fault):
     before = contents(path)
     whole = _copy(path, "whole.ms")
     assert traced(action, whole) == 0
-    after, files = contents(whole), len(list(whole.iterdir()))
+    after, files = contents(whole), count_files(whole)
     calls = re.findall(r"^(\w+)\(", (path.parent / "calls").read_text(), re.MULTILINE)
     outcomes = Counter()
     for place in range(len(calls))[::-every]:  # from the last, which follows the commit
@@ -239,7 +239,7 @@ def one_round(path, action, every, fault):
         outcomes["old" if found == before else "new", status] += 1
         action(copy)
         assert contents(copy) == after, (call, number)
-        assert len(list(copy.iterdir())) == files, (call, number)
+        assert count_files(copy) == files, (call, number)
     action(path)
     return outcomes
 

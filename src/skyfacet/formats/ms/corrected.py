@@ -34,15 +34,18 @@ from skyfacet.formats.ms.model import (
 )
 from skyfacet.formats.ms.originals import (
     GAIN_FLAG,
-    ORIGINAL_FLAG,
     ORIGINAL_WEIGHTS,
+    PREVIOUS_FLAG,
+    ROW_CHECKSUM,
     WEIGHTS,
     DataColumn,
     WeightColumns,
+    kept_flags,
     kept_name,
     read_cells,
     read_weights,
     record_weights,
+    row_checksums,
     weight_columns,
 )
 from skyfacet.formats.ms.stokes import CellReader, read_labels
@@ -51,6 +54,7 @@ from skyfacet.formats.ms.swap import (
     Draft,
     check_swap,
     is_temporary,
+    numbered,
     open_for_swap,
     replacing_columns,
     scratch_folder,
@@ -107,7 +111,7 @@ def check_correction(path: str | Path, correction: Correction, with_gains: bool)
         target = TargetMeasurementSet(main, correction.column, correction.origin)
         _check_source(main, target, _possible_sources(main, target, correction)[0], with_gains)
         column = {correction.column: kept_name(main, correction.column)}
-        check_swap(main, *_swap(target, column, WeightColumns() if with_gains else None))
+        check_swap(main, *_swap(main, target, column, WeightColumns() if with_gains else None))
 
 
 def write_corrected_column(
@@ -127,7 +131,8 @@ def write_corrected_column(
         assert target.field is not None
         old = DataColumn(main, correction.column)
         originals = weight_columns(main, source, target.field) if correction.gains else None
-        with replacing_columns(main, *_swap(target, {old.name: old.kept_as}, originals)) as draft:
+        swap = _swap(main, target, {old.name: old.kept_as}, originals)
+        with replacing_columns(main, *swap) as draft:
             slabs = _sorted(main, target, draft.scratch, predicted or ())
             writer = _Writer(main, target, correction, source, originals or WeightColumns(), draft)
             for span in slabs.spans:
@@ -139,7 +144,7 @@ def write_corrected_column(
 
 
 def _swap(
-    target: TargetMeasurementSet, column: Columns, originals: WeightColumns | None
+    main: Table, target: TargetMeasurementSet, column: Columns, originals: WeightColumns | None
 ) -> tuple[dict[str, str | None], int]:
     """Return the columns that are replaced, with their kept names, and the room that it takes.
 
@@ -150,8 +155,11 @@ def _swap(
     if originals is None:
         return columns, target.room()
     columns[WEIGHTS] = ORIGINAL_WEIGHTS if originals.spectrum == WEIGHTS else None
-    columns["FLAG"] = None if originals.unflag else ORIGINAL_FLAG
-    return columns | {GAIN_FLAG: None}, target.room(8 + 4 + 2 / 8)
+    if originals.rewritten:  # those rows have new originals, and the others their old ones
+        columns[ORIGINAL_WEIGHTS] = numbered(main, ORIGINAL_WEIGHTS)
+    columns |= {PREVIOUS_FLAG: None, "FLAG": kept_flags(originals)}
+    room = target.room(8 + 4 + 4 * bool(originals.rewritten) + 3 / 8) + 4 * main.nrows()
+    return columns | {GAIN_FLAG: None, ROW_CHECKSUM: None}, room
 
 
 def _sorted(
@@ -267,9 +275,13 @@ class _Writer:
         self.report = CorrectionReport(source)
         self._main, self._target, self._correction, self._draft = main, target, correction, draft
         self._originals = originals
-        kinds = {WEIGHTS: "float", "FLAG": "boolean", GAIN_FLAG: "boolean"}
+        kinds = dict.fromkeys((WEIGHTS, ORIGINAL_WEIGHTS), "float")
+        kinds |= dict.fromkeys(("FLAG", GAIN_FLAG, PREVIOUS_FLAG), "boolean")
         for name in draft.names:
-            target.add_column(draft, name, kinds.get(name, "complex"))
+            if name == ROW_CHECKSUM:
+                draft.add(name, "int", [(1, 1)])
+            else:
+                target.add_column(draft, name, kinds.get(name, "complex"))
         given = main.getcolkeywords(source).items()
         keywords = {key: value for key, value in given if not key.startswith(("SKYFACET_", "_"))}
         draft.table.putcolkeywords(draft.names[correction.column], keywords)
@@ -287,8 +299,8 @@ class _Writer:
                 for name in cells:
                     cells[name][batch.ours] = own[name]
                 cells = cells or own
-            for name, values in cells.items():
-                self._draft.put(name, batch.rows, values)
+            for name in self._draft.names:
+                self._draft.put(name, batch.rows, cells[name])
 
     def _present_cells(self, view: Table, setup: SpectralSetup) -> dict[str, NDArray]:
         """Read what the columns hold now, which rows of other fields keep."""
@@ -298,15 +310,21 @@ class _Writer:
         }
         if self._correction.gains:
             cells[WEIGHTS] = read_weights(view, WEIGHTS, shape)
-            cells["FLAG"] = read_cells(view, ["FLAG"], np.zeros(shape, bool))
-            cells[GAIN_FLAG] = self._own_flags(view, shape)
+            if self._originals.rewritten:
+                cells[ORIGINAL_WEIGHTS] = read_weights(view, ORIGINAL_WEIGHTS, shape)
+            cells[ROW_CHECKSUM] = read_cells(
+                view, [ROW_CHECKSUM], np.zeros((shape[0], 1, 1), np.int32)
+            )
+            cells |= self._present_flags(view, shape)
         return cells
 
-    def _own_flags(self, view: Table, shape: tuple[int, ...]) -> NDArray[np.bool_]:
-        """Read the flags that are certainly the last export's, and nobody else's."""
-        return read_cells(
-            view, [GAIN_FLAG] if self._originals.unflag else [], np.zeros(shape, bool)
+    def _present_flags(self, view: Table, shape: tuple[int, ...]) -> dict[str, NDArray]:
+        """Read all the flags, and those that are certainly the last export's and nobody else's."""
+        stored, own, late = (
+            read_cells(view, [name] if name else [], np.zeros(shape, bool))
+            for name in ("FLAG", self._originals.unflag, self._originals.late)
         )
+        return {"FLAG": stored | late, GAIN_FLAG: own & ~late, PREVIOUS_FLAG: stored}
 
     def _corrected(
         self, rows: Rows, setup: SpectralSetup, outliers: NDArray[np.bool_] | bool
@@ -324,7 +342,12 @@ class _Writer:
         lacking = factors == 0
         factors = np.where(lacking, 1, factors)
         weights = read_weights(view, self._originals.spectrum, data.shape)
-        flags = view.getcol("FLAG") & ~self._own_flags(view, data.shape)
+        cells = self._present_flags(view, data.shape) | {ROW_CHECKSUM: row_checksums(data)}
+        if len(new := np.flatnonzero(self._originals.is_rewritten(rows))):
+            weights[new] = select(view, new).getcol(WEIGHTS)
+        if self._originals.rewritten:
+            cells[ORIGINAL_WEIGHTS] = weights.copy()
+        flags = cells["FLAG"] & ~cells[GAIN_FLAG]
         added = (lacking | outliers) & ~flags
         with np.errstate(invalid="ignore", over="ignore"):  # a flagged sample need not be finite
             data *= factors
@@ -335,7 +358,8 @@ class _Writer:
         counted = ~labels["excluded"]
         self.report.usable += int(np.count_nonzero(~flags[counted]))
         self.report.flagged += int(np.count_nonzero(added[counted]))
-        return {correction.column: data, WEIGHTS: weights, "FLAG": flags | added, GAIN_FLAG: added}
+        cells |= {"FLAG": flags | added, GAIN_FLAG: added}
+        return cells | {correction.column: data, WEIGHTS: weights}
 
 
 def _add(data: NDArray, values: NDArray, hands: CorrelationPair) -> None:

@@ -27,6 +27,12 @@ ORIGINAL_FLAG = "SKYFACET_ORIGINAL_FLAG"
 GAIN_FLAG = "SKYFACET_GAIN_FLAG"
 """The column of the flags that were added for lack of a gain, or on outliers."""
 
+PREVIOUS_FLAG = "SKYFACET_PREVIOUS_FLAG"
+"""The column of the flags that the last export replaced."""
+
+ROW_CHECKSUM = "SKYFACET_ROW_CHECKSUM"
+"""The column that has a checksum of each row of the data that were corrected."""
+
 _RECORD = "SKYFACET_EXPORT"
 _CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"  # the only keyword that earlier versions wrote
 _OTHER_FIELDS = "others"
@@ -40,6 +46,14 @@ class WeightColumns(NamedTuple):
 
     spectrum: str = WEIGHTS  # WEIGHT serves for the rows that have no value here
     unflag: str | None = None  # the samples whose FLAG does not count
+    late: str | None = None  # the samples that are flagged although FLAG may not say so
+    rewritten: tuple[
+        int, ...
+    ] = ()  # the starts and stops of the runs of rows that ignore `spectrum`
+
+    def is_rewritten(self, rows: Rows) -> NDArray[np.bool_]:
+        """Return a mask of the rows whose data are new, and have the standard weights."""
+        return np.searchsorted(self.rewritten, rows, side="right") % 2 == 1
 
 
 def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
@@ -53,17 +67,30 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     if not (record := _record_of(main, GAIN_FLAG)):
         return _unrecorded_weight_columns(main, column)
     source = record["sources"].get(str(field)) or record["sources"].get(_OTHER_FIELDS)
-    if source and (source["column"] != column or _is_rewritten(main, column, source["probes"])):
-        return WeightColumns()
+    late = _late_flags(main, record)
+    if source and source["column"] != column:
+        return WeightColumns(late=late)
+    rewritten = _rewritten_rows(main, source, field) if source else ()
+    if rewritten is None:
+        return WeightColumns(late=late)
     kept = (source or {}).get("kept", ORIGINAL_WEIGHTS)
     weights = kept in (ORIGINAL_WEIGHTS, _NO_SPECTRUM, *main.colnames()) and _own_weights(main)
     # Flagging a sample that is flagged already changes no checksum, so the files' times count too.
     flags = (
         record["flag_times"] == _file_times(main, "FLAG")
         and (not source or source["times"] == _file_times(main, column))
+        and not rewritten
         and record["flags"] == checksum(main, "FLAG")
     )
-    return WeightColumns(kept if weights else WEIGHTS, GAIN_FLAG if flags else None)
+    unflag = GAIN_FLAG if flags else None
+    if not weights:
+        return WeightColumns(WEIGHTS, unflag, late)
+    return WeightColumns(kept, unflag, late, rewritten)
+
+
+def kept_flags(originals: WeightColumns) -> str:
+    """Return the name that an export gives to FLAG, which is the user's if it is read as it is."""
+    return PREVIOUS_FLAG if originals.unflag else ORIGINAL_FLAG
 
 
 def record_weights(
@@ -75,6 +102,7 @@ def record_weights(
         "column": source,
         "probes": _probes(main, source, field),
         "times": _file_times(main, source),
+        "has_checksums": True,
     }
     # An earlier version did not record which fields it had corrected.
     unknown: dict[str, Any] = (
@@ -83,7 +111,7 @@ def record_weights(
     earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
     has_originals = ORIGINAL_WEIGHTS in main.colnames()
     if originals.spectrum != WEIGHTS:
-        own["kept"] = originals.spectrum
+        own["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else originals.spectrum
     elif _own_weights(main):  # the other fields' are scaled, and their originals get a number
         moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
         for each in earlier.values():
@@ -93,10 +121,18 @@ def record_weights(
         earlier = {key: each | {"kept": ORIGINAL_WEIGHTS} for key, each in earlier.items()}
     record = {
         "sources": earlier | {str(field): own},
-        "has_originals": has_originals or originals.spectrum in main.colnames(),
+        "has_originals": has_originals
+        or originals.spectrum in main.colnames()
+        or bool(originals.rewritten),
         "weights": checksum(main, WEIGHTS, draft),
         "flags": checksum(main, "FLAG", draft),
         "flag_times": _file_times(draft.table, draft.names["FLAG"]),
+        "replaced_flags": {
+            "column": kept_flags(originals),
+            "rows": main.nrows(),
+            "checksum": checksum(main, "FLAG"),
+            "times": _file_times(main, "FLAG"),
+        },
     }
     draft.table.putcolkeyword(draft.names[GAIN_FLAG], _RECORD, json.dumps(record))
 
@@ -144,6 +180,13 @@ def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
             digests[key, "values"].update(select(table, rows).getcol(column).tobytes())
     parts = b"".join(digests[key].digest() for key in sorted(digests))
     return xxhash.xxh3_128_hexdigest(parts, seed=table.nrows())
+
+
+def row_checksums(data: NDArray) -> NDArray[np.int32]:
+    """Hash each row of [row, channel, correlation] data, to give cells of one value."""
+    rows = np.ascontiguousarray(data, np.complex64)
+    sums = np.fromiter(map(xxhash.xxh32_intdigest, rows), np.uint32, len(rows))
+    return sums.view(np.int32)[:, None, None]
 
 
 def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:
@@ -214,22 +257,53 @@ def _probe(main: Table, column: str, row: int) -> str:
     return xxhash.xxh3_64_hexdigest(cell.tobytes()) if np.nan_to_num(cell).any() else ""
 
 
-def _is_rewritten(main: Table, column: str, probes: dict[str, str]) -> bool:
-    """Return whether most of a column is new, as when corrected data have been copied into it."""
+def _rewritten_rows(main: Table, source: dict[str, Any], field: int) -> tuple[int, ...] | None:
+    """Find the rows that have new data, as when corrected data have been copied into them.
+
+    Returns:
+        The starts and stops of their runs, or None if the whole field is new.
+    """
+    column, probes = source["column"], source["probes"]
     changed = sum(_probe(main, column, int(row)) != digest for row, digest in probes.items())
-    return 2 * changed > len(probes)
+    if not (source.get("has_checksums") and ROW_CHECKSUM in main.colnames()):
+        return None if 2 * changed > len(probes) else ()
+    if not changed and source["times"] == _file_times(main, column):
+        return ()
+    is_new, any_is_old = np.zeros(main.nrows(), bool), False
+    for _, rows, (_, *cell) in _pieces(main):
+        if len(rows := rows[select(main, rows).getcol("FIELD_ID") == field]):
+            view = select(main, rows)
+            data = read_cells(view, [column], np.zeros((len(rows), *cell), np.complex64))
+            is_new[rows] = new = (row_checksums(data) != view.getcol(ROW_CHECKSUM)).ravel()
+            any_is_old = any_is_old or not new.all()
+    edges = np.flatnonzero(np.diff(is_new, prepend=False, append=False))
+    return tuple(edges.tolist()) if any_is_old else None
+
+
+def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
+    """Find the column that was FLAG, if a program that stayed open has since saved flags there."""
+    old = record.get("replaced_flags")
+    if not old or old["column"] not in main.colnames() or old["rows"] != main.nrows():
+        return None
+    name = str(old["column"])
+    is_same = old["times"] == _file_times(main, name) or old["checksum"] == checksum(main, name)
+    return None if is_same else name
 
 
 def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     """Choose for a set that an earlier version exported to, by whether its columns still agree."""
-    made = (
+    made = [
         name
         for name in data_columns(main)
         if main.getcolkeywords(name).get(_CORRECTED_FROM) == column
-    )
-    if not any(_weights_follow_gains(main, column, name) for name in made):
-        return WeightColumns()
+    ]
     ours, flags = (max(_file_times(main, name), default=0) for name in (GAIN_FLAG, "FLAG"))
+    if not any(_weights_follow_gains(main, column, name) for name in made):
+        # Where a model was subtracted from every correlation, the data do not show the gains.
+        present = (name for name in (column, WEIGHTS) if name in main.colnames())
+        times = [time for name in present for time in _file_times(main, name) or [ours + 1]]
+        if not (made and max(times) <= ours and _weights_factor_by_antenna(main)):
+            return WeightColumns()
     intact = 0 < flags <= ours and ORIGINAL_FLAG in main.colnames()
     for _, rows, shape in _pieces(main) if intact else ():
         view = select(main, rows)
@@ -262,6 +336,32 @@ def _weights_follow_gains(main: Table, source: str, corrected: str) -> bool:
         same = (now == kept) | (np.isnan(now) & np.isnan(kept))
         if not (same | followed | unknown).all():
             return False
+    return True
+
+
+def _weights_factor_by_antenna(main: Table) -> bool:
+    """Return whether the weights are their originals times a factor for each of two antennas.
+
+    Each dump is tested in the channel that has most samples.
+    """
+    for _, rows, shape in _pieces(main):
+        view = select(main, rows)
+        now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, ORIGINAL_WEIGHTS))
+        flags = read_cells(view, ["FLAG"], np.zeros(shape, bool))
+        with np.errstate(all="ignore"):
+            usable, logs = ~flags & (kept > 0) & np.isfinite(kept), np.log(now / kept.astype(float))
+        appended = not filled(view, ORIGINAL_FLAG).all() or now[kept == 0].any()
+        if appended or not np.isfinite(logs[usable]).all():
+            return False
+        antennas = np.stack([view.getcol("ANTENNA1"), view.getcol("ANTENNA2")], axis=1)
+        times = view.getcol("TIME")
+        for dump in (np.flatnonzero(times == time) for time in np.unique(times)):
+            channel = usable[dump, :, 0].sum(axis=0).argmax()
+            if len(own := dump[usable[dump, channel, 0]]):
+                design = (antennas[own, :, None] == np.unique(antennas[own])).sum(axis=1)
+                factors = np.linalg.lstsq(design, logs[own, channel, 0])[0]
+                if np.abs(design @ factors - logs[own, channel, 0]).max() > 1e-5:
+                    return False
     return True
 
 

@@ -19,7 +19,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
-from skyfacet.formats.ms.originals import weight_columns
+from skyfacet.formats.ms.originals import WEIGHTS, weight_columns
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
@@ -73,8 +73,9 @@ class MainTable(VisibilityReader):
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
             self._identity, self._frame = identity(main), uvw_frame(main, field)
-            self._weights = spectrum, unflag = weight_columns(main, column, field)
-            self._needed = [column, "FLAG", *([unflag] if unflag else [])]
+            self._weights = spectrum, unflag, late, rewritten = weight_columns(main, column, field)
+            self._needed = [column, "FLAG", *filter(None, [unflag, late])]
+            self._needed += [WEIGHTS] if rewritten else []
             if spectrum in main.colnames() and not is_empty(main, spectrum):
                 self._needed.append(spectrum)
             self._tiles = find_tiled_columns(main, self._needed)

@@ -9,7 +9,7 @@ from numpy.typing import DTypeLike, NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.ms.originals import WeightColumns
+from skyfacet.formats.ms.originals import WEIGHTS, WeightColumns
 from skyfacet.formats.ms.tables import Table, filled, read_rows, select
 from skyfacet.formats.ms.tiles import TiledColumn
 
@@ -31,6 +31,10 @@ class CellReader:
         self.setup = setup
         self.channels = range(setup.cell_shape[0])[channels]
         self._main, self._rows, self._tiled = main, rows, tiled
+
+    @property
+    def rows(self) -> Rows:
+        return self._rows
 
     @cached_property
     def view(self) -> Table:
@@ -71,15 +75,21 @@ def read_stokes(
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
     has_spectrum = cells.filled(weight_columns.spectrum)
-    for piece in _uniform_slices(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
+    is_new = weight_columns.is_rewritten(cells.rows)
+    kinds = np.where(is_new, 2, has_spectrum)
+    for piece in _uniform_slices(kinds, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
-        if has_spectrum[piece.start]:
+        if is_new[piece.start]:
+            given = cells.read(WEIGHTS, piece, np.float32)
+        elif has_spectrum[piece.start]:
             given = cells.read(weight_columns.spectrum, piece, np.float32)
         else:
             given = cells.view.getcol("WEIGHT", piece.start, len(data))[:, None]
         flags = cells.read("FLAG", piece, np.bool_)
         if weight_columns.unflag:
             flags = flags & ~cells.read(weight_columns.unflag, piece, np.bool_)
+        if weight_columns.late:
+            flags = flags | cells.read(weight_columns.late, piece, np.bool_)
         for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
             hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))
     return out
@@ -94,7 +104,7 @@ def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
     return labels
 
 
-def _uniform_slices(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
+def _uniform_slices(kinds: NDArray[np.integer], most_rows: int) -> Iterator[slice]:
     """Yield slices of at most `most_rows` rows, within each of which `kinds` is constant."""
     start = 0
     for stop in [*(np.flatnonzero(np.diff(kinds)) + 1).tolist(), len(kinds)]:

@@ -3,7 +3,7 @@
 Casacore has no transactions. It deletes a column's files before it stops naming them, and does not
 sync `table.dat`. So it is never given the user's table to change. It changes a draft, in a folder
 inside the set, which has a copy of `table.dat` and symbolic links to the columns' files. The new
-files are then moved into the set, one rename of `table.dat` commits, and the old files are deleted.
+files are then moved into the set, and one rename of `table.dat` commits. The old files stay.
 """
 
 import fcntl
@@ -25,6 +25,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms import superseded
 from skyfacet.formats.ms.tables import Table, open_main, segments, select, tiled_manager
 from skyfacet.formats.output import make_durable, reporting_write_errors
 
@@ -33,7 +34,7 @@ Columns = Mapping[str, str | None]
 
 _TEMPORARY = "SKYFACET_TEMPORARY_"
 _SCRATCH = "skyfacet.partial"
-_MOVING = "moving"  # a list of the files that a commit adds or deletes
+_MOVING = "moving"  # a list of the files that a commit adds
 _LOCK = "table.lock"  # use casacore's descriptor of it: closing another would release the lock
 _LOCK_HEADER_BYTES = 260
 _HEAD_BYTES = 64  # of table.dat, which name the kind of table before any of its parts
@@ -56,15 +57,32 @@ class Draft:
     def __init__(self, table: Table, columns: Collection[str], scratch: Path) -> None:
         self.table, self.scratch = table, scratch
         self.names = {name: _temporary_name() for name in columns}
+        self._shaped: dict[str, int] = {}  # rows so far, of columns that could have several shapes
 
     def add(self, name: str, kind: str, shapes: Collection[tuple[int, int]]) -> None:
-        """Add an empty column of casacore's type `kind`, whose cells will have these shapes."""
+        """Add an empty column of casacore's type `kind`, whose cells will have these shapes.
+
+        It is described like the one that it replaces, as a set that forwards to this one demands.
+        """
         temporary = self.names.setdefault(name, _temporary_name())
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(temporary, 0, ndim=2, shape=fixed, valuetype=kind)
+        old = self.table.getcoldesc(name) if name in self.table.colnames() else {}
+        if old.get("ndim") == 2 and (shape := list(old.get("shape", []))) in ([], fixed):
+            column["desc"] |= {"shape": shape, "option": old["option"]}
+            if fixed and not shape:
+                self._shaped[name] = 0
         self.table.addcols(maketabdesc(column), tiled_manager(temporary, max(shapes)))
 
     def put(self, name: str, rows: Rows, values: NDArray) -> None:
+        """Write some ascending rows, which lie near those that were written last."""
+        start, stop = self._shaped.get(name, self.table.nrows()), int(rows[-1]) + 1
+        if stop > start:
+            # Cells lie in the file in the order of their first writing, and are read best in order.
+            if rows[0] != start or len(rows) != stop - start:
+                zeros = np.zeros((stop - start, *values.shape[1:]), values.dtype)
+                self.table.putcol(self.names[name], zeros, start, len(zeros))
+            self._shaped[name] = stop
         select(self.table, rows).putcol(self.names[name], values)
 
     def sync(self) -> None:
@@ -127,7 +145,9 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
         room += sum(main.nrows() * main.getcell(name, 0).nbytes for name in own if columns[name])
     with reporting_write_errors(folder):
         _tidy(folder, _manager_numbers(main))  # after a killed export; none is running
-        if (free := shutil.disk_usage(folder).free) < (room := room + 2 * _RESERVE_BYTES):
+        free = shutil.disk_usage(folder).free
+        free += sum(file.stat().st_size for file in _spent_files(main, columns))
+        if free < (room := room + 2 * _RESERVE_BYTES):
             raise BadInputError(
                 f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
                 f"{free / 1e6:,.0f} MB free: make room and try again."
@@ -142,18 +162,23 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
 
     Args:
         main: A table that was opened with `open_for_swap`. It goes on showing the old columns.
-        columns: Those to replace. A column that already has a kept one's name gets a number.
+        columns: Those to replace. A column that already has a kept one's name gets a number,
+            unless it comes earlier among these.
         room: How many bytes the new columns and the scratch files will take.
     """
     check_swap(main, columns, room)
     with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
+        for file in _spent_files(main, columns):
+            superseded.empty(file, scratch)
         (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
         folder = _link_draft(main, scratch)
         with _open_draft(folder):
             pass  # which puts the number of rows in table.dat: see `_commit`
         shutil.copyfile(folder / "table.dat", scratch / "table.dat")
         with _open_draft(folder) as table:
-            draft = Draft(table, columns, scratch)
+            draft = Draft(
+                table, [name for name in columns if name not in columns.values()], scratch
+            )
             try:
                 yield draft
                 _rearrange(main, draft, columns)
@@ -178,6 +203,23 @@ def manager_files(table: Table, column: str) -> list[Path]:
     return _files_of(Path(table.name()), {table.getdminfo(column)["SEQNR"]})
 
 
+def _spent_files(main: Table, columns: Columns) -> list[Path]:
+    folder = Path(main.name())
+    return superseded.spent(folder, _files_of(folder, _manager_numbers(main)), columns)
+
+
+def _list_superseded(main: Table, numbers: set[int], path: Path) -> None:
+    """Write the list of the files that a table with only these managers will no longer name."""
+    folder = Path(main.name())
+    listed = superseded.read_list(folder, _files_of(folder, _manager_numbers(main)))
+    for manager in main.getdminfo().values():
+        columns = [name for name in manager["COLUMNS"] if not is_temporary(name)]
+        are_flags = "boolean" in map(main.coldatatype, columns)
+        for file in _files_of(folder, {manager["SEQNR"]} - numbers):
+            listed[file.name] = superseded.entry(file, columns, are_flags)
+    superseded.write_list(path, listed)
+
+
 def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
     """Give the new columns their names, and keep or remove the old ones."""
     table, unwanted = draft.table, set(filter(is_temporary, main.colnames()))
@@ -193,8 +235,8 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
         elif kept:
             table.renamecol(name, kept)
         else:
-            table.renamecol(name, superseded := numbered(table, _TEMPORARY + name))
-            unwanted.add(superseded)
+            table.renamecol(name, spare := numbered(table, _TEMPORARY + name))
+            unwanted.add(spare)
     for manager in table.getdminfo().values():
         # A column that shares its manager has to stay, or that one's files would be rewritten.
         if unwanted.issuperset(manager["COLUMNS"]):
@@ -237,18 +279,20 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     disagrees with it. So the cache is emptied first, once `table.dat` has the true number of rows.
     """
     folder, scratch, old = Path(main.name()), draft.parent, _manager_numbers(main)
-    added, removed = _files_of(draft, numbers - old), _files_of(folder, old - numbers)
+    added, listed = _files_of(draft, numbers - old), scratch / superseded.LIST
     tables = [scratch / "table.dat", draft / "table.dat"]
-    make_durable([*added, *tables])
+    _list_superseded(main, numbers, listed)
+    make_durable([*added, listed, *tables])
     lock = _descriptors_in(folder)[_LOCK]
     if _is_open_elsewhere(folder):
         raise _in_use_error(folder)
     _lock_alone(folder, lock)
     try:
-        (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in [*added, *removed]))
+        (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in added))
         make_durable([scratch / _MOVING, scratch, folder])
         for file in added:
             file.replace(folder / file.name)
+        listed.rename(folder / listed.name)
         tables[0].replace(folder / "table.dat")
         make_durable([folder])
         os.ftruncate(lock, _LOCK_HEADER_BYTES)
