@@ -1,18 +1,17 @@
-# A run failed, and did not wait for its missing chunk, because a gridder stopped at the wrong moment
+# A run failed, and did not wait for its missing chunk, because its last trial failed for another reason
 
-Scripts: none. State: partly fixed.
+Scripts: none. State: fixed.
 
 **How it showed.** `tests/faults/test_campaigns.py::test_the_audit_finds_the_promises_kept` failed once, on a crowded machine. A chunk was withheld, so a unit
 failed its trials with that error. A drained node was stopped during the last trial, and the run failed with "Its gridder dies, perhaps for lack of memory".
+An independent review then found that any later error, such as one node's lack of memory, hid the missing chunk in the same way.
 
-**Cause.** A verdict gave the reason of the last failure alone, and a run is suspended only if that reason is a missing object.
+**Cause.** A verdict gave the reason of the last failure alone, and a run was suspended only if that reason was a missing object.
 
-**Fix.** A verdict on a unit or a facet gives the latest error that is held against it. It gives a death only if there was no error.
+**Fix.** Before a pass fails its run, it asks the store for every object that its units and facets have found missing. If one is still absent, the run waits for it, whatever else has failed.
+A verdict gives the commonest error that is held against the work, and a death only if there was no error.
 
-**Test.** `tests/scheduler/test_schedules.py::TestFailingUnits::test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing`
+**Test.** `tests/simulation/test_second_opinions.py::test_other_errors_fail_a_run_only_once_it_has_all_its_chunks`, and in `tests/scheduler/test_schedules.py`,
+`test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing` and `test_another_error_in_the_last_trial_does_not_hide_it_either`.
 
-**Cost.** Work that raises an error once and then kills its workers is reported with that error.
-
-**Review.** An independent review gave the schedulers all 81 orders of a missing chunk, another error and a death over four trials, for units and for facets, and found that no death hides the missing chunk, but that a later error of another kind, such as one node's lack of memory, still does, so that the run fails and does not wait.
-
-**Still open.** Another error in the last trial still hides the missing chunk. `test_another_error_in_the_last_trial_does_not_hide_it_either` shows it, and is expected to fail.
+**Cost.** A faulty run that also lacks a chunk fails only once the chunk is back. Work that raises an error once and then kills its workers is reported with that error.

@@ -488,7 +488,6 @@ class TestFailingUnits:
         (order,) = taken(schedule, FailRunOrder)
         assert order.reason.endswith("A chunk is missing.")
 
-    @pytest.mark.xfail(strict=True, reason="journal/bugs/death-hides-a-missing-chunk.md")
     def test_another_error_in_the_last_trial_does_not_hide_it_either(self) -> None:
         schedule = inverting(units=1)
         reasons = ["A chunk is missing."] * (STRIKES + TRIALS - 1) + ["MemoryError"]

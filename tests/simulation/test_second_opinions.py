@@ -8,20 +8,21 @@ from typing import Any
 import pytest
 
 from skyfacet.coordinator.passes import base
-from skyfacet.errors import DamagedError
+from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.killable import DeadlineError
 from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.scheduler.schedule import Schedule
+from skyfacet.scheduler.unit_quarantine import STRIKES, TRIALS
 from skyfacet.state import probes
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
-from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.nodes import leader_of
 from skyfacet.store.hedged import HedgedStore
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
 from tests.simulation.scenarios import Desk, play
-from tests.simulation.test_sick_nodes import before, leave_room_for
+from tests.simulation.test_sick_nodes import before, hang_until, leave_room_for, use_a_folder
 
 ERRORS = {
     "files": OSError(errno.EMFILE, "Too many open files"),
@@ -178,6 +179,41 @@ def test_a_faulty_run_fails_beside_a_link_that_never_heals(kind: str) -> None:
     play(a_faulty_run_meets_a_broken_link, 3, kind)
 
 
+def a_chunk_is_missing_amid_errors(desk: Desk, comes_back: bool) -> None:
+    """The unit finds its chunk missing until its first trial, and lacks memory in the rest."""
+
+    def get(key: str, *rest: Any) -> Any:
+        if key == chunk and desk.cluster.world.now < back:
+            raise NotFoundError(key)
+        return real(key, *rest)
+
+    def fail(self: Any, attempt: Any, reason: str, *rest: Any) -> None:
+        nonlocal back
+        reasons.append(reason)
+        back = 0 if comes_back and len(reasons) > STRIKES else back
+        failed(self, attempt, reason, *rest)
+
+    def lack_memory(*_: object) -> None:
+        if STRIKES < len(reasons) < STRIKES + TRIALS or (comes_back and not back):
+            raise MemoryError
+
+    store, failed, reasons = desk.cluster.store, Schedule.failed, list[str]()
+    chunk = min(key for key in store.contents.objects if "/chunks/" in key)
+    real, back = store.get, desk.cluster.world.now + 100
+    store.get, Schedule.failed = get, fail
+    before(Gridder, "grid", lack_memory)
+    status = desk.ended(desk.submit("invert", "run", facets=1))
+    if comes_back:
+        assert "MemoryError" in status.error
+    else:
+        assert status.state == "complete" and chunk in status.warnings[0], status.error
+
+
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_other_errors_fail_a_run_only_once_it_has_all_its_chunks(comes_back: bool) -> None:
+    play(a_chunk_is_missing_amid_errors, 3, comes_back)
+
+
 def large_writes_are_spoilt(desk: Desk, leads: bool) -> None:
     def put(key: str, *parts: Any) -> None:
         is_large = sum(memoryview(each).nbytes for each in parts) > len(probes._CONTENTS)
@@ -201,18 +237,14 @@ def reads_hang(desk: Desk, everything: bool) -> None:
     """The deadlines are cut to a sixtieth, so this stands for ten hours."""
     base.PATIENCE, base.SLOWEST_CORE = base.PATIENCE / 60, base.SLOWEST_CORE / 60
     cluster, world = desk.cluster, desk.cluster.world
-    cluster.runtime._open_store = lambda: IdentifiedStore(cluster.store, lambda: "simulated")
-    for process in cluster.processes():
-        if "/Gridder/" in process.name:
-            process.kill()  # its replacement has a store with no deadlines, as a folder has none
-    time.sleep(10)
+    use_a_folder(desk)
     id = desk.submit("invert", "run", facets=1)
     desk.wait(lambda: desk.status(id).state == "running")
     ends, get = world.now + 600, cluster.store.get
 
     def hang(key: str, *rest: Any) -> Any:
-        while world.now < ends and "/chunks/" in key:
-            this_thread().block(ends - world.now)
+        if "/chunks/" in key:
+            hang_until(desk, ends)
         return get(key, *rest)
 
     cluster.store.get = hang

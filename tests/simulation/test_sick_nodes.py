@@ -46,6 +46,25 @@ def leave_room_for(facets: int) -> None:
     Runs.plan = lambda *each: replace(plan(*each), facet_bytes=size, overhead_bytes=0)
 
 
+def use_a_folder(desk: Desk) -> None:
+    """Replace the gridders by ones whose store has no deadlines, as a folder has none."""
+    cluster = desk.cluster
+    cluster.runtime._open_store = lambda: IdentifiedStore(cluster.store, lambda: "simulated")
+    kill_gridders(desk)
+    time.sleep(10)
+
+
+def kill_gridders(desk: Desk) -> None:
+    for process in desk.cluster.processes():
+        if "/Gridder/" in process.name:
+            process.kill()
+
+
+def hang_until(desk: Desk, ends: float) -> None:
+    while desk.cluster.world.now < ends:
+        this_thread().block(ends - desk.cluster.world.now)
+
+
 def one_node_is_sick(desk: Desk, sickness: str, kind: str, leads: bool) -> None:
     sick = desk.leader if leads else desk.followers[0]
     desk.sickness.strike(sick, sickness)
@@ -214,9 +233,7 @@ def cleaners_are_killed(desk: Desk) -> None:
     def kill(*_: object) -> None:
         if len(kills) < 12:
             kills.append(None)
-            for process in desk.cluster.processes():
-                if "/Gridder/" in process.name:
-                    process.kill()
+            kill_gridders(desk)
             raise ChildDiedError
 
     kills: list[None] = []
@@ -233,11 +250,7 @@ def the_store_hangs(desk: Desk) -> None:
     """The deadlines are cut to a twentieth, so this stands for five hours."""
     base.PATIENCE /= 20
     cluster, world = desk.cluster, desk.cluster.world
-    cluster.runtime._open_store = lambda: IdentifiedStore(cluster.store, lambda: "simulated")
-    for process in cluster.processes():
-        if "/Gridder/" in process.name:
-            process.kill()  # its replacement has a store with no deadlines, as a folder has none
-    time.sleep(10)
+    use_a_folder(desk)
     id = desk.submit("predict", "run", facets=4)
     desk.wait(lambda: desk.status(id).state == "running")
     time.sleep(1)
@@ -245,8 +258,7 @@ def the_store_hangs(desk: Desk) -> None:
     workers = {each for each in cluster.processes() if "/" in each.name}
 
     def hang(sender: Any) -> None:
-        while world.now < ends:
-            this_thread().block(ends - world.now)
+        hang_until(desk, ends)
         connect(sender)
 
     cluster.store._connect = hang

@@ -23,7 +23,7 @@ from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet
 from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
-from skyfacet.coordinator.passes.base import Pass, PassContext, retry_until_available
+from skyfacet.coordinator.passes.base import Pass, PassContext, is_back, retry_until_available
 from skyfacet.coordinator.store_watch import PROBE_SECONDS, STORE_WATCH, StoreWatch
 from skyfacet.errors import (
     DamagedError,
@@ -63,7 +63,7 @@ from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, 
 from skyfacet.state.records import LivePassProgress, Node, QueueState, Run
 from skyfacet.state.runs import Runs, is_lost_to_restore
 from skyfacet.state.users import Users
-from skyfacet.store import exists, is_folder
+from skyfacet.store import is_folder
 from skyfacet.workers.facet_worker import FacetWorker
 
 log = logging.getLogger(__name__)
@@ -495,9 +495,8 @@ class Coordinator:
         await self._say_waiting(fenced, f"the lost object {key} to be restored")
         while self._clock.now() < retry_at:
             await asyncio.sleep(MISSING_POLL_SECONDS)
-            for each in lost.keys:
-                if await retry_until_available(exists, self._runs.store, each):
-                    return
+            if await is_back(self._runs.store, lost):
+                return
 
     async def _rest(self, fenced: FencedRun) -> None:
         if self._quarantine.is_resting(fenced.run.id, self._clock.now()):

@@ -48,8 +48,9 @@ class Trials:
 
     @property
     def reason(self) -> str:
-        """Why it fails. An error says more than a death, which may have come from outside."""
-        return min(reversed(self._failures), key=lambda failure: failure.died).reason
+        """Its commonest error, or the latest of several. A death may have come from outside."""
+        counts = Counter(failure.reason for failure in self._failures)
+        return max(reversed(self._failures), key=lambda f: (not f.died, counts[f.reason])).reason
 
     def due(self, node: str, witnesses: Witnesses) -> float:
         """Return when a unit may next be tried on this node."""

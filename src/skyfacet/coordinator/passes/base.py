@@ -44,7 +44,7 @@ from skyfacet.scheduler.schedule import (
     UnitAttempt,
 )
 from skyfacet.state.commits import DeposedError, FencedRun
-from skyfacet.store import Ref, Store
+from skyfacet.store import Ref, Store, exists
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -93,6 +93,11 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
             if error.spoilt_bytes and (watch := STORE_WATCH.get()):
                 watch.suspect_own_node(error.spoilt_bytes)
             await asyncio.sleep(error.retry_after)
+
+
+async def is_back(store: Store, lost: MissingObjectError) -> bool:
+    """Return whether the store now has an object that was missing, or a replacement for it."""
+    return await retry_until_available(lambda: any(exists(store, key) for key in lost.keys))
 
 
 @dataclass(frozen=True)
@@ -251,8 +256,17 @@ class Pass(ABC, Generic[S, O]):
             case DropFacetOrder(incarnation, keep):
                 await self._tell(incarnation.host, FacetWorker.drop, self.job.id, incarnation, keep)
             case FailRunOrder(reason):
-                causes = (error for text, error in self._missing.items() if reason.endswith(text))
-                raise next(causes, SkyfacetError(reason))
+                raise await self._missing_input(reason) or SkyfacetError(reason)
+
+    async def _missing_input(self, verdict: str) -> MissingObjectError | None:
+        """Return the object that the run should wait for, in place of failing with this verdict.
+
+        Work that lacks an object can succeed nowhere, so its other failures prove nothing.
+        """
+        for text, error in list(self._missing.items()):
+            if verdict.endswith(text) or not await is_back(self._store, error):
+                return error
+        return None
 
     def _free_later(self, attempt: UnitAttempt, from_log: bool = False) -> None:
         if attempt.gridder in self._fleet.gridders:
@@ -278,7 +292,8 @@ class Pass(ABC, Generic[S, O]):
             self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
             self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
-            self.schedule.failed(attempt, self._describe_worker_error(error), self._now())
+            self._note_if_missing(error)
+            self.schedule.failed(attempt, describe_error(error), self._now())
         self.start_scheduled_calls()
         self._feed(attempt.gridder)
 
@@ -300,6 +315,7 @@ class Pass(ABC, Generic[S, O]):
                 self.schedule.evict_facet(incarnation)
             except FacetError as error:
                 self._log.warning("%s failed: %s", incarnation, error)
+                self._note_if_missing(error.__cause__)
                 now, died = self._now(), isinstance(error.__cause__, ChildDiedError)
                 lasted, counts = now - began if died else None, not isinstance(error, MisreadError)
                 self.schedule.on_facet_error(incarnation, str(error), now, lasted, counts)
@@ -345,17 +361,11 @@ class Pass(ABC, Generic[S, O]):
         except (WorkerLostError, WorkAbandonedError, UnavailableError, BadInputError):
             raise
         except Exception as error:
-            raise FacetError(self._describe_worker_error(error)) from error
+            raise FacetError(describe_error(error)) from error
 
-    def _describe_worker_error(self, error: Exception) -> str:
-        """Describe a worker's error for the user, and remember it if an object is missing.
-
-        If the schedule gives up over a missing object, the pass raises that error itself, so that
-        the coordinator suspends the run and does not fail it.
-        """
+    def _note_if_missing(self, error: BaseException | None) -> None:
         if isinstance(error, MissingObjectError):
             self._missing[str(error)] = error
-        return describe_error(error)
 
     async def _tell(
         self, worker: Worker, method: Method[P, T], *args: P.args, **kwargs: P.kwargs
