@@ -1,13 +1,19 @@
 # The coordinator's own commits could fill etcd, after which an admin could not cancel
 
-Scripts: none. State: partly fixed.
+Scripts: none. State: fixed.
 
-**How it showed.** An independent review filled three small etcd members with keys like a predict's receipts. Nothing could be discarded, so an admin's cancel was refused until the client gave up. It also found, by reading, that a tiny `--checkpoint-seconds` had a record of over 1 MB rewritten as fast as etcd would take it.
+**How it showed.** An independent review filled three small etcd members with keys like a predict's receipts. Nothing could be discarded, so an admin's cancel was refused until the client gave up.
+It also found, by reading, that a tiny `--checkpoint-seconds` had a record of over 1 MB rewritten as fast as etcd would take it, and that each pause rewrote the record once for every facet.
 
-**Cause.** The reserve and the allowances held only for requests.
+**Cause.** The reserve and the allowances held only for requests. A first limit covered only regular checkpoints, and began afresh with each pass.
 
-**Fix.** Receipts, which are all that the coordinator adds without bound, wait once half of the reserve is used, and the run's warnings say so. A pass begins no regular checkpoint while it has rewritten its record by more than 16 MiB plus 1 MiB a second. The checkpoints of a pause or a move do not wait. So a user who keeps pausing a run with a large record and many facets can still fill etcd with history, which the nodes then discard.
+**Fix.** Receipts wait once half of the reserve is used, and the run's warnings say so. Each owner has one `CommitBudget` in the coordinator, for all their runs and passes:
+16 MiB at once, and 1 MiB a second. The commits of checkpoints, receipts and ended steps wait for it, and the start of a pass is charged to it.
+All the checkpoints that are waiting are named in one commit.
 
-**Test.** `tests/service/test_allowances.py::test_receipts_leave_room_in_etcd_for_an_admin` and `tests/scheduler/test_schedules.py::test_a_short_interval_cannot_fill_the_catalog_with_a_large_record`. `test_pausing_again_and_again_cannot_fill_the_catalog` is expected to fail.
+**Test.** `tests/service/test_allowances.py::test_receipts_leave_room_in_etcd_for_an_admin`, `tests/scheduler/test_commit_budget.py`, and
+`tests/simulation/test_commit_budget.py::test_an_owners_runs_rewrite_their_records_within_one_budget`, which counts the bytes that are committed.
+The last two replace two tests of the first limit, which asked only whether a save was begun.
 
-**Cost.** Predicts and regroupings wait while etcd is over fifteen sixteenths full. A facet is saved at most once in as many seconds as the record has MiB, times the number of facets.
+**Cost.** Predicts and regroupings wait while etcd is over fifteen sixteenths full. Once the burst is spent, an owner's runs get one commit in as many seconds as the record has MiB.
+A facet worker saves one facet at a time, so pausing or preempting such a run takes that long for each facet that one worker holds.

@@ -6,7 +6,7 @@ Scripts: `security/one-user-fills-etcd`, `state/one-user-fills-etcd`. State: fix
 
 **Cause.** The share of the catalog counted only live records, but etcd also keeps up to ten minutes of old versions. Nothing ended the alarm.
 
-**Fix.** Every commit of a request is charged to its user's allowance, a token bucket that is kept in the catalog and so holds for all nodes together. Users can add nothing once seven eighths of etcd's quota are in use, which leaves room for the cluster and for admins. If etcd raises the alarm all the same, the process that meets it compacts, defragments and disarms. The coordinator's commits for a run are not charged to its owner, so that last step covers them, with the two limits of `coordinator-fills-etcd.md`.
+**Fix.** Every commit of a request is charged to its user's allowance, a token bucket that is kept in the catalog and so holds for all nodes together. Users can add nothing once seven eighths of etcd's quota are in use, which leaves room for the cluster and for admins. If etcd raises the alarm all the same, the process that meets it compacts, defragments and disarms. The coordinator's commits for a run are not charged to its owner, so that last step covers them, with the limits of `coordinator-fills-etcd.md`.
 
 **Test.** `tests/service/test_allowances.py::test_a_user_commits_no_more_than_their_allowance_through_all_nodes`, `test_an_admin_can_cancel_and_delete_when_history_has_filled_etcd` and `test_users_leave_room_in_etcd_for_an_admin`. They count bytes, and not seconds.
 

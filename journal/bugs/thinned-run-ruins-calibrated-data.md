@@ -12,4 +12,8 @@ Scripts: `science/thinned-run-ruins-calibrated-data`. State: fixed.
 
 **Cost.** A thinned run of under 1e11 visibilities that finds no clear errors reads all its data 5 to 21 times, where it read them 4 to 13 times. Under a firm limit the comparison takes some passes over the thinned data, which may leave fewer reads for the rest. It exceeds the limit if thinning has had to stop, or if the thinned data are a large part of the whole. Progress stands near its end during a comparison that comes after the cycles.
 
-**Review.** An independent review ran starting models, firm limits and one branch on a cluster, with errors of 0 to 120 degrees. Without a far source, every flux was within 3%. It found that the fix [made thinned runs with slight errors worse](slight-errors-stay-in-the-model.md). A thinned run whose first phases are under 10 degrees now goes through its cycles before the comparison. A run that also cleans without gains may store up to twice what it reserved, which is charged when it ends.
+**Review.** An independent review ran starting models, firm limits and one branch on a cluster, with errors of 0 to 120 degrees. Without a far source, every flux was within 3%. It found that the fix [made thinned runs with slight errors worse](slight-errors-stay-in-the-model.md). A thinned run whose first phases are under 10 degrees now goes through its cycles before the comparison.
+
+A run that also cleaned without gains could store nearly twice what it had reserved, and was charged only when it ended. It now reserves three times the usual images, keeps that reservation until it ends,
+and is charged at each step for anything beyond it. The factor comes from a trial and not from a proof: of 600 runs with random findings, half of which needed a new PSF at every turn, none held more than 74% of it.
+`test_whatever_is_found_a_run_without_gains_gives_cleaning_alone` checks the reservation at every step. A user near their quota is refused sooner.

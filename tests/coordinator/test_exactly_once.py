@@ -232,8 +232,8 @@ class Epoch:
         yield from self.turn()
         garbage = copies
         if checkpoint := self.schedule.checkpoint_to_commit(incarnation, copies, ledger):
-            arguments = incarnation.facet, checkpoint, FACETS
-            garbage = yield from self.commit(self.fenced.name_checkpoint, *arguments)
+            arguments = {incarnation.facet: checkpoint}, FACETS
+            garbage = yield from self.commit(self.fenced.name_checkpoints, *arguments)
         yield
         self.fenced.delete(garbage)
         self.schedule.on_checkpoint_save_ended(incarnation, self.now)

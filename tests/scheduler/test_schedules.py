@@ -7,8 +7,6 @@ from skyfacet.data.chunks import Tally
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.draining import move_work_off_nodes, occupied_nodes
 from skyfacet.scheduler.invert import (
-    RECORD_BURST,
-    RECORD_RATE,
     FinishFacetOrder,
     InvertSchedule,
     SaveCheckpointOrder,
@@ -311,30 +309,6 @@ class TestInvert:
             deliver(schedule, A, B)
             schedule.tick(now)
         assert begun == [0, 1, 0, 1]
-
-    def test_a_short_interval_cannot_fill_the_catalog_with_a_large_record(self) -> None:
-        schedule, size, saves = inverting(checkpoint_seconds=1e-3), 2**20, 0
-        grid(schedule, G1)
-        deliver(schedule, A, B)
-        for now in np.arange(0, 100, 0.1).tolist():
-            schedule.tick(now)
-            for action in taken(schedule, SaveCheckpointOrder):
-                schedule.on_record_rewritten(size, now)
-                schedule.on_checkpoint_save_ended(action.incarnation, now)
-                saves += 1
-        assert saves * size == pytest.approx(RECORD_BURST + 100 * RECORD_RATE, abs=2 * size)
-        schedule.move_facets_off_workers(schedule.facets.on(A), 100.0)
-        assert len(taken(schedule, SaveCheckpointOrder)) == 2
-
-    @pytest.mark.xfail(strict=True, reason="A pause saves every facet at once, each by a commit.")
-    def test_pausing_again_and_again_cannot_fill_the_catalog(self) -> None:
-        schedule = inverting()
-        grid(schedule, G1)
-        deliver(schedule, A, B)
-        schedule.on_record_rewritten(100 * RECORD_BURST, 0.0)
-        schedule.winding_down = True
-        schedule.tick(1.0)
-        assert not taken(schedule, SaveCheckpointOrder)
 
     def test_a_slow_store_is_not_asked_for_every_checkpoint_at_once(self, monkeypatch) -> None:
         monkeypatch.setattr("skyfacet.scheduler.invert.FEW_SAVES", 1)

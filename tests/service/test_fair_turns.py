@@ -12,8 +12,9 @@ import pytest
 
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.catalog import ABSENT
-from skyfacet.errors import UnauthorisedError, UnavailableError
+from skyfacet.errors import ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.node import relay
+from skyfacet.service import quotas
 from skyfacet.service.callers import Authenticator
 from skyfacet.service.limits import MIB, Budget, Limits
 from skyfacet.service.listing import SharedListing
@@ -23,6 +24,7 @@ from skyfacet.state.artifacts import Receipt
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import encode
+from skyfacet.state.runs import Runs
 from tests.support.clusters import wait_for
 from tests.support.encoded_chunks import encoded
 from tests.support.service import NEW, SIMULATION, running_service
@@ -162,14 +164,26 @@ def test_the_sweep_removes_the_receipts_of_a_regrouping(service):
     assert service.catalog.get(key) is None
 
 
-@pytest.mark.xfail(strict=True, reason="Counting them would need a scan of every receipt.")
-def test_receipts_count_against_a_share_of_the_catalog(service):
+def test_receipts_count_against_a_share_of_the_catalog(service, monkeypatch):
+    monkeypatch.setattr(quotas, "RECEIPT_BYTES", Limits().catalog_bytes)
     service.add_node()
     service.simulate()
-    run, usage = (
-        service.client.regroup("obs", "copy").id,
-        StorageUsage(service.catalog, service.store, 0),
-    )
-    before = usage.count()
-    with_a_receipt(service, run)
-    assert usage.count() != before
+    ann, usage = service.user("ann"), StorageUsage(service.catalog, service.store, 0)
+    first = ann.regroup("obs", "first").id  # one run may pass the share
+    runs = Runs(service.catalog, service.store)
+    units = runs.plan(runs.get(first)).unit_count
+    assert usage.count()["ann"].receipts >= units * quotas.RECEIPT_BYTES
+    with pytest.raises(ForbiddenError, match="your share of the catalog"):
+        ann.regroup("obs", "second")
+    ann.invert("obs", SIMULATION.image)  # which makes none
+    service.user("bob").regroup("obs", "bobs")
+    ann.cancel(first)
+    ann.regroup("obs", "second")
+
+
+def test_no_run_may_fill_the_catalog_with_its_own_receipts(service, monkeypatch):
+    monkeypatch.setattr(quotas, "RECEIPT_BYTES", 2**31)
+    service.add_node()
+    service.simulate()
+    with pytest.raises(ForbiddenError, match="receipts would take"):
+        service.user("ann").regroup("obs", "copy")

@@ -23,7 +23,8 @@ def started(catalog, path) -> FencedRun:
 def save(fenced: FencedRun, done: float) -> Checkpoint:
     keys = [f"{folder('run')}{done}-{copy}" for copy in range(2)]
     copies = tuple(write(fenced.store, key, b"sums") for key in keys)
-    fenced.name_checkpoint(0, saved := Checkpoint(copies=copies, units=1, done=done), 1)
+    saved = Checkpoint(copies=copies, units=1, done=done)
+    fenced.name_checkpoints({0: saved}, 1)
     return saved
 
 

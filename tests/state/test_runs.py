@@ -127,7 +127,7 @@ def checkpoint(units: int) -> Checkpoint:
 
 def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> None:
     fenced, saved = started(runs, "invert"), checkpoint(2)
-    fenced.name_checkpoint(0, saved, 1)
+    fenced.name_checkpoints({0: saved}, 1)
     for _ in range(2):
         fenced.discard_copy(0, saved.copies[0], 1)
     assert fenced.run.lost_progress == 0
@@ -136,18 +136,21 @@ def test_a_checkpoint_is_named_until_its_last_copy_is_damaged(runs: Runs) -> Non
     assert (fenced.run.checkpoints, len(fenced.run.warnings)) == ({}, 2)
     assert (fenced.run.progress, fenced.run.lost_progress) == (0.5, 0.5)
     for units, progress, lost in ((1, 0.5, 0.25), (3, 0.75, 0)):
-        fenced.name_checkpoint(0, checkpoint(units), 1)
+        fenced.name_checkpoints({0: checkpoint(units)}, 1)
         assert (fenced.run.progress, fenced.run.lost_progress) == (progress, lost)
 
 
 def test_a_checkpoint_is_replaced_only_by_a_better_one(runs: Runs) -> None:
     fenced = started(runs, "invert")
     poor, fair, good = (checkpoint(n) for n in (1, 2, 3))
-    assert fenced.name_checkpoint(0, fair, 2) == []
-    assert fenced.name_checkpoint(0, fair, 2) == []
-    assert fenced.name_checkpoint(0, poor, 2) == list(poor.copies)
-    assert fenced.name_checkpoint(0, good, 2) == list(fair.copies)
+    assert fenced.name_checkpoints({0: fair}, 2) == []
+    assert fenced.name_checkpoints({0: fair}, 2) == []
+    assert fenced.name_checkpoints({0: poor}, 2) == list(poor.copies)
+    assert fenced.name_checkpoints({0: good}, 2) == list(fair.copies)
     assert runs.get("run").progress == 3 / 8
+    other = checkpoint(7)
+    assert fenced.name_checkpoints({0: poor, 1: other}, 2) == list(poor.copies)
+    assert fenced.run.checkpoints == {0: good, 1: other}
 
 
 @pytest.mark.parametrize("count", ["chunks", "visibilities", "weight_sum"])
@@ -202,7 +205,7 @@ def test_a_damaged_index_is_named_and_its_chunks_are_not_swept(runs: Runs, tmp_p
 def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Runs) -> None:
     observation, fence = observe(runs.catalog, runs.store), new_epoch(runs.catalog)
     first = FencedRun(runs, runs.submit(one_pass("run", observation, PLAN, psf=True)), fence)
-    first.name_checkpoint(0, checkpoint(2), 1)
+    first.name_checkpoints({0: checkpoint(2)}, 1)
     assert (first.run.progress, first.run.step_progress) == (0.25, 0.5)
     manifest = first.write_manifest(Manifest(observation.accepted, (observation.accepted,)))
     assert complete_step(first, manifest, {}) == list(checkpoint(2).copies)
@@ -213,11 +216,11 @@ def test_a_step_ends_in_one_commit_and_its_late_commits_change_nothing(runs: Run
     with pytest.raises(StepEndedError):
         complete_step(first, manifest, {})
     with pytest.raises(StepEndedError):
-        first.name_checkpoint(0, checkpoint(3), 1)
+        first.name_checkpoints({0: checkpoint(3)}, 1)
     assert runs.get("run") == run
 
     second = FencedRun(runs, run, fence)
-    second.name_checkpoint(0, checkpoint(1), 1)
+    second.name_checkpoints({0: checkpoint(1)}, 1)
     assert second.run.progress == 0.625
     for copy in checkpoint(1).copies:
         second.discard_copy(0, copy, 1)

@@ -117,7 +117,10 @@ FINDINGS = {
 def test_whatever_is_found_a_run_without_gains_gives_cleaning_alone(kind):
     for seed in range(30):
         state, dice = begun(kind), random.Random(seed)
+        reserved = state.workflow.max_bytes(state.history.forecast)
         while not state.over:
+            held = state.history.outcomes[: len(state.finished) + 1]
+            assert sum(each.stored_bytes for each in held) <= reserved, seed
             state = end(state, **{name: dice.choice(each) for name, each in FINDINGS.items()})
             expired = {each.name for each in state.history.outcomes if each.expired}
             assert state.over or not expired & {*state.operation.inputs.values()}, seed

@@ -40,10 +40,6 @@ FEW_SAVES = 4
 """So many checkpoints may always be under way, and on a large cluster as many as `REST` allows on
 average. If a slow store were asked for all at once, it would finish none for a long time."""
 
-RECORD_RATE, RECORD_BURST = 2**20, 16 * 2**20
-"""The bytes a second, and at once, for which a pass may rewrite its run's record with checkpoints.
-etcd keeps every version for minutes, so a short interval could otherwise fill it."""
-
 ONE_FAULT_SECONDS = 10.0
 """Workers that are lost within this long of each other count as one fault."""
 
@@ -118,7 +114,6 @@ class InvertSchedule(Schedule):
         self._units_saved = [0] * facet_count
         self._saving: dict[FacetIncarnation, float] = {}  # since when
         self._resting: dict[Worker, float] = {}  # until when
-        self._record_repaid = now  # when `RECORD_RATE` has made up for all rewrites so far
         self._leaving: dict[FacetIncarnation, float] = {}  # with the time when we stop waiting
         self._moved: set[int] = set()  # away by our choice, and not by a fault
         self._last_tick = now
@@ -334,10 +329,6 @@ class InvertSchedule(Schedule):
     def saves_under_way(self) -> int:
         return len(self._saving)
 
-    def on_record_rewritten(self, size: int, now: float) -> None:
-        """Note that naming a checkpoint has written this many bytes to the catalog."""
-        self._record_repaid = max(self._record_repaid, now) + size / RECORD_RATE
-
     def on_checkpoint_save_ended(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that the saving of a facet's checkpoint has ended, whether or not it was
         committed.
@@ -424,8 +415,6 @@ class InvertSchedule(Schedule):
         self._resting = {host: until for host, until in self._resting.items() if now < until}
         occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
         most = max(FEW_SAVES, len(self.facets.counts()) / (1 + REST))
-        if (self._record_repaid - now) * RECORD_RATE > RECORD_BURST:
-            most = 0
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
             if len(self._saving) >= most and not self.winding_down:
                 break

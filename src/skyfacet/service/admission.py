@@ -21,7 +21,7 @@ from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
-from skyfacet.service.quotas import Usage, record_bytes, require_queue_space
+from skyfacet.service.quotas import Usage, receipt_bytes, record_bytes, require_queue_space
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.workflows import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
@@ -53,7 +53,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     submission = context.run_in_child_process(partial(_build_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
-    context.holdings.require_room(caller, Usage(run.stored_bytes, records))
+    context.holdings.require_room(caller, Usage(run.stored_bytes, records, receipt_bytes(run)))
     context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         return _require_same_request(_submit_regrouping(context, new, submission, caller), new)

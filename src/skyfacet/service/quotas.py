@@ -1,17 +1,18 @@
 """How much a user may queue and store. Several nodes may check at once, so a quota is not exact."""
 
+import operator
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Collection
-from dataclasses import dataclass, field
+from dataclasses import astuple, dataclass, field
 
 from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import QueueEntry, encode
+from skyfacet.state.records import QueueEntry, Run, encode
 from skyfacet.state.runs import Runs
 from skyfacet.state.senders import RECORD_BYTES
 from skyfacet.state.users import CLUSTER, User
@@ -24,6 +25,13 @@ RECOUNT_REST = 20.0
 
 RECORD_OVERHEAD = 500
 """Bytes that a record is charged beyond its value, for its keys and for the catalog's index."""
+
+RECEIPT_BYTES = 1000
+"""What a receipt counts for, with that overhead."""
+
+MAX_RECEIPT_SHARES = 20
+"""The most shares of the catalog that one run's receipts may take, which is a quarter of etcd.
+Regrouping 400 TB needs about eight."""
 
 
 def require_queue_space(queue: Collection[QueueEntry], most: int, user: User) -> None:
@@ -44,19 +52,24 @@ def record_bytes(record: object) -> int:
     return len(encode(record)) + RECORD_OVERHEAD
 
 
+def receipt_bytes(run: Run) -> int:
+    return run.receipts * RECEIPT_BYTES
+
+
 @dataclass(frozen=True)
 class Usage:
     """Bytes in the store and in the catalog, which an owner holds or asks for."""
 
     store: int = 0
     catalog: int = 0
+    receipts: int = 0  # in the catalog too, but they hold back only runs that would add to them
 
     @property
     def total(self) -> int:
-        return self.store + self.catalog
+        return self.store + self.catalog + self.receipts
 
     def __add__(self, other: "Usage") -> "Usage":
-        return Usage(self.store + other.store, self.catalog + other.catalog)
+        return Usage(*map(operator.add, astuple(self), astuple(other)))
 
 
 @dataclass
@@ -101,7 +114,7 @@ class StorageUsage:
                 usage[claim.owner] += Usage(size, record_bytes(image))
         for run in self._runs.all():
             if only in (None, run.owner):
-                usage[run.owner] += Usage(run.stored_bytes, record_bytes(run))
+                usage[run.owner] += Usage(run.stored_bytes, record_bytes(run), receipt_bytes(run))
         return dict(usage)
 
     def require_room(self, user: User, wanted: Usage, afresh: bool = True) -> None:
@@ -131,10 +144,18 @@ class StorageUsage:
                 f"You store {held.total:,} bytes of the {user.max_bytes:,} that you may, which "
                 "leaves no room for this: use `skyfacet delete`, or ask an admin for more."
             )
-        over = held.catalog + wanted.catalog > self._catalog_share
-        if over and wanted.catalog and not user.admin:
+        if user.admin:
+            return None
+        if wanted.receipts > MAX_RECEIPT_SHARES * self._catalog_share:
             return (
-                f"The records of your runs, observations and models take {held.catalog:,} bytes, "
+                f"This run's receipts would take {wanted.receipts:,} bytes of the catalog: "
+                "give it less data, or ask an admin to submit it."
+            )
+        # One run's receipts may pass the share, or the largest observations could not be used.
+        taken = held.catalog + (held.receipts if wanted.receipts else 0)
+        if wanted.catalog and taken + wanted.catalog > self._catalog_share:
+            return (
+                f"The records of your runs, observations and models take {taken:,} bytes, "
                 "which is your share of the catalog: remove old ones with `skyfacet delete`."
             )
         return None

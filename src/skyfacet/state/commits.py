@@ -120,21 +120,25 @@ class FencedRun:
         self._commit(change, ends_wait=bool(live and not live.placement))
         return not self.run.paused
 
-    def name_checkpoint(self, facet: int, checkpoint: Checkpoint, facet_count: int) -> list[Ref]:
-        """Commit a facet's checkpoint, if it holds more work than the one that is recorded.
+    def name_checkpoints(self, saved: Mapping[int, Checkpoint], facet_count: int) -> list[Ref]:
+        """Commit each facet's checkpoint, if it holds more work than the one that is recorded.
 
         Returns the objects that are not named now and never will be, for `delete`.
         """
 
         def change(run: Run) -> Run:
-            named = run.checkpoints.get(facet)
-            if named and (checkpoint.done, checkpoint.units) <= (named.done, named.units):
-                return run
-            return _with_checkpoints(run, run.checkpoints | {facet: checkpoint}, facet_count)
+            better = {
+                facet: new
+                for facet, new in saved.items()
+                if not (old := run.checkpoints.get(facet))
+                or (new.done, new.units) > (old.done, old.units)
+            }
+            return _with_checkpoints(run, run.checkpoints | better, facet_count) if better else run
 
-        rivals = {checkpoint, self.run.checkpoints.get(facet, checkpoint)}
+        before = [self.run.checkpoints.get(facet, new) for facet, new in saved.items()]
         self._commit(change)
-        named = self.run.checkpoints[facet].copies
+        named = {ref for facet in saved for ref in self.run.checkpoints[facet].copies}
+        rivals = dict.fromkeys([*before, *saved.values()])
         return [ref for each in rivals for ref in each.copies if ref not in named]
 
     def delete(self, superseded: Iterable[Ref]) -> None:
@@ -202,7 +206,7 @@ class FencedRun:
         is_last = agenda.done == len(agenda.steps)
 
         def change(run: Run) -> Run:
-            stored = min(run.stored_bytes, agenda.held_bytes + agenda.future_bytes)
+            stored = max(run.stored_bytes, agenda.held_bytes)
             run = replace(
                 run, agenda=agenda, checkpoints={}, lost_progress=0.0, stored_bytes=stored
             )

@@ -241,7 +241,6 @@ class Agenda:
     aliases: dict[str, str] = field(default_factory=dict)  # such as `model`, for the latest one
     warnings: tuple[str, ...] = ()
     held_bytes: int = 0  # what the finished steps count for against a quota
-    future_bytes: int = 0  # and the most that the others will
 
 
 @dataclass(frozen=True)
@@ -270,6 +269,7 @@ class Run:
     priority: Priority = "normal"
     paused: bool = False
     stored_bytes: int = 0  # what its results count for against a quota, from submission on
+    receipts: int = 0  # that it may put in the catalog, or has left there; likewise
     progress: float = 0.0  # committed work only; 1 only when complete
     checkpoints: dict[int, Checkpoint] = field(default_factory=dict)  # of `step`, by facet
     started: float | None = None

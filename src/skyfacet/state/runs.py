@@ -111,7 +111,8 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
     run = replace(run, state=state, finished=now or time.time(), stored_bytes=held)
-    return replace(run, checkpoints={}, paused=False)
+    keeps_receipts = run.kind != "regroup" and run.progress > 0  # see `Runs.sweep`
+    return replace(run, checkpoints={}, paused=False, receipts=run.receipts * keeps_receipts)
 
 
 def is_lost_to_restore(run: Run, key: str) -> bool:

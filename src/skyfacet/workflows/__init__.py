@@ -4,11 +4,13 @@ A workflow is pure, so every coordinator decides alike: see `base`. This module 
 and joins them to the commit protocol, which knows nothing of them.
 """
 
+from dataclasses import replace
 from typing import Any
 
 import msgspec
 
 from skyfacet.errors import ConflictError
+from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
@@ -33,6 +35,8 @@ def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -
     stored_bytes = workflow.max_bytes(history.forecast)
     agenda = workflow.agenda(())
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
+    writing = (each for each in history.forecast if isinstance(each.operation, Map | Rewrite))
+    run = replace(run, receipts=sum(documents.unit_counts[each.data.plan] for each in writing))
     effort = sum(each.chance * each.effort for each in history.forecast)
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort

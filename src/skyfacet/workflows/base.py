@@ -179,7 +179,6 @@ class Workflow(ABC):
             aliases=self.aliases(history),
             warnings=tuple(history.warnings),
             held_bytes=sum(each.stored_bytes for each in done),
-            future_bytes=sum(each.stored_bytes for each in ahead),
         )
 
 
@@ -222,6 +221,7 @@ class RunDocuments:
     needs: set[str] = field(default_factory=set)
     """The folders of other things in the store, which must not be deleted until the run ends."""
     max_facets: int = 0
+    unit_counts: dict[Ref, int] = field(default_factory=dict)  # by plan
 
     def add(self, name: str, data: bytes) -> Ref:
         self.contents[ref := document_ref(self.run, name, data)] = data
@@ -239,7 +239,8 @@ class RunDocuments:
         self.needs |= folders_of(observation)
         self.max_facets = max(self.max_facets, plan.layout.facet_count)
         seconds, pixels = float(plan.costs.sum()), plan.layout.image.size**2
-        return Dataset(observation, self.add("plan", plan.encode()), seconds, pixels, thin)
+        self.unit_counts[ref := self.add("plan", plan.encode())] = plan.unit_count
+        return Dataset(observation, ref, seconds, pixels, thin)
 
     def image(self, name: str, image: StoredImage) -> Input:
         """Register an uploaded image, or another run's, as an input of the new run."""

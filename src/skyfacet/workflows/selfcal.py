@@ -147,12 +147,13 @@ class SelfCalibrate(Clean):
         """Return the quota that the run reserves, allowing for old images that will be deleted.
 
         See `expire_old_images`. One more is being written, and the PSF may be made again.
+        A run that is compared with cleaning alone keeps that too, and what it has discarded.
         """
         models = [each for each in forecast if each.kind == "model"]
         expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
         image = next(each.stored_bytes for each in forecast if each.kind == "image")
         freed = sum(each.stored_bytes + image for each in expiring)
-        return super().max_bytes(forecast) - freed + 2 * image
+        return (super().max_bytes(forecast) - freed + 2 * image) * (3 if self.comparison else 1)
 
 
 class SelfCalibrator(Cleaner):

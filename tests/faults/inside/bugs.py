@@ -78,14 +78,15 @@ def progress_from_memory(_: Any) -> None:
 
 def delete_before_commit(_: Any) -> None:
     """A facet's old checkpoint is deleted before the new one is named."""
-    name_checkpoint = FencedRun.name_checkpoint
+    name_checkpoints = FencedRun.name_checkpoints
 
-    def hasty(self: FencedRun, facet: int, checkpoint: Any, *rest: Any) -> Any:
-        if (old := self.run.checkpoints.get(facet)) and old != checkpoint:
-            self.delete(old.copies)
-        return name_checkpoint(self, facet, checkpoint, *rest)
+    def hasty(self: FencedRun, saved: Any, *rest: Any) -> Any:
+        for facet, checkpoint in saved.items():
+            if (old := self.run.checkpoints.get(facet)) and old != checkpoint:
+                self.delete(old.copies)
+        return name_checkpoints(self, saved, *rest)
 
-    FencedRun.name_checkpoint = hasty
+    FencedRun.name_checkpoints = hasty
 
 
 def no_fence(_: Any) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from abc import ABC, abstractmethod
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
@@ -24,6 +25,7 @@ from skyfacet.killable import ChildDiedError
 from skyfacet.operations.base import Job, Operation, PassResults
 from skyfacet.runtime import Method
 from skyfacet.scheduler.blame import NodeBlame, Work
+from skyfacet.scheduler.commit_budget import CommitBudget
 from skyfacet.scheduler.locality import ChunkCacheLocations
 from skyfacet.scheduler.messages import (
     FacetIncarnation,
@@ -115,6 +117,8 @@ class PassContext:
     blame: NodeBlame
     store_watch: StoreWatch
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
+    budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
+    """By owner. They outlast passes, or pausing and resuming a run would renew them."""
 
 
 class Pass(ABC, Generic[S, O]):
@@ -127,7 +131,8 @@ class Pass(ABC, Generic[S, O]):
         self._released = context.released
         self._store, self._fenced = context.store, fenced
         self._log = logging.LoggerAdapter(log, {"run": job.run})
-        self._committing = asyncio.Lock()
+        self._committing, self._budget = asyncio.Lock(), context.budgets[job.owner]
+        self._budget.reserve(fenced.record_bytes, self._now())  # for the commit that started it
         self._store_watch = context.store_watch
         schedule.blame = context.blame
         schedule.work = Work(job.run, fenced.run.step.name, type(job.operation).__name__, 0)
@@ -194,10 +199,16 @@ class Pass(ABC, Generic[S, O]):
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
         if weight := manifest.counted[0].gridded_weight:
             statistics["gridded_weight"] = float(weight)
+        await self._await_budget()
         await self._discard(
             await retry_until_available(complete_step, self._fenced, ref, statistics)
         )
         self._log.info("Run %s has finished a pass", self.job.run)
+
+    async def _await_budget(self) -> None:
+        """Wait until the owner's budget lets the run's record be rewritten."""
+        if seconds := self._budget.reserve(self._fenced.record_bytes, self._now()):
+            await asyncio.sleep(seconds)
 
     async def _discard(self, garbage: Iterable[Ref]) -> None:
         with suppress(UnavailableError):  # the sweep will find them

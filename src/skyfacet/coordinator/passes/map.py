@@ -35,7 +35,9 @@ class ReceiptPass(Pass[PredictSchedule, O]):
 
     async def _commit(self) -> None:
         async with self._committing:
-            while batch := self.schedule.receipts_to_commit():
+            while self.schedule.uncommitted:
+                await self._await_budget()
+                batch = self.schedule.receipts_to_commit()
                 await retry_until_available(
                     self._fenced.name_receipts, batch, self.schedule.durable_fraction_with(batch)
                 )

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Sequence
 from contextlib import suppress
 from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.coordinator.fleet import WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
@@ -71,6 +73,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
         self._holders: ChunkHolders | None = None
+        self._unnamed: dict[FacetIncarnation, tuple[tuple[Ref, ...], NDArray[np.bool_]]] = {}
+        """The copies and the ledger of each checkpoint that is written, and waits for a commit."""
 
     async def follow(self, holders: ChunkHolders) -> None:
         """Send units to the nodes that have read their chunks before, and note who reads them."""
@@ -210,20 +214,29 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                     await retry_until_available(self._fenced.warn, _NO_ROOM)
             await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
             return
-        copies, ledger = await self._call_facet_worker(
+        self._unnamed[incarnation] = await self._call_facet_worker(
             incarnation, FacetWorker.save, self.job.id, incarnation
         )
-        garbage: Sequence[Ref] = copies
         async with self._committing:
+            garbage = await self._name_checkpoints() if incarnation in self._unnamed else []
+        await self._discard(garbage)
+
+    async def _name_checkpoints(self) -> list[Ref]:
+        """Name all the checkpoints that wait in one commit, and return what may be deleted."""
+        await self._await_budget()
+        saved, self._unnamed = self._unnamed, {}
+        checkpoints, garbage = {}, list[Ref]()
+        for incarnation, (copies, ledger) in saved.items():
             if checkpoint := self.schedule.checkpoint_to_commit(incarnation, copies, ledger):
                 self.schedule.on_facet_succeeded(incarnation, self._now())
-                facet, facets = incarnation.facet, self.job.layout.facet_count
-                garbage = await retry_until_available(
-                    self._fenced.name_checkpoint, facet, checkpoint, facets
-                )
-                self.schedule.counts["checkpoints"] += 1
-                self.schedule.on_record_rewritten(self._fenced.record_bytes, self._now())
-        await self._discard(garbage)
+                checkpoints[incarnation.facet] = checkpoint
+            else:
+                garbage += copies
+        if checkpoints:
+            name, facets = self._fenced.name_checkpoints, self.job.layout.facet_count
+            garbage += await retry_until_available(name, checkpoints, facets)
+            self.schedule.counts["checkpoints"] += len(checkpoints)
+        return garbage
 
     async def _has_room_for_checkpoint(self) -> bool:
         """Tell whether the checkpoints under way would leave room for the step's result.
