@@ -3,12 +3,7 @@
 import numpy as np
 import pytest
 
-from skyfacet.data.chunks import footprints
-from skyfacet.data.sky import ImageGeometry
-from skyfacet.planning.parts import SplitChunks
 from skyfacet.science.calibration.outliers import find_outliers
-from skyfacet.science.calibration.subtraction import Subtraction
-from tests.support.encoded_chunks import noise_chunk
 
 
 def rejected_rows(extra, dumps=100, misplaced=0.0):
@@ -48,19 +43,3 @@ def test_a_burst_that_lasts_for_many_dumps_is_rejected():
 def test_sky_that_only_the_shortest_baselines_see_is_kept(dumps):
     rows, _ = rejected_rows(lambda dump, uv: 50 * (abs(uv) < 200), dumps)
     assert not rows.any()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/outliers-depend-on-memory.md"
-)
-def test_cutting_a_chunk_for_a_small_gridder_rejects_the_same_samples():
-    chunk, subtraction = (
-        noise_chunk(0, rows=400, channels=16),
-        Subtraction(ImageGeometry(64, 1e-7), outliers=2),
-    )
-    whole, sampling = subtraction.residuals(chunk, None).outliers, chunk.sampling
-    found = footprints(sampling.uvw, [sampling.frequencies])
-    split = SplitChunks.cut(found, lambda _: sampling, lambda each: each["rows"] > 100)
-    for part in map(split.__getitem__, range(len(split.parts))):
-        own = subtraction.residuals(part.cut(chunk), None).outliers
-        np.testing.assert_array_equal(own, whole[part.select(sampling)])

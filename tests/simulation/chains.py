@@ -28,7 +28,7 @@ from tests.simulation.data import ANTENNAS, DUMPS, Observation
 def _units(data: Observation, plan: Plan) -> list[list[tuple[Chunk, np.ndarray]]]:
     """Return each unit's chunks or parts of chunks, with their models.
 
-    The cuts matter: outliers are found within a part, and a row's sums are joined within a unit.
+    The cuts matter: a row's sums in several chunks are joined within a unit.
     """
     units, times_taken = [], [np.zeros(model.shape, int) for model in data.predicted]
     for unit in range(plan.unit_count):
@@ -38,7 +38,9 @@ def _units(data: Observation, plan: Plan) -> list[list[tuple[Chunk, np.ndarray]]
             chunk, is_part = data.chunks[index], isinstance(member, ChunkPart)
             region = member.select(chunk.sampling) if is_part else (slice(None), slice(None))
             times_taken[index][region] += 1
-            units[-1].append((chunk.take(*region), data.predicted[index][region]))
+            units[-1].append(
+                (member.cut(chunk) if is_part else chunk, data.predicted[index][region])
+            )
     assert all((each == 1).all() for each in times_taken), "A plan must take each sample once."
     return units
 

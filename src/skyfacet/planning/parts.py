@@ -3,7 +3,7 @@
 Any grouping of rows and channels is legal input, so a chunk may span the whole uv plane. Each such
 chunk's coordinates are read, and it is halved until every part fits. A pass then reads the chunk
 once for each unit with a part of it. That is right, but slow for a large observation, which should
-be regrouped instead.
+be regrouped instead. The halves are those of `data.neighbourhoods`.
 """
 
 import math
@@ -18,7 +18,8 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, footprints
+from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling
+from skyfacet.data.neighbourhoods import VAST_IMAGE, Piece
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, mirror_to_positive_v
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
@@ -46,7 +47,6 @@ _TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a 
 _CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 48, 256, 64
 _ROW_BYTES, _SAMPLE_BYTES = 500, 48
 
-_VAST_IMAGE = 16384  # pixels
 _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
 _FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
@@ -55,7 +55,6 @@ _SHARES_OF_ROOM = 1.0, 0.4, 0.0
 _JUDGED_AT_ONCE = 2**15
 _READERS = 8
 _CHUNKS_AT_ONCE = 32
-_W_COST = 0.25  # depth in w costs less than breadth in u and v
 
 TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
 """A function that says, of each of some chunks' footprints, whether it must be cut into parts."""
@@ -110,6 +109,7 @@ def _plan_parts(
 ) -> Plan:
     """Cut the chunks to suit this share of a gridder's room, and plan for the whole of it."""
     numbering = _PartNumbering()
+    compared = image if options.duties.subtracting else None
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
@@ -127,7 +127,7 @@ def _plan_parts(
         for batch in batches(pages):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
-            split = SplitChunks.cut(found, sampling, judge_for(found), first)
+            split = SplitChunks.cut(found, sampling, judge_for(found), first, compared)
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
@@ -181,7 +181,7 @@ def _max_slabs(image: ImageGeometry, resources: WorkerResources) -> float:
 
     A deeper one makes facets fold planes again, which matters only if the image is vast.
     """
-    if image.size < _VAST_IMAGE:
+    if image.size < VAST_IMAGE:
         return math.inf
     each_pixel = 0.75 * resources.facet_memory * min(resources.facet_workers, 64) / image.size**2
     planes = (each_pixel - _PIXEL_BYTES) / _SPECTRUM_BYTES
@@ -233,6 +233,7 @@ class SplitChunks:
         sampling: Callable[[int], Sampling],
         too_large: TooLarge,
         first_chunk: int = 0,
+        image: ImageGeometry | None = None,
     ) -> Self:
         """Cut the chunks that are too large, and read only their coordinates.
 
@@ -241,6 +242,7 @@ class SplitChunks:
             sampling: reads a chunk's coordinates. Several threads call it at once.
             too_large: judges chunks and parts alike.
             first_chunk: the index of the first of `whole`, if that is one batch of a longer table.
+            image: that of a pass that compares samples, whose neighbourhoods are then never cut.
         """
         wide = np.flatnonzero(too_large(whole)).tolist()
         if not wide:
@@ -249,9 +251,10 @@ class SplitChunks:
         with ThreadPoolExecutor(_READERS, "coordinates") as readers:
             for first in range(0, len(wide), _CHUNKS_AT_ONCE):
                 indices = [first_chunk + each for each in wide[first : first + _CHUNKS_AT_ONCE]]
-                roots = list(map(_ChunkPiece.whole, indices, readers.map(sampling, indices)))
-                nodes, found = zip(*_halve_until_small(roots, too_large), strict=True)
-                tables.append(np.array([node.as_row() for node in nodes], PART))
+                wholes = map(Piece.whole, readers.map(sampling, indices))
+                roots = list(zip(indices, wholes, strict=True))
+                nodes, found = zip(*_halve_until_small(roots, too_large, image), strict=True)
+                tables.append(np.array(list(nodes), PART))
                 outlines.append(np.array(found))
                 count += len(nodes)
                 _require_few_enough(count * len(wide) // (first + len(indices)), len(wide))
@@ -322,75 +325,28 @@ def _require_few_enough(parts: int, chunks: int) -> None:
         )
 
 
-@dataclass(frozen=True)
-class _ChunkPiece:
-    """Some rows and channels of an oversized chunk, during its recursive halving."""
+def _as_part(chunk: int, piece: Piece) -> tuple[object, ...]:
+    """Return a piece of a chunk as the fields of a `PART` record.
 
-    chunk: int
-    sampling: Sampling  # of the whole chunk
-    rows: NDArray[np.int64]  # ascending
-    channels: range
-
-    @classmethod
-    def whole(cls, chunk: int, sampling: Sampling) -> Self:
-        rows, channels = sampling.shape
-        return cls(chunk, sampling, np.arange(rows), range(channels))
-
-    @property
-    def frequencies(self) -> NDArray[np.float64]:
-        return self.sampling.frequencies[self.channels.start : self.channels.stop]
-
-    def footprint(self) -> np.void:
-        return footprints(self.sampling.uvw[self.rows], [self.frequencies])[0]
-
-    def halves(self) -> list[Self]:
-        """Split this piece of a chunk in two along its longest side, by rows or by channels.
-
-        A single sample gives no halves.
-        """
-        points = mirror_to_positive_v(self.sampling.uvw[self.rows])
-        scales = np.array([1, 1, _W_COST])
-        low, high = points.min(axis=0), points.max(axis=0)
-        sides = (high - low) * scales
-        span = 1 - self.frequencies.min() / self.frequencies.max()
-        track = span * (np.maximum(-low, high) * scales).max()
-        if len(self.channels) > 1 and (track > sides.max() or len(self.rows) == 1):
-            middle = len(self.channels) // 2
-            halves = self.channels[:middle], self.channels[middle:]
-            return [replace(self, channels=half) for half in halves]
-        if len(self.rows) == 1:
-            return []
-        axis = int(sides.argmax())
-        lower = points[:, axis] < (low[axis] + high[axis]) / 2
-        if not lower.any():  # the rows are all in one place, so only their numbers tell them apart
-            lower = np.arange(len(self.rows)) < len(self.rows) // 2
-        return [replace(self, rows=self.rows[half]) for half in (lower, ~lower)]
-
-    def as_row(self) -> tuple[object, ...]:
-        """Return this piece of a chunk as the fields of a `PART` record.
-
-        These bounds are inside every cut, so they hold no other rows.
-        """
-        points = mirror_to_positive_v(self.sampling.uvw[self.rows])
-        rows, channels = (
-            (self.rows[0], self.rows[-1] + 1),
-            (self.channels.start, self.channels.stop),
-        )
-        return self.chunk, False, rows, channels, points.min(axis=0), points.max(axis=0)
+    These bounds are inside every cut, so they hold no other rows.
+    """
+    points, rows = mirror_to_positive_v(piece.uvw), (piece.rows[0], piece.rows[-1] + 1)
+    channels = piece.channels.start, piece.channels.stop
+    return chunk, False, rows, channels, points.min(axis=0), points.max(axis=0)
 
 
 def _halve_until_small(
-    nodes: list[_ChunkPiece], too_large: TooLarge
-) -> Iterator[tuple[_ChunkPiece, np.void]]:
-    """Halve pieces of chunks until none is too large, and yield each with its footprint.
+    nodes: list[tuple[int, Piece]], too_large: TooLarge, image: ImageGeometry | None
+) -> Iterator[tuple[tuple[object, ...], np.void]]:
+    """Halve pieces of these chunks until none is too large, and yield each `PART` and footprint.
 
     It goes a level at a time, so that many footprints are judged at once.
     """
     while nodes:
-        found = np.array([node.footprint() for node in nodes])
+        found = np.array([piece.footprint() for _, piece in nodes])
         level, nodes = zip(nodes, found, too_large(found), strict=True), []
-        for node, footprint, cut in level:
-            if cut and (halves := node.halves()):
-                nodes += halves
+        for (chunk, piece), footprint, cut in level:
+            if cut and not (image and piece.is_neighbourhood(image)) and (halves := piece.halves()):
+                nodes += [(chunk, half) for half in halves]
             else:
-                yield node, footprint
+                yield _as_part(chunk, piece), footprint

@@ -13,9 +13,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, folded_extent, spread_over_bands
+from skyfacet.data.neighbourhoods import WILD
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import DamagedError
-from skyfacet.transform.rows import WILD, wild_rows
+from skyfacet.transform.rows import wild_rows
 
 FAR = 3.0
 """How many times beyond the grid's edge, or the usual depth in w, a chunk must reach to be

@@ -18,11 +18,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
+from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.noise import NoiseSums, Scatter
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
-SAMPLES_PER_CHUNK = 2**13
-"""About this many samples of a chunk are used, so that the estimate adds little to a pass."""
+SAMPLES_PER_NEIGHBOURHOOD = 2**13
+"""About this many samples are used, so that the estimate adds little to a pass."""
 
 MIN_DIFFERENCES = 30
 """With fewer effective differences, the estimate is uncertain by over 10% and is not given."""
@@ -56,13 +57,23 @@ def image_noise(sums: NoiseSums, weight_sum: float) -> float | None:
 def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry) -> NoiseSums:
     """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
 
-    Differences are between channels, or between times if the chunk has under three channels.
+    Differences are between channels, or between times in a neighbourhood of under three channels.
 
     Args:
         chunk: Residual visibilities in Jy, with their imaging weights.
         data_weights: The weights as they are stored, [row, channel] or [row, 1].
         image: The image that is being made.
     """
+    sums = NoiseSums()
+    for rows, channels in neighbourhoods(chunk.sampling, image):
+        own = data_weights[rows, channels if data_weights.shape[1] > 1 else slice(None)]
+        sums += _sums_of_neighbourhood(chunk.take(rows, channels), own, image)
+    return sums
+
+
+def _sums_of_neighbourhood(
+    chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry
+) -> NoiseSums:
     sampling, (row_count, channels) = chunk.sampling, chunk.sampling.shape
     rows, baselines = _sample_rows(chunk)
     waves = sampling.frequencies * (image.pixel / SPEED_OF_LIGHT)
@@ -137,7 +148,8 @@ def _clipped_mean(scatter: Scatter) -> float:
 def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
     """Choose the rows of evenly spaced baselines. Returns them, ordered by baseline and time, and
     the number of each one's baseline. A row that names no antennas is a baseline by itself."""
-    sampling, stride = chunk.sampling, math.ceil(chunk.visibilities.size / SAMPLES_PER_CHUNK)
+    sampling = chunk.sampling
+    stride = math.ceil(chunk.visibilities.size / SAMPLES_PER_NEIGHBOURHOOD)
     if sampling.antennas is None or sampling.times is None or sampling.shape[1] >= 3:
         rows = np.arange(0, sampling.shape[0], stride)
         return rows, rows

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK, Sampling, fold_signs
+from skyfacet.data.neighbourhoods import WILD
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform import _native
 from skyfacet.transform.layout import Layout
@@ -13,9 +14,6 @@ from skyfacet.transform.layout import Layout
 MAX_JOINED_SAMPLES = LARGEST_CHUNK
 """The most samples in chunks that are gridded together. An invert holds them until the last
 comes."""
-
-WILD = 100.0
-"""How many times the grid's largest u a row's w must be, to be wild."""
 
 _MAX_SAMPLE_BYTES = 48  # three steps of a ray
 _MAX_GAP = 0.25  # between joined sub-bands, as a share of the width of the later one

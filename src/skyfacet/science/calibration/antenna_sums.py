@@ -178,10 +178,14 @@ class UnitAntennaSums:
         self._fast = _SparseSums(solving.intervals.solutions, columns_for(len(table.directions)))
 
     def add(self, rows: ResidualRows) -> None:
-        """Add one block of a chunk. Rows that go on from the chunk before keep their sums."""
-        block, sampling, residuals, weights, model, corrected = rows
+        """Add one block of a chunk. Rows that go on from the chunk before keep their sums.
+
+        Those of a halved chunk do not, so that it makes no difference where a plan cuts that.
+        """
+        number, sampling, residuals, weights, model, corrected = rows
+        block = -1 if number is None else number
         earlier = self._open.get(block)
-        if earlier and not same_rows(earlier.sampling, sampling):
+        if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
             self._close_rows(self._open.pop(block))
         weights = weights_for_solving(self._solving, weights, sampling)
         rest = model if corrected.patches is None else model - corrected.patches

@@ -2,8 +2,8 @@
 
 An outlier's residual is set to 0, as though the sample agreed with the model, and its weight stays.
 So the PSF, the density and the counts are those of the stored weights, exactly. The decision
-depends only on one block of one chunk and its model, so a unit that is gridded twice gives the same
-result. See docs/calibration.md.
+depends only on one block of one neighbourhood and its model, so neither a fault nor the plan
+changes it. See docs/calibration.md.
 """
 
 from typing import NamedTuple

@@ -1,6 +1,6 @@
 """From a stored chunk to its residual: correct it, subtract the sky, and reject outliers."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.neighbourhoods import Region, neighbourhoods
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.chain import Visibilities
 from skyfacet.science.calibration.gain_table import (
@@ -23,7 +24,7 @@ from skyfacet.science.calibration.outliers import find_outliers
 class ResidualRows(NamedTuple):
     """One block of a chunk's residuals, as a solver wants them. Arrays are [row, channel]."""
 
-    number: int  # among the chunk's blocks
+    number: int | None  # among the chunk's blocks, or None if it is of a chunk that is halved
     sampling: Sampling
     residuals: Visibilities  # all finite
     weights: NDArray[np.float32]  # 0 off the grid and for outliers, but not for flagged gains
@@ -73,12 +74,14 @@ class Subtraction:
         chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0
         out, good = np.empty(shape, np.complex64), np.ones((shape[0], 2), bool)
         outliers = np.zeros(shape, bool) if self.outliers else None
-        for number, rows in enumerate(row_blocks(shape)):
-            block, residuals = chunk.take(rows), out[rows]
-            sky = None if model is None else model[rows]
+        for number, rows, channels in self._blocks(stored):
+            block = chunk.take(rows, channels)
+            block = replace(block, visibilities=np.ascontiguousarray(block.visibilities))
+            sky = None if model is None else np.ascontiguousarray(model[rows, channels])
             corrected = CorrectedRows(block.visibilities, good[rows])
             corrected = chain.correct_rows(block) if chain else corrected
             good[rows], weights = corrected.good, self._weights_on_grid(block)
+            residuals = np.empty(block.sampling.shape, np.complex64)
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
             if not np.isfinite(residuals.view(np.float32)).all():
                 residuals[weights == 0] = 0
@@ -86,7 +89,7 @@ class Subtraction:
             if outliers is not None:
                 uvw, times = block.sampling.uvw, block.sampling.times
                 found = find_outliers(residuals, weights, sky, uvw, self.outliers, times)
-                outliers[rows], weights = found.samples, weights * ~found.samples
+                outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))
             if found:
@@ -94,8 +97,19 @@ class Subtraction:
                 counts = found.samples.sum(axis=1)
                 counts[found.rows] += np.count_nonzero(weights[found.rows], axis=1)
                 rejected += int(counts @ corrected.good.all(axis=1))
+            out[rows, channels] = residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
         return Residuals(chunk, outliers, rejected)
+
+    def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
+        """Yield the blocks of rows of each neighbourhood, which no plan can change."""
+        regions = list(neighbourhoods(chunk.sampling, self.image))
+        is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
+        for rows, channels in regions:
+            count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
+            for number, block in enumerate(row_blocks((count, channels.stop - channels.start))):
+                own = block if isinstance(rows, slice) else rows[block]
+                yield number if is_whole else None, own, channels
 
     def _weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
         """Return [row, channel] weights that are 0 off the grid, where there is no model."""

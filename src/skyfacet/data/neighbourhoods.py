@@ -1,0 +1,112 @@
+"""Neighbourhoods: the pieces of a chunk within which samples are compared with each other.
+
+Outliers, the thermal noise and the robust weights of a solve all judge a sample by its neighbours,
+and a gridder has the model only for its own part of a chunk. So a chunk is halved, again and again,
+until each piece would suit the smallest gridder. That depends on the chunk and the image alone. A
+plan cuts a chunk by the same halves, and stops at a neighbourhood if not before. Halving any of its
+parts further therefore gives the same neighbourhoods as halving the whole chunk.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Sampling, footprints
+from skyfacet.data.parts import mirror_to_positive_v
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+
+WILD = 100.0
+"""How many times the grid's largest u a row's w must be, to be wild."""
+
+VAST_IMAGE = 16384
+"""The size in pixels from which facets cannot hold many w-planes, and chunks must be shallow."""
+
+# The limits of a neighbourhood. They are near those at which a plan cuts for the smallest gridder,
+# but are fixed here because a change to them changes which samples are rejected.
+_MAX_CELLS, _MARGIN_CELLS = 480**2, 192  # of the uv grid, over all its w-planes
+_PLANE_SLABS, _MAX_VAST_SLABS = 64, 128  # a slab is half a turn of the w term at the corner
+_MAX_STEPS, _ROW_STEPS = 2**19, 10  # a row takes a step for each channel, or for each half cell
+
+_W_COST = 0.25  # depth in w costs less than breadth in u and v
+
+Region = tuple[NDArray[np.int64] | slice, slice]
+"""Some rows of a chunk, and a range of its channels."""
+
+
+def neighbourhoods(sampling: Sampling, image: ImageGeometry) -> Iterator[Region]:
+    """Yield the neighbourhoods of a chunk, or of a part of one. Most chunks are a single one."""
+    pieces = [whole := Piece.whole(sampling)]
+    while pieces:
+        piece = pieces.pop()
+        if not piece.is_neighbourhood(image) and (halves := piece.halves()):
+            pieces += halves
+        else:
+            channels = slice(piece.channels.start, piece.channels.stop)
+            yield slice(None) if piece.rows is whole.rows else piece.rows, channels
+
+
+@dataclass(frozen=True)
+class Piece:
+    """Some rows and channels of a chunk, during its recursive halving."""
+
+    sampling: Sampling  # of the whole chunk
+    rows: NDArray[np.int64]  # ascending
+    channels: range
+
+    @classmethod
+    def whole(cls, sampling: Sampling) -> Self:
+        rows, channels = sampling.shape
+        return cls(sampling, np.arange(rows), range(channels))
+
+    @property
+    def uvw(self) -> NDArray[np.float64]:
+        return self.sampling.uvw[self.rows]
+
+    @property
+    def frequencies(self) -> NDArray[np.float64]:
+        return self.sampling.frequencies[self.channels.start : self.channels.stop]
+
+    def footprint(self) -> np.void:
+        return footprints(self.uvw, [self.frequencies])[0]
+
+    def is_neighbourhood(self, image: ImageGeometry) -> bool:
+        """Return whether it is small enough to be left whole, however small the gridders are."""
+        uvw, frequencies, edge = self.uvw, self.frequencies, 0.5 / image.pixel
+        credible = np.abs(uvw[:, 2]) * (frequencies.max() / SPEED_OF_LIGHT) <= WILD * edge
+        box = footprints(uvw[credible] if credible.any() else 0 * uvw, [frequencies])[0]
+        ends, cells = np.array([box["low"], box["high"]], float), image.size * image.pixel
+        steps = min(len(self.channels), 2 * cells * float(box["track"]) + _ROW_STEPS)
+        if len(uvw) * (_ROW_STEPS + steps) > _MAX_STEPS:
+            return False
+        if (ends[0, :2] >= edge).any() or (ends[1, :2] <= -edge).any():
+            return True  # it is off the grid
+        u, v = cells * np.diff(ends[:, :2].clip(-edge, edge), axis=0)[0] + _MARGIN_CELLS
+        slabs = 2 * image.max_abs_n_minus_one * (ends[1, 2] - ends[0, 2])
+        shallow = image.size < VAST_IMAGE or slabs <= _MAX_VAST_SLABS
+        return bool(shallow and u * v * max(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
+
+    def halves(self) -> list[Self]:
+        """Split this piece of a chunk in two along its longest side, by rows or by channels.
+
+        A single sample gives no halves.
+        """
+        points = mirror_to_positive_v(self.uvw)
+        scales = np.array([1, 1, _W_COST])
+        low, high = points.min(axis=0), points.max(axis=0)
+        sides = (high - low) * scales
+        span = 1 - self.frequencies.min() / self.frequencies.max()
+        track = span * (np.maximum(-low, high) * scales).max()
+        if len(self.channels) > 1 and (track > sides.max() or len(self.rows) == 1):
+            middle = len(self.channels) // 2
+            halves = self.channels[:middle], self.channels[middle:]
+            return [replace(self, channels=half) for half in halves]
+        if len(self.rows) == 1:
+            return []
+        axis = int(sides.argmax())
+        lower = points[:, axis] < (low[axis] + high[axis]) / 2
+        if not lower.any():  # the rows are all in one place, so only their numbers tell them apart
+            lower = np.arange(len(self.rows)) < len(self.rows) // 2
+        return [replace(self, rows=self.rows[half]) for half in (lower, ~lower)]

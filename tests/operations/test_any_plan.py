@@ -1,0 +1,112 @@
+"""Statistics that compare samples must not depend on how a plan cuts and deals out the chunks."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.data.chunks import footprints
+from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.planning import PlanOptions, WorkerResources
+from skyfacet.planning.parts import SplitChunks, plan_with_parts
+from skyfacet.planning.request import ExtraPassWork
+from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.state.records import SimulationSpec
+from skyfacet.state.views import open_source
+from skyfacet.store.memory import MemoryStore
+from tests.support.encoded_chunks import noise_chunk
+from tests.support.inline import WHOLE, InlineCluster, InlineWorkers
+from tests.support.plans import observe, simulation_of
+
+
+class _Cluster(InlineCluster):
+    """One whose units may have parts of chunks."""
+
+    _chunks_of = InlineWorkers._chunks_of
+
+    def __init__(self, recipe: SimulationSpec) -> None:
+        InlineWorkers.__init__(self, MemoryStore())
+        self.simulation = simulation_of(recipe)
+        self.observation = observe(MemoryCatalog(), self.store, recipe)
+
+
+def wide_chunk(size):
+    """Return a chunk of noise that spans the uv plane and a wide band, and its image."""
+    chunk, random = noise_chunk(0, rows=1500, channels=16), np.random.default_rng(1)
+    uvw = random.normal(size=(1500, 3)) * [1500, 1500, 200]
+    sampling = replace(chunk.sampling, uvw=uvw, frequencies=np.linspace(1e9, 1.6e9, 16))
+    return replace(chunk, sampling=sampling), ImageGeometry(size, 2e-5)
+
+
+@pytest.mark.parametrize("most_rows", [0, 100, 700])
+def test_cutting_a_chunk_for_a_small_gridder_rejects_the_same_samples(most_rows):
+    chunk, image = wide_chunk(2048)
+    subtraction, sampling = Subtraction(image, outliers=2), chunk.sampling
+    whole = subtraction.residuals(chunk, None).outliers
+    found = footprints(sampling.uvw, [sampling.frequencies])
+    split = SplitChunks.cut(found, lambda _: sampling, lambda at: at["rows"] > most_rows, 0, image)
+    assert len(split.parts) > 2
+    assert whole.mean() > 0.01
+    for part in map(split.__getitem__, range(len(split.parts))):
+        own = subtraction.residuals(part.cut(chunk), None).outliers
+        np.testing.assert_array_equal(own, whole[part.select(sampling)])
+
+
+@pytest.mark.parametrize("size", [64, 2048, 32768])
+def test_each_sample_is_in_one_neighbourhood(size):
+    chunk, image = wide_chunk(size)
+    counts = np.zeros(chunk.sampling.shape, int)
+    for region in neighbourhoods(chunk.sampling.take(slice(200)), image):
+        counts[:200][region] += 1
+    assert (counts[:200] == 1).all()
+
+
+def test_rows_with_wild_coordinates_are_not_cut_into_single_samples():
+    chunk, image = wide_chunk(64)
+    chunk.sampling.uvw[:500, 2] *= 1e12
+    chunk.sampling.uvw[500:1000, :2] *= 1e12
+    assert len(list(neighbourhoods(chunk.sampling, image))) == 1
+
+
+def solved(cluster, operation):
+    """Return the gains of one refinement from nothing, and the step that made them."""
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    solver = cluster.solver(Calibration("amplitude"), refinement=Refinement(search=True))
+    step = cluster.run(operation(model=model, solver=solver, outliers=3))
+    simulation = cluster.simulation
+    times = np.array(simulation.contents.dumps)
+    return cluster.gains(step).evaluate(times, simulation.frequencies), step
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/outliers-depend-on-memory.md"
+)
+def test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels():
+    options = {"antennas": 12, "dumps": 6, "channels": 4100, "size": 64, "gain_phase": 20}
+    recipe = SimulationSpec("standin", 3, options | {"noise": 10})
+    one = InlineCluster(recipe, units=1)
+    many = InlineCluster(recipe, units=len(one.chunks))
+    np.testing.assert_allclose(solved(one, Solve)[0], solved(many, Solve)[0], atol=1e-5)
+
+
+def test_gridders_of_any_memory_give_the_same_image_noise_and_gains():
+    options = {"antennas": 16, "dumps": 8, "channels": 16, "size": 2048, "gain_phase": 20}
+    cluster, found = _Cluster(SimulationSpec("standin", 3, options | {"noise": 1})), []
+    source = open_source(cluster.store, cluster.observation)
+    planning = PlanOptions(duties=ExtraPassWork(subtracting=True))
+    for memory in (2**33, 620 * 2**20):
+        arguments = source.footprints(), WorkerResources(1, 1, memory, 2**32), planning
+        cluster.plan = plan_with_parts(cluster.simulation.image, *arguments, source.sampling)
+        gains, step = solved(cluster, ResidualAndSolve)
+        found.append((len(cluster.plan.parts), cluster.pixels(step), gains, cluster.statistics))
+    parts, images, gains, statistics = zip(*found, strict=True)
+    assert parts[0] < parts[1]
+    assert reference.error(*images) < 1e-6
+    np.testing.assert_allclose(*gains, atol=1e-5)
+    for name in ("thermal_noise", "rejected_fraction"):
+        assert statistics[0][name] == pytest.approx(statistics[1][name], rel=1e-6)
