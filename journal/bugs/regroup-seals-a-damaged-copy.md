@@ -6,7 +6,7 @@ Scripts: `state/regroup-seals-a-damaged-copy`, `second-look/predict-completes-wi
 
 **Cause.** Tiles, manifests and one copy of a checkpoint were read back, each by its own code. Nothing else was.
 
-**Fix.** `store.write` reads every object back, and puts it again if it is wrong. All that a commit names is stored through it, and the separate readings are gone. The viewer's zoom levels are not, since nothing names them and they are rebuilt when damaged. A directory store drops the pages of a file once it is synced, so the reading asks the disk. It also leaves alone a file that already holds the right bytes, so that a repeated put cannot spoil a named object. Ceph and S3 do the same: a put takes effect only if the key is free, and otherwise only if the object does not read back as those bytes. On S3 that is as atomic as the server's `If-None-Match`, and an object of over 64 MiB is looked for before it is uploaded.
+**Fix.** `store.write` reads every object back, and puts it again if it is wrong. All that a commit names is stored through it, and the separate readings are gone. The viewer's zoom levels are not, since nothing names them and they are rebuilt when damaged. A directory store drops the pages of a file once it is synced, so the reading asks the disk. It also leaves alone a file that already holds the right bytes, so that a repeated put cannot spoil a named object, and [checks a file before it renames it](slow-spoilt-put-replaces-a-chunk.md). Ceph and S3 do the same: a put takes effect only if the key is free, and otherwise only if the object does not read back as those bytes. On S3 that is as atomic as the server's `If-None-Match`, and an object of over 64 MiB is looked for before it is uploaded.
 
 **Test.** `tests/store/test_store.py::test_a_write_returns_only_once_the_store_holds_its_bytes`, `tests/simulation/test_simulation.py::test_an_object_that_is_named_without_being_read_back_is_caught` and `tests/simulation/test_regrouping.py::test_spoilt_writes_lose_no_sample_of_a_regrouping`. The simulation's `--by-kind writes` spoils objects of every kind.
 

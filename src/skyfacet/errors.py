@@ -69,6 +69,10 @@ class UnavailableError(SkyfacetError):
         self.retry_after = retry_after
 
 
+class SpoiltWriteError(UnavailableError):
+    """The store found that a put had gone wrong, and left its key as it was."""
+
+
 class StoreFullError(UnavailableError):
     """The store has no room, by whichever route it is asked."""
 

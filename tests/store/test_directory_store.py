@@ -3,6 +3,7 @@ import mmap
 import os
 import resource
 import shutil
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.store import directory as directory_store
-from skyfacet.store import find_damage, write
+from skyfacet.store import find_damage, holds, read, write
 from skyfacet.store.directory import ABANDONED_SECONDS, DirectoryStore
 
 
@@ -158,3 +159,28 @@ def test_only_a_lasting_error_in_one_file_is_damage(tmp_path, monkeypatch, fault
         assert "a/b" in problem
         write(store, "a/b", b"data")
     assert store.get("a/b") == b"data"
+
+
+def test_a_slow_spoilt_put_does_not_replace_what_another_writer_has_stored(tmp_path, monkeypatch):
+    sick, sound, fsync, named = DirectoryStore(tmp_path), DirectoryStore(tmp_path), os.fsync, []
+
+    def slow_and_spoilt(descriptor):
+        if ".incoming/" in str(Path(f"/proc/self/fd/{descriptor}").readlink()):
+            with monkeypatch.context() as patched:
+                patched.setattr(os, "fsync", fsync)
+                named.append(write(sound, "a/b", b"right"))
+            with suppress(OSError):  # it is open only for reading
+                os.pwrite(descriptor, b"wrong", 0)
+        fsync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", slow_and_spoilt)
+    with suppress(UnavailableError):
+        sick.put("a/b", b"right")  # and its writer dies
+    assert read(sound, named[0]) == b"right" and files_in(tmp_path) == ["b"]
+
+
+def test_an_outage_does_not_pass_for_an_object_that_needs_replacing(tmp_path):
+    write(store := DirectoryStore(tmp_path / "store"), "a/b", b"right")
+    (tmp_path / "store").rename(tmp_path / "away")
+    with pytest.raises(UnavailableError):
+        holds(store, "a/b", b"right")

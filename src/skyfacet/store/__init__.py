@@ -21,6 +21,7 @@ from skyfacet.errors import (
     DamagedError,
     MissingObjectError,
     NotFoundError,
+    SpoiltWriteError,
     UnavailableError,
 )
 
@@ -125,7 +126,10 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
     """
     ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
     for _ in range(WRITE_ATTEMPTS):
-        store.put(key, *parts)
+        try:
+            store.put(key, *parts)
+        except SpoiltWriteError:
+            continue
         if not damage_to(store, ref):
             return ref
     error = UnavailableError(
@@ -157,9 +161,9 @@ def mend(store: Store, ref: Ref, data: bytes) -> None:
 
 
 def holds(store: Store, key: str, *parts: Bytes) -> bool:
-    """Tell whether an object can be read now, and is exactly these parts."""
+    """Tell whether an object is exactly these parts. An outage is no reason to replace it."""
     ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
-    with suppress(UnavailableError, NotFoundError, DamagedError):
+    with suppress(NotFoundError, DamagedError):
         return not damage_to(store, ref) and not store.get(key, 1, ref.size)
     return False
 

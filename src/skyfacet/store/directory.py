@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 import xxhash
 
-from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
+from skyfacet.errors import DamagedError, NotFoundError, SpoiltWriteError, UnavailableError
 from skyfacet.store import Bytes, Health, check_key, checksum
 
 SLACK_BYTES = 2 * 2**30
@@ -44,8 +44,8 @@ class DirectoryStore:
 
         Without `create`, it is unavailable for as long as the folder holds no store.
 
-        What is put leaves the page cache once it is durable, so that reading it back asks the disk
-        or the file server. Without `cache_puts` it never enters the cache, if it starts on a page.
+        What is put is read back from the disk or the file server before it is given its key.
+        Without `cache_puts` it is written past the page cache, if it starts on a page.
         """
         self._cache_puts = cache_puts
         self._root = root.absolute()
@@ -70,12 +70,15 @@ class DirectoryStore:
             try:
                 with temporary.open("xb") as file:
                     if not self._cache_puts and len(parts) == 1:
-                        parts = (
-                            _write_with_direct_io(file.fileno(), memoryview(parts[0]).cast("B")),
-                        )
-                    file.writelines(parts)
+                        data = memoryview(parts[0]).cast("B")
+                        file.write(_write_with_direct_io(file.fileno(), data))
+                    else:
+                        file.writelines(parts)
                     file.flush()
                     _sync_and_uncache(file.fileno())
+                # Another writer's sound object may have taken the key since it was looked for.
+                if not _holds(temporary, parts):
+                    raise SpoiltWriteError(f"The store damaged {key}: check its disks.", 5.0)
                 self._make_folder(path.parent)
                 temporary.replace(path)
             except BaseException:
