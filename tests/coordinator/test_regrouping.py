@@ -13,7 +13,7 @@ from skyfacet.api.schemas import NewObservation, NewRegroup
 from skyfacet.client import Client
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk
-from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster, wait_for
@@ -147,3 +147,14 @@ def test_verifying_a_regrouping_reads_its_copy(cluster, client):
     path = files(cluster, f"observations/{client.observation('harmed').id}/chunks")[0]
     path.write_bytes(bytes(path.stat().st_size))
     assert path.name in "".join(client.verify(run))
+
+
+def test_an_observation_without_contents_is_not_imaged_with_its_copies(cluster):
+    with Client(home=cluster.home) as client:
+        new = NewObservation(owner=client.owner, pointing=SKY.pointing, fingerprint="bare")
+        client.put_chunk(bare := client.open("bare", new), 0, pushed("whole rows")[0])
+        client.seal(bare, 1)
+        for source, copy in ("bare", "bare-copy"), ("bare-copy", "bare-again"):
+            client.wait(client.regroup(source, copy).id)
+            with pytest.raises(BadInputError, match="counted twice"):
+                client.invert(["bare", copy], SKY.image)

@@ -45,6 +45,7 @@ class InvertInputs:
         self._require_one_frame()
         self.stokes = self._stokes_parameters()
         self._require_windows()
+        self._require_no_copies()
         require_distinct_samples(self._members, self._sources, request.selection)
         self.whole = self.data_for_stokes(None, request.selection)
         if not self.whole.observation.accepted.weight_sum:
@@ -88,6 +89,16 @@ class InvertInputs:
                 raise BadInputError(
                     f"{first.name} and {other.name} have different phase centres: "
                     "image them apart, or give both the same one with --centre."
+                )
+
+    def _require_no_copies(self) -> None:
+        """Refuse two regroupings of the same data, even if they have no times to compare."""
+        first = dict[str, str]()
+        for each in self._members:
+            if (name := first.setdefault(each.copy_of or each.id, each.name)) != each.name:
+                raise BadInputError(
+                    f"{name} and {each.name} hold the same samples, which would be counted twice: "
+                    "name only one of them."
                 )
 
     def _require_one_frame(self) -> None:

@@ -245,7 +245,8 @@ class Observations:
                 contents = encode(whole_source(self._store, source).contents)
                 stored = write(self._store, f"{folder(id)}contents", contents)
                 wanted = replace(wanted, contents=stored)
-        self._create(replace(wanted, made_by=run, chunk_bytes=copy_bytes(source)))
+        wanted = replace(wanted, made_by=run, copy_of=source.copy_of or source.id)
+        self._create(replace(wanted, chunk_bytes=copy_bytes(source)))
 
     def add_streamed(self, name: str, owner: str, recipe: SimulationSpec) -> Observation:
         """Create a sealed, simulated observation whose chunks are generated on demand."""

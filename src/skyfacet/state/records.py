@@ -161,6 +161,7 @@ class Observation:
     chunk_bytes: int = 0  # in the store, for a quota; set by sealing
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
+    copy_of: str | None = None  # and the id of the observation that its samples first came in
 
     @property
     def originals(self) -> tuple["Observation", ...]:

@@ -1,0 +1,13 @@
+# An observation without contents was imaged with its own regrouped copy
+
+Scripts: none, since the audit found it. State: fixed.
+
+**How it showed.** An archive pushed an observation without `contents`, and regrouped it. An image of both and a third counted 1,800 visibilities where there were 1,200.
+
+**Cause.** [Repeats](overlapping-files-count-twice.md) are found by times and antennas, which such an observation need not have.
+
+**Fix.** A copy records the observation that its samples first came in, and a run refuses two observations with the same origin. A copy that an earlier version made has no such record.
+
+**Test.** `tests/coordinator/test_regrouping.py::test_an_observation_without_contents_is_not_imaged_with_its_copies`
+
+**Cost.** An observation's record has the new field `copy_of`.
