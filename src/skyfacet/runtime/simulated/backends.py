@@ -157,6 +157,7 @@ class SimulatedStore(_Server):
     """A `Store` whose objects can be read before they are synced, and lost until they are.
 
     A put returns once it is synced. A delete returns sooner, so a power cut may undo it.
+    What mends a spoilt put is synced as soon as it can be read, as `Store.put` requires.
     """
 
     remote = True
@@ -171,6 +172,7 @@ class SimulatedStore(_Server):
         """The objects that have been synced, and so would survive a power cut."""
         self._seconds = seconds
         self._power_cuts = 0
+        self._spoilt: set[str] = set()
 
     def put(self, key: str, *parts: Bytes) -> None:
         data, seconds, power_cuts = b"".join(parts), self._disk_time(key), self._power_cuts
@@ -180,6 +182,11 @@ class SimulatedStore(_Server):
             is_new = key not in self.contents.objects
             if (kept := write.spoil(data) if write.spoil and is_new else data) is not None:
                 self.contents.put(key, kept)
+            if kept != data:
+                self._spoilt.add(key)
+            elif key in self._spoilt:
+                self._spoilt.remove(key)
+                self._sync(key)
             self._world.after(
                 LATEST_ARRIVAL if write.fate == "unsynced" else seconds, self._sync, key
             )
