@@ -91,5 +91,5 @@ Three things went wrong.
   and a unit is duplicated only on an idle gridder. Our overlap thus spoilt that figure, and the second's. A run's last units should be duplicated even when other runs keep
   every gridder busy. We did not record which machines held them.
 - **Gridders passed their plan.** The largest peaked at 2,280 MiB while two runs overlapped, and at 2,225 in the third, which began 2 s after the second. The plan was 2,116 and the cap
-  2,300. None was killed. The first try's peaks were 1,753 to 1,928. Memory left over from the previous run is a guess, and we have not found the cause.
+  2,300. None was killed. The first try's peaks were 1,753 to 1,928. [The plan did not count the generator of input](bugs/workers-pass-their-plan.md).
 - One gridder's machine was judged to have a slow link during the second run, and its workers were replaced. We do not know whether its link was slow.

@@ -9,9 +9,10 @@ from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.service.limits import Limits
+from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
 from skyfacet.store import checksum
-from tests.support.service import NEW, SIMULATION, running_service
+from tests.support.service import NEW, SIMULATION, SMALL, running_service
 
 IMAGE = SIMULATION.image
 INVERT = NewInvert(owner="tester", observation="obs", image=IMAGE)
@@ -158,3 +159,12 @@ def test_a_default_spectrum_gives_way_to_a_lack_of_memory_but_one_that_was_asked
     assert "flat spectrum" in warning
     with pytest.raises(BadInputError, match="memory"):
         service.client.invert("obs", large, cleaning=Cleaning(spectral_terms=4))
+
+
+def test_a_gridders_plan_allows_for_generating_chunks(client, monkeypatch):
+    def planned(working_bytes):
+        monkeypatch.setattr(Simulation, "working_bytes", working_bytes)
+        return client.plan("streamed", IMAGE)["gridder_bytes"]
+
+    client.simulate("standin", "streamed", seed=1, options=SMALL, streamed=True)
+    assert planned(2**27) >= planned(0) + 2**27

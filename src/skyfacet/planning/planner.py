@@ -233,7 +233,7 @@ class _LayoutSearch:
         self._widest = _chunks_with_largest_subgrids(chunks, 256)
         self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
         self._duties = options.duties
-        self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES
+        self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
         self._fixed += memory.duty_bytes(faceting.image, chunks, self._duties)
         self._terms = memory.term_bytes(groups.footprints, self._duties)
         self._fixed += memory.calibration_bytes(chunks, self._duties, self._terms)

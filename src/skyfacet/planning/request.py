@@ -130,6 +130,7 @@ class PlanOptions:
     subgrids: int | None = None  # likewise, over the whole grid, empty ones included
     duties: ExtraPassWork = field(default_factory=ExtraPassWork)
     supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise
+    source_bytes: int = 0  # of each gridder's memory, for making chunks that are not stored
 
     @property
     def kernel_accuracy(self) -> float:

@@ -1,6 +1,7 @@
 """Checking and planning a submitted run, before it joins the queue."""
 
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -224,6 +225,7 @@ def _plan(
     options = PlanOptions(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
+    options = replace(options, source_bytes=source.working_bytes)
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, WorkerResources]:
         resources = cluster or _resources(nodes)

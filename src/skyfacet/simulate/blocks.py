@@ -3,6 +3,8 @@
 `skyfacet.data.ordering` makes every decision. This module only avoids holding all of its answers.
 """
 
+import os
+import threading
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
@@ -16,6 +18,16 @@ from skyfacet.simulate.arrays import Tracks
 _CACHED_ROWS = 2**24  # in sorted blocks, at 4 bytes each
 _CACHED_KEY_RANGES = 2048  # blocks, of up to 100 kB each; a unit of the true run may touch them all
 _MIN_SINE_OF_ELEVATION = 0.05  # any lower, and a patch of the uv plane is not one of the ground
+
+_sorting = threading.Lock()  # one block at a time, since each sort takes much memory
+
+
+def _forget_sorts_of_parent() -> None:
+    global _sorting
+    _sorting = threading.Lock()
+
+
+os.register_at_fork(after_in_child=_forget_sorts_of_parent)
 
 
 @dataclass(frozen=True)
@@ -47,6 +59,15 @@ class Blocks:
 
     def __len__(self) -> int:
         return len(self._dumps)
+
+    @property
+    def working_bytes(self) -> int:
+        """A bound on the memory for the tables of baselines, for one sort, and for the caches."""
+        rows = max(map(len, self._dumps)) * self._tracks.rows_per_dump
+        cached = 4 * min(self._tracks.rows, _CACHED_ROWS)
+        if self._looks_up:
+            cached = min(len(self), _CACHED_KEY_RANGES) * 16 * len(self._key_ranges(0).rows)
+        return 48 * self._tracks.baselines + 56 * rows + cached
 
     @property
     def group_count(self) -> int:
@@ -82,10 +103,12 @@ class Blocks:
         return np.cumsum([0, *counts])
 
     def _sort(self, block: int) -> RowGroups:
-        return ordering.group_rows(self.uvw(block), self._frequencies)
+        with _sorting:
+            return ordering.group_rows(self.uvw(block), self._frequencies)
 
     def _find_key_ranges(self, block: int) -> _KeyRanges:
-        keys = np.sort(ordering.sort_keys(self.uvw(block)))
+        with _sorting:
+            keys = np.sort(ordering.sort_keys(self.uvw(block)))
         edges = ordering.group_edges(keys, self._frequencies)
         first, last = keys[edges[:-1]], keys[edges[1:] - 1]
         skipped = edges[:-1] - keys.searchsorted(first)

@@ -116,6 +116,11 @@ class Simulation:
         )
 
     @property
+    def working_bytes(self) -> int:
+        """The memory that generating chunks takes, besides that of the chunks."""
+        return self._blocks.working_bytes
+
+    @property
     def chunk_count(self) -> int:
         return self._blocks.group_count * len(self._bands)
 

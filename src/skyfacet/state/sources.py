@@ -60,6 +60,11 @@ class ChunkSource(ABC):
     Safe to share between threads.
     """
 
+    @property
+    def working_bytes(self) -> int:
+        """The memory that this reader needs for itself, which a gridder's plan must allow."""
+        return 0
+
     @abstractmethod
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
         """Yield every chunk's `FOOTPRINT` in order, some thousands at a time."""
@@ -271,6 +276,10 @@ class _GeneratedChunkSource(WholeSource):
     @property
     def contents(self) -> Contents:
         return self._simulation.contents
+
+    @property
+    def working_bytes(self) -> int:
+        return self._simulation.working_bytes
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._simulation.summaries()

@@ -78,6 +78,10 @@ class View(ChunkSource):
         self._sources, self._read_picks = sources, picks
         self._starts = [0, *accumulate(member.accepted.chunks for member in observation.members)]
 
+    @property
+    def working_bytes(self) -> int:
+        return sum(source.working_bytes for source in self._sources)
+
     @classmethod
     def choose(
         cls, members: Sequence[Observation], sources: Sequence[WholeSource], selection: Selection
