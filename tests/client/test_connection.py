@@ -198,3 +198,21 @@ def test_a_user_is_told_once_why_an_upload_keeps_being_refused(service, monkeypa
     service.client.put_chunk(observation, 0, SIMULATION.chunk(0))
     said = [each.getMessage() for each in caplog.records if each.name == connection.__name__]
     assert said == ["Still trying. The store is full."]
+
+
+def test_verifying_a_large_run_is_given_the_time_to_read_it(service):
+    """It once gave up after the time of any other request, and began again."""
+
+    def enlarge(request, response):
+        if request.url.path.endswith("/verify"):
+            timeouts.append(request.extensions["timeout"]["read"])
+        elif request.method == "GET" and request.url.path.endswith(run):
+            return httpx.Response(200, json=response.json() | {"stored_bytes": 10**12})
+        return None
+
+    service.add_node()
+    service.simulate()
+    run, timeouts = service.client.invert("obs", SIMULATION.image).id, []
+    with Client(service.url, TOKEN, transport=Wire(enlarge)) as client:
+        client.verify(run)
+    assert timeouts and min(timeouts) > 10**12 / 100e6

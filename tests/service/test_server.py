@@ -2,15 +2,19 @@
 
 import os
 import signal
+import socket
 import subprocess
 from contextlib import suppress
+from threading import Event
 
 import psutil
 import pytest
+from fastapi import FastAPI
 
 from skyfacet.client import Client
 from skyfacet.node.processes import python_module
 from skyfacet.node.settings import reserve_private_port
+from skyfacet.service import server
 from skyfacet.state.backends import open_store
 from tests.support.clusters import signal_all, tree, wait_for
 from tests.support.metrics import samples
@@ -89,3 +93,23 @@ def test_each_reports_the_requests_that_all_have_answered(api):
             found = samples(client.connection.request("GET", "/metrics?scope=api").text)
         assert found["api_requests_total", "GET /runs", "200"] == number + 1
         signal_all(processes, signal.SIGCONT)
+
+
+def test_ctrl_c_ends_a_command_though_its_servers_thread_is_stuck(monkeypatch):
+    """As it is when Ctrl-C has left the import lock held."""
+
+    async def stick():
+        stuck.set()
+        may_go_on.wait(60)
+        has_gone_on.set()
+
+    monkeypatch.setattr(server, "STOP_SECONDS", 0.1, raising=False)
+    app, stuck, may_go_on, has_gone_on = FastAPI(), Event(), Event(), Event()
+    app.get("/")(stick)
+    with pytest.raises(KeyboardInterrupt), socket.socket() as client, server.serving(app) as url:
+        client.connect(("127.0.0.1", int(url.rpartition(":")[2])))
+        client.sendall(b"GET / HTTP/1.1\r\nHost: here\r\n\r\n")
+        assert stuck.wait(60)
+        raise KeyboardInterrupt
+    assert not has_gone_on.is_set()
+    may_go_on.set()

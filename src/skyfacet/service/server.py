@@ -9,7 +9,7 @@ import socket
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from multiprocessing.connection import wait
 
 import uvicorn
@@ -19,6 +19,10 @@ from skyfacet.service.connections import MAX_CONNECTIONS, Server
 
 SWITCH_SECONDS = 0.0005
 """How long a thread that plans may keep the GIL from a status call, each time that it asks."""
+
+STOP_SECONDS = 5.0
+"""How long a server's thread is waited for after Ctrl-C. It may never end, because an interrupted
+import can leave one of Python's import locks held."""
 
 _PR_SET_PDEATHSIG = 1
 
@@ -90,12 +94,19 @@ def serve_in_processes(
 def serving(app: FastAPI) -> Iterator[str]:
     """Serve the API on a free loopback port during the `with` block, and yield its URL."""
     server = _make_server(app)
-    with _listen("127.0.0.1", 0) as listener:
+    with ExitStack() as stack:
+        listener = stack.enter_context(_listen("127.0.0.1", 0))
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         thread = threading.Thread(target=server.run, args=([listener],), daemon=True)
         thread.start()
+        patience = None
         try:
             yield url
+        except KeyboardInterrupt:
+            patience = STOP_SECONDS
+            raise
         finally:
             server.should_exit = True
-            thread.join()
+            thread.join(patience)
+            if thread.is_alive():
+                stack.pop_all()  # it may yet use the listener

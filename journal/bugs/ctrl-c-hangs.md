@@ -1,0 +1,16 @@
+# Ctrl-C could hang a command that had no service
+
+Scripts: none. State: partly fixed.
+
+**How it showed.** Of about 35 presses of Ctrl-C in an independent review, one hung for over 30 s. The command was waiting for its own API's thread, which was waiting on an import. Another ended in a segmentation fault.
+
+**Cause.** The command waited for that thread with no limit. An import that Ctrl-C interrupts can leave a lock held, which the thread then never gets.
+
+**Fix.** After Ctrl-C, the thread is waited for during 5 s, and the command then ends without it.
+
+**Test.** `tests/service/test_server.py::test_ctrl_c_ends_a_command_though_its_servers_thread_is_stuck`
+
+**Cost.** None.
+
+**Why it stays open.** The segmentation fault left no trace, and we could not make it happen again. We pressed Ctrl-C at a random moment of 119 simulations and 118 ingests, with Python's fault handler on, and none crashed or hung. So no test shows it.
+A command that is killed at any moment harms no data, so it would cost only a wrong exit code.
