@@ -61,8 +61,8 @@ class UnavailableError(SkyfacetError):
     A write that ends in this error may or may not have happened.
     """
 
-    spoilt_bytes = 0
-    """The size of the object, if the store answers but damages it each time that it is written."""
+    unwritten_bytes = 0
+    """The size of the object, if this is the failure to write one."""
 
     def __init__(self, message: str, retry_after: float = 1.0) -> None:
         super().__init__(message)

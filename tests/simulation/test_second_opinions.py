@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from skyfacet.coordinator.passes import base
-from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.killable import DeadlineError
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.schedule import Schedule
@@ -214,10 +214,13 @@ def test_other_errors_fail_a_run_only_once_it_has_all_its_chunks(comes_back: boo
     play(a_chunk_is_missing_amid_errors, 3, comes_back)
 
 
-def large_writes_are_spoilt(desk: Desk, leads: bool) -> None:
+def large_writes_are_spoilt(desk: Desk, leads: bool, refused: bool = False) -> None:
     def put(key: str, *parts: Any) -> None:
         is_large = sum(memoryview(each).nbytes for each in parts) > len(probes._CONTENTS)
         is_sick = here() == sick and this_thread().process.name != "api"
+        if is_large and is_sick and refused:
+            time.sleep(1)
+            raise UnavailableError("The store does not answer.")
         real(key, *([b"spoilt"] if is_large and is_sick else parts))
 
     sick, real = desk.leader if leads else desk.followers[0], desk.cluster.store.put
@@ -231,6 +234,11 @@ def large_writes_are_spoilt(desk: Desk, leads: bool) -> None:
 @pytest.mark.parametrize("leads", [False, True])
 def test_a_node_that_spoils_only_large_writes_stops_no_run(leads: bool) -> None:
     play(large_writes_are_spoilt, 3, leads)
+
+
+@pytest.mark.parametrize("leads", [False, True])
+def test_a_node_that_is_refused_only_large_writes_stops_no_run(leads: bool) -> None:
+    play(large_writes_are_spoilt, 3, leads, True)
 
 
 def reads_hang(desk: Desk, everything: bool) -> None:
@@ -259,9 +267,44 @@ def test_no_unit_is_convicted_while_the_catalog_is_out_too() -> None:
     play(reads_hang, 2, True)
 
 
-@pytest.mark.xfail(strict=True, reason="A read that hangs cannot be told from a unit that does.")
 def test_a_store_that_hangs_on_some_objects_fails_no_run() -> None:
     play(reads_hang, 2, False)
+
+
+def something_hangs(desk: Desk, what: str, everywhere: bool) -> None:
+    """The deadlines are cut to a sixtieth. On one node alone, the store hangs for good."""
+
+    def hang(*_: object) -> None:
+        if this_thread().process.name not in ("api", "coordinator") and here() in nodes:
+            hang_until(desk, ends)
+
+    def hanging(real: Any) -> Any:
+        return lambda key, *rest: (what in key and hang()) or real(key, *rest)
+
+    base.PATIENCE, base.SLOWEST_CORE = base.PATIENCE / 60, base.SLOWEST_CORE / 60
+    use_a_folder(desk, "/")
+    store, nodes = desk.cluster.store, desk.cluster.nodes if everywhere else desk.followers[:1]
+    ends = desk.cluster.world.now + (600 if everywhere and what != "unit" else 1e6)
+    store.get, store.put = hanging(store.get), hanging(store.put)
+    before(Gridder, "_exclusive_workspace", lambda _: what == "unit" and hang())
+    status = desk.ended(desk.submit("invert", "run", facets=4))
+    if what == "unit":
+        assert "every time" in status.error and not desk.set_aside
+    else:
+        assert status.state == "complete", status.error
+
+
+@pytest.mark.parametrize(
+    ("objects", "everywhere"), [("/tiles/", True), ("/tiles/", False), ("/chunks/", False)]
+)
+def test_a_store_that_hangs_for_some_work_or_some_node_fails_no_run(
+    objects: str, everywhere: bool
+) -> None:
+    play(something_hangs, 3, objects, everywhere)
+
+
+def test_a_unit_that_hangs_by_itself_still_fails_its_run() -> None:
+    play(something_hangs, 3, "unit", True)
 
 
 def a_pass_is_long(desk: Desk) -> None:

@@ -46,17 +46,17 @@ def leave_room_for(facets: int) -> None:
     Runs.plan = lambda *each: replace(plan(*each), facet_bytes=size, overhead_bytes=0)
 
 
-def use_a_folder(desk: Desk) -> None:
-    """Replace the gridders by ones whose store has no deadlines, as a folder has none."""
+def use_a_folder(desk: Desk, workers: str = "/Gridder/") -> None:
+    """Replace these workers by ones whose store has no deadlines, as a folder has none."""
     cluster = desk.cluster
     cluster.runtime._open_store = lambda: IdentifiedStore(cluster.store, lambda: "simulated")
-    kill_gridders(desk)
+    kill_workers(desk, workers)
     time.sleep(10)
 
 
-def kill_gridders(desk: Desk) -> None:
+def kill_workers(desk: Desk, named: str) -> None:
     for process in desk.cluster.processes():
-        if "/Gridder/" in process.name:
+        if named in process.name:
             process.kill()
 
 
@@ -233,7 +233,7 @@ def cleaners_are_killed(desk: Desk) -> None:
     def kill(*_: object) -> None:
         if len(kills) < 12:
             kills.append(None)
-            kill_gridders(desk)
+            kill_workers(desk, "/Gridder/")
             raise ChildDiedError
 
     kills: list[None] = []

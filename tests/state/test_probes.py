@@ -5,12 +5,8 @@ import pytest
 from skyfacet.state import probes
 from skyfacet.store.directory import DirectoryStore
 
-OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/one-node-cannot-write.md"
-)
 
-
-@pytest.mark.parametrize("mebibytes", [1, pytest.param(65, marks=OPEN)])
+@pytest.mark.parametrize("mebibytes", [1, 65])
 def test_a_probe_finds_a_node_that_spoils_only_objects_of_this_size(
     tmp_path, monkeypatch, mebibytes
 ):

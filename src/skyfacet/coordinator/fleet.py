@@ -63,6 +63,9 @@ LONGEST_REST = 4.0
 LATE_SECONDS = 1.0
 """Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
 
+STALLED_SECONDS = 5.0
+"""A worker that misses a deadline is not at fault if one call to the store has lasted so long."""
+
 OLD_REPORT_SECONDS = 30.0
 PROBE_SECONDS = 3.0
 DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
@@ -107,6 +110,7 @@ class _Member:
     heard: float = 0.0  # when it last answered
     inherited: bool = False
     pinged: float | None = None  # when it was sent a ping that it has not answered
+    overdue: bool = False  # it has missed a deadline, and is being asked why
 
 
 class WorkerFleet:
@@ -121,7 +125,7 @@ class WorkerFleet:
         fence: int,
         clock: PauseAwareClock,
         spawn: Callable[[Coroutine[Any, Any, None]], object],
-        on_loss: Callable[[Worker, bool], None],
+        on_loss: Callable[[Worker, bool, bool], None],
         on_overflow: Callable[[Worker], None],
     ) -> None:
         """Make a fleet with no workers.
@@ -131,7 +135,8 @@ class WorkerFleet:
             fence: The version of `leader` that this coordinator was started with.
             clock: By which deadlines expire.
             spawn: Starts a task whose failure ends the coordinator.
-            on_loss: Told of each retired worker, and whether it was a facet worker.
+            on_loss: Told of each retired worker, whether it was a facet worker, and whether it
+                was stalled by the store.
             on_overflow: Told next, if that facet worker had passed its memory cap.
         """
         self.gridders: set[Worker] = set()
@@ -367,11 +372,27 @@ class WorkerFleet:
         for worker, member in list(self._members.items()):
             if in_outage:  # a call that waits for a hung mount is not its worker's fault
                 member.calls.update({call: due + elapsed for call, due in member.calls.items()})
-            if member.calls and now > min(member.calls.values()):
-                self._retire(worker, "it did not answer in time")
+            if member.calls and now > min(member.calls.values()) and not member.overdue:
+                member.overdue = True
+                self._spawn(self._retire_overdue(worker))
             elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
                 self._check_ping_timeouts(worker, member.pinged, now)
         self._announce_lost_workers()
+
+    async def _retire_overdue(self, worker: Worker) -> None:
+        """Retire a worker that has missed a deadline, after asking whether the store holds it up.
+
+        A folder can hang on a few objects, which no node's check of the store would notice.
+        """
+        waited = 0.0
+        if worker in self.gridders or worker in self.facet_workers:
+            with suppress(WorkerLostError, TimeoutError):
+                async with asyncio.timeout(WORKER_FLOOR):
+                    waited = await self.command(worker, CEILING, WorkerActor.wait_for_store)
+        if waited >= STALLED_SECONDS:
+            self._retire(worker, f"it has waited {waited:.0f} s for the store", stalled=True)
+        else:
+            self._retire(worker, "it did not answer in time")
 
     def _check_ping_timeouts(self, worker: Worker, since: float, now: float) -> None:
         if now > since + self._silence.limit(worker.node, WORKER_FLOOR, now):
@@ -413,7 +434,7 @@ class WorkerFleet:
         member.pinged, now = None, self._clock.now()
         self._silence.record(worker.node, now - sent, now)
 
-    def _retire(self, worker: Worker, reason: str) -> None:
+    def _retire(self, worker: Worker, reason: str, stalled: bool = False) -> None:
         if (member := self._members.pop(worker, None)) is None:
             return
         log.warning("Retiring %s: %s", worker.name, reason.partition("\n")[0])
@@ -430,7 +451,7 @@ class WorkerFleet:
             self._heard.pop(worker.node, None)
         self.speeds.forget(worker)
         self._remove_from_roster(worker)
-        self._on_loss(worker, was_facet_worker)
+        self._on_loss(worker, was_facet_worker, stalled)
         for outcome in member.calls:
             if not outcome.done():
                 outcome.set_exception(WorkerLostError())

@@ -673,16 +673,16 @@ class Coordinator:
                 passes[choice[0]].begin(choice[1], gridder)
         return choice is not None
 
-    def _worker_lost(self, worker: Worker, is_facet_worker: bool) -> None:
-        suspects = self._record_worker_death(worker, is_facet_worker)
+    def _worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
+        suspects = {} if stalled else self._record_worker_death(worker, is_facet_worker)
         self._released.pop(worker, None)
         schedules = [each.schedule for each in self._passes]
         on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
         for each in self._passes:
             with each.contain_errors():
-                if not on_trial:
+                if not (on_trial or stalled):
                     each.schedule.on_unrelated_worker_death()
-                each.schedule.worker_lost(worker, self._clock.now())
+                each.schedule.worker_lost(worker, self._clock.now(), stalled)
                 each.start_scheduled_calls()
         for id, active in suspects.items():
             if self._quarantine.is_guilty(id, active.schedule.facet_witnesses(self._clock.now())):

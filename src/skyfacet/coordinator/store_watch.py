@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Collection, Coroutine
 from contextlib import suppress
 from contextvars import ContextVar
@@ -20,6 +21,10 @@ log = logging.getLogger(__name__)
 PROBE_SECONDS = 5.0
 FAILED_PROBES = 4
 """A node is set aside once it has failed so many probes in a row, each of which another passed."""
+
+RELAPSE_SECONDS = 3600.0
+"""A probe is as large as the write that failed, only if the node has passed one within this time.
+Otherwise every node would write a large one after each outage."""
 
 CALL_SECONDS = 600.0
 SLOWEST_READ = 1e6  # bytes/s
@@ -42,23 +47,25 @@ class StoreWatch:
     ) -> None:
         self._store, self._own_node, self._fleet, self._blame = store, node, fleet, blame
         self._now, self._spawn = clock.now, spawn
-        self._examined: dict[str, int] = {}  # with the largest write that each has spoilt
+        self._examined: dict[str, int] = {}  # with the largest write that each has failed
+        self._cleared: dict[str, float] = {}  # when each node last passed its examination
         self._turns = count()
 
-    def suspect_own_node(self, spoilt_bytes: int = 0) -> None:
-        self.suspect(self._own_node, spoilt_bytes)
+    def suspect_own_node(self, unwritten_bytes: int = 0) -> None:
+        self.suspect(self._own_node, unwritten_bytes)
 
-    def suspect(self, node: str, spoilt_bytes: int = 0) -> None:
+    def suspect(self, node: str, unwritten_bytes: int = 0) -> None:
         """Probe the store from this node until that works, and set it aside while only it fails."""
         if node not in self._examined:
             self._spawn(self._examine(node))
-        self._examined[node] = max(self._examined.get(node, 0), spoilt_bytes)
+        self._examined[node] = max(self._examined.get(node, 0), unwritten_bytes)
 
     async def _examine(self, node: str) -> None:
         failures, sick = 0, self._blame.cannot_use_store
         with suppress(WorkerLostError):  # its next failure begins another examination
             await asyncio.sleep(PROBE_SECONDS)  # most failures pass by themselves
-            while error := await self._probe(node, size := self._examined[node]):
+            relapsed = self._now() < self._cleared.get(node, -math.inf) + RELAPSE_SECONDS
+            while error := await self._probe(node, size := relapsed * self._examined[node]):
                 passed = False
                 with suppress(WorkerLostError):
                     peer = self._peer({node, *sick})
@@ -68,6 +75,7 @@ class StoreWatch:
                     sick[node] = f"It cannot use the store, though others can. {error}"
                     log.warning("Setting %s aside: %s", node, sick[node])
                 await asyncio.sleep(PROBE_SECONDS)
+            self._cleared[node] = self._now()
         sick.pop(node, None)
         del self._examined[node]
 
@@ -77,7 +85,8 @@ class StoreWatch:
         workers = (*self._fleet.facet_workers, *self._fleet.gridders)
         if (worker := min((each for each in workers if each.node == node), default=None)) is None:
             raise WorkerLostError
-        return await self._fleet.command(worker, CALL_SECONDS, WorkerActor.probe_store, node, size)
+        seconds = CALL_SECONDS + 2 * size / SLOWEST_READ
+        return await self._fleet.command(worker, seconds, WorkerActor.probe_store, node, size)
 
     def _peer(self, unwanted: Collection[str]) -> Worker | None:
         """Return a facet worker on any other node, and not always the same one."""

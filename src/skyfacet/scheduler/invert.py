@@ -436,7 +436,7 @@ class InvertSchedule(Schedule):
         best = math.sqrt(2 * self._save_seconds * between_faults)
         return min(self._save_due[facet], self._saved_at[facet] + best)
 
-    def worker_lost(self, worker: Worker, now: float) -> None:
+    def worker_lost(self, worker: Worker, now: float, stalled: bool = False) -> None:
         if now >= self._last_fault + ONE_FAULT_SECONDS:
             self._faults, self._last_fault = self._faults + 1, now
         self._moved -= {incarnation.facet for incarnation in self.facets.on(worker)}
@@ -446,4 +446,4 @@ class InvertSchedule(Schedule):
                 self._forget(gridding)
         self._unsent.pop(worker, None)
         del self.backlog[worker]
-        super().worker_lost(worker, now)
+        super().worker_lost(worker, now, stalled)

@@ -44,6 +44,8 @@ REBALANCE_SECONDS = 5.0
 NEARLY_STREAMED = 0.9
 """The fraction of a pass beyond which moving a facet as a precaution costs more than it saves."""
 
+_STALLED = "Its calls to the store hang."
+
 
 @dataclass(frozen=True)
 class UnitAttempt:
@@ -330,7 +332,10 @@ class Schedule(ABC):
         """Stop handing out units for a while, because the store is unavailable."""
         self.paused_until = now + STORE_PAUSE
 
-    def failed(self, attempt: UnitAttempt, reason: str, now: float, died: bool = False) -> None:
+    def failed(
+        self, attempt: UnitAttempt, reason: str, now: float, died: bool = False, counts: bool = True
+    ) -> None:
+        """Record a failure. Unless it `counts`, it only sends the unit to another node."""
         if attempt.id not in self.running:
             return
         self.on_attempt_abandoned(attempt)
@@ -340,8 +345,8 @@ class Schedule(ABC):
             self.quarantine.count_failure(unit, node, now)
             return
         trials = self.quarantine.trials
-        trials.record(node, reason, died, now - attempt.since, now)
-        if trials.is_guilty(self._witnesses_of_unit(unit, now)):
+        trials.record(node, reason, died, now - attempt.since, now, counts)
+        if counts and trials.is_guilty(self._witnesses_of_unit(unit, now)):
             self.actions.append(FailRunOrder(f"Unit {unit} fails every time. {trials.reason}"))
 
     def _work(self, part: str, number: int) -> Work:
@@ -555,7 +560,7 @@ class Schedule(ABC):
             reason: A sentence for the user.
             now: The time.
             died_after: The seconds that it had worked, if a process that worked on it has died.
-            counts: False if the node is known to be at fault.
+            counts: False if the node or the store is known to be at fault.
         """
         if not self.facets.is_current(incarnation):
             return
@@ -566,7 +571,7 @@ class Schedule(ABC):
         counts &= not died or self._facet_deaths[facet] > STRIKES
         trials = self._facet_trials.setdefault(facet, Trials())
         trials.record(node, reason, died, min(died_after or 0.0, LONGEST_FACET_TRIAL), now, counts)
-        if trials.is_guilty(self.facet_witnesses(now, facet)):
+        if counts and trials.is_guilty(self.facet_witnesses(now, facet)):
             self.actions.append(FailRunOrder(f"Facet {facet} fails every time. {trials.reason}"))
 
     def on_facet_succeeded(self, incarnation: FacetIncarnation, now: float) -> None:
@@ -605,13 +610,21 @@ class Schedule(ABC):
         for trials in self._facet_trials.values():
             trials.on_unrelated_worker_death()
 
-    def worker_lost(self, worker: Worker, now: float) -> None:
+    def worker_lost(self, worker: Worker, now: float, stalled: bool = False) -> None:
+        """Take back a worker's work.
+
+        If the store had `stalled` it, that may be its node's fault, but is not the work's.
+        """
         for attempt in list(self.attempts_on(worker)):
-            self.failed(attempt, "Its gridder dies, perhaps for lack of memory.", now, died=True)
+            reason = _STALLED if stalled else "Its gridder dies, perhaps for lack of memory."
+            self.failed(attempt, reason, now, died=True, counts=not stalled)
         for attempt in [each for each in self._off_cores.values() if each.gridder == worker]:
             self.on_attempt_abandoned(attempt)
         for incarnation in self.facets.on(worker):
             self.lost_hosts.add(worker)
+            if stalled:
+                self.on_facet_error(incarnation, _STALLED, now, died_after=0.0, counts=False)
+                continue
             work, reason = self._work("facet", incarnation.facet), "Its facet worker dies."
             self.blame.record_failure(worker.node, work, reason, True, now)
             self.evict_facet(incarnation)

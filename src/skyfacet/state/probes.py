@@ -6,16 +6,16 @@ from skyfacet.errors import SkyfacetError, UnavailableError
 from skyfacet.store import Ref, Store, checksum, find_damage, read, write, write_new
 
 _CONTENTS = bytes(range(256)) * 1024
-_MOST_PARTS = 256
 
 
 def probe_store(store: Store, node: str, size: int = 0) -> str:
     """Write an object and read it back. Return what went wrong, or an empty string.
 
     A node always writes the same bytes under the same key, so nothing needs to be deleted.
-    If `size` is larger than that, it also writes and deletes an object as large, up to 64 MiB.
+    If `size` is larger than that, it also writes and deletes an object as large. That takes
+    little memory, since its parts are all the same.
     """
-    key, parts = f"probes/{checksum(node.encode())}", min(-(-size // len(_CONTENTS)), _MOST_PARTS)
+    key, parts = f"probes/{checksum(node.encode())}", -(-size // len(_CONTENTS))
     try:
         read(store, write(store, key, _CONTENTS))
         if parts > 1:

@@ -67,6 +67,8 @@ class Store(Protocol):
         """Write the parts as one object, which appears whole, and is durable on return.
 
         An object that already holds these bytes is left alone, since a repeat may go wrong.
+        If it returns although the object was spoilt, another put's bytes must not be readable
+        there before they are durable, or they would pass this writer's read-back.
         Once it has returned or raised, it looks at the parts' memory no more.
         """
 
@@ -125,19 +127,19 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
         UnavailableError: if the store fails, or spoils every attempt.
     """
     ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
-    for _ in range(WRITE_ATTEMPTS):
-        try:
-            store.put(key, *parts)
-        except SpoiltWriteError:
-            continue
-        if not damage_to(store, ref):
-            return ref
-    error = UnavailableError(
-        f"The store damages {key} each time that it is written: check its disks and the network.",
-        5.0,
-    )
-    error.spoilt_bytes = ref.size
-    raise error
+    try:
+        for _ in range(WRITE_ATTEMPTS):
+            with suppress(SpoiltWriteError):
+                store.put(key, *parts)
+                if not damage_to(store, ref):
+                    return ref
+        advice = "check its disks and the network"
+        raise UnavailableError(
+            f"The store damages {key} each time that it is written: {advice}.", 5.0
+        )
+    except UnavailableError as error:
+        error.unwritten_bytes = ref.size
+        raise
 
 
 def write_new(store: Store, keys: Sequence[str], *parts: Bytes) -> tuple[Ref, ...]:

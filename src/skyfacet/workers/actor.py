@@ -23,6 +23,7 @@ from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
+from skyfacet.store.watched import WatchedStore
 
 log = logging.getLogger(__name__)
 
@@ -47,7 +48,8 @@ class WorkerActor(ABC, Generic[State]):
     CACHE_PUTS: ClassVar[bool] = True
 
     def __init__(self, store: Store, memory: int) -> None:
-        self._store = store
+        self._identified = store if isinstance(store, IdentifiedStore) else None
+        self._store = self._watched = WatchedStore(store)
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
@@ -63,8 +65,13 @@ class WorkerActor(ABC, Generic[State]):
     @served_by_thread_pool("control")
     def expect_mark(self, mark: str) -> None:
         """From now on, acknowledge no write to a copy of the store that is older than this mark."""
-        if isinstance(self._store, IdentifiedStore):
-            self._store.expect_mark(mark)
+        if self._identified:
+            self._identified.expect_mark(mark)
+
+    @served_by_thread_pool("control")
+    def wait_for_store(self) -> float:
+        """Return the seconds for which this process has been waiting for one call to the store."""
+        return self._watched.longest_wait()
 
     @served_by_thread_pool("control")
     def introduce(self, epoch: int, lost: list[str]) -> tuple[int, list[WorkerHoldings]]:
@@ -114,7 +121,7 @@ class WorkerActor(ABC, Generic[State]):
     def echo(self, payload: bytes) -> bytes:
         return payload
 
-    @served_by_thread_pool("link")
+    @served_by_thread_pool("probe")
     def probe_store(self, node: str, size: int) -> str:
         """Write to the store and read it back. Return what went wrong, or an empty string."""
         return probe_store(self._store, node, size)

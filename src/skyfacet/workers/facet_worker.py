@@ -109,6 +109,7 @@ class FacetWorker(WorkerActor[_State]):
         "work": 8,
         "control": 2,
         "link": 8,
+        "probe": 8,
         "collect": 8,
         "serve": 8,
         "per_facet": 8,

@@ -132,6 +132,7 @@ class Gridder(WorkerActor[_State]):
         "work": 4,
         "control": 2,
         "link": 1,
+        "probe": 2,
         "serve": 2,
         "receipts": MAX_WRITING,
         "adopted": 4,

@@ -92,8 +92,8 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
             return await _retry_once_on_damage(lambda: asyncio.to_thread(step, *args, **kwargs))
         except UnavailableError as error:
             log.warning("Waiting to repeat %s: %s", getattr(step, "__name__", step), error)
-            if error.spoilt_bytes and (watch := STORE_WATCH.get()):
-                watch.suspect_own_node(error.spoilt_bytes)
+            if error.unwritten_bytes and (watch := STORE_WATCH.get()):
+                watch.suspect_own_node(error.unwritten_bytes)
             await asyncio.sleep(error.retry_after)
 
 
@@ -298,7 +298,7 @@ class Pass(ABC, Generic[S, O]):
             await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError as error:
-            self._store_watch.suspect(attempt.gridder.node, error.spoilt_bytes)
+            self._store_watch.suspect(attempt.gridder.node, error.unwritten_bytes)
             self.schedule.pause(self._now())
             self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
@@ -319,7 +319,7 @@ class Pass(ABC, Generic[S, O]):
             try:
                 return await step(incarnation)
             except UnavailableError as error:
-                self._store_watch.suspect(incarnation.host.node, error.spoilt_bytes)
+                self._store_watch.suspect(incarnation.host.node, error.unwritten_bytes)
                 self.schedule.pause(self._now())
                 await asyncio.sleep(STORE_PAUSE)
             except (WorkerLostError, WorkAbandonedError):

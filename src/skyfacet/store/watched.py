@@ -1,0 +1,31 @@
+"""Telling whether a process is held up by its store, since a folder's calls have no deadline."""
+
+import time
+from typing import Any
+
+from skyfacet.store import Store
+
+
+class WatchedStore:
+    """A stand-in for a store, with all its methods, that knows which calls are under way."""
+
+    def __init__(self, store: Store) -> None:
+        self._store, self._begun = store, dict[object, float]()
+
+    def longest_wait(self) -> float:
+        """Return the seconds for which the oldest call that is under way has lasted."""
+        now = time.monotonic()
+        return now - min(self._begun.copy().values(), default=now)
+
+    def __getattr__(self, name: str) -> Any:
+        if not callable(found := getattr(self._store, name)):
+            return found
+
+        def call(*args: Any, **kwargs: Any) -> Any:
+            self._begun[token := object()] = time.monotonic()
+            try:
+                return found(*args, **kwargs)
+            finally:
+                del self._begun[token]
+
+        return call
