@@ -3,14 +3,20 @@
 Scripts: `science/beam-at-phase-centre`. State: partly fixed.
 
 **How it showed.** In a set whose phase centre had been shifted, two sources of 1 Jy were corrected to 0.54 and 1.86 Jy.
+
 **Cause.** Ingest read only the phase centre.
-**Fix.** `Pointing` has the beam's centre, from a Measurement Set, UVFITS or an MSv4. Files that pointed at different places get no beam. An imager's picture of the beam, whose reference pixel is the phase centre, is placed by its coordinates. An observation that was ingested before this fix must be ingested again to gain its pointing. A file that does not record its pointing, such as xradio's conversion of a shifted set, is still taken to point at its phase centre.
-**Test.** `tests/formats/test_fields.py::test_a_shifted_set_keeps_its_pointing`, its neighbours for UVFITS and many files, and `tests/test_primary_beam.py::test_a_shifted_flagged_set_is_corrected_with_a_flat_model`
-**Cost.** `Pointing` has new fields, with defaults. The fingerprint of a shifted file changes, and that of an ordinary file does not.
+
+**Fix.** `Pointing` has the beam's centre, from a Measurement Set, UVFITS or an MSv4. Files that pointed at different places get no beam. An imager's picture of the beam, whose reference pixel is the phase centre, is placed by its coordinates.
+
+If a Measurement Set's field gives only its phase centre, a spread of the rows of `POINTING` that hold during its dumps is read. One fixed direction there is the pointing. Directions that were measured, or are azimuths and elevations, are too rough for that: if they lie away from the phase centre, the set gets no beam. Nor does a set with no such rows whose history shows CASA's `phaseshift`. No real table of azimuths was at hand, so that conversion is tested against astropy's. New runs on files that 30df955 ingested get no beam from `auto`, since their pointing was never read, but a beam can still be named.
+
+**Test.** `tests/formats/test_fields.py::test_a_shifted_set_keeps_its_pointing` and the tests after it, `tests/test_primary_beam.py::test_a_shifted_flagged_set_is_corrected_with_a_flat_model`, `tests/client/test_reuse.py::test_a_file_that_was_ingested_without_its_pointing_gets_only_a_beam_that_is_named`
+
+**Cost.** `Pointing` has new fields, with defaults. The fingerprint of a shifted file changes, and that of an ordinary file does not. A set that has a `POINTING` table has its times read once more. Observations that 30df955 ingested must be ingested again, or have their beam named, to get a corrected image.
 
 **Review.** An independent review found that none of the four real sets has a stale pointing. It fixed two faults. An imager's picture of the beam was
 shifted twice if it was centred on neither the data nor the image, or within a pixel of the pointing
 (`tests/test_primary_beam.py::test_a_picture_of_the_beam_is_never_shifted_twice`). A `REFERENCE_DIR` that differed from the phase centre only by
-rounding hid the pointing in `DELAY_DIR`. A set whose field has lost its pointing stays open, since its `POINTING` table is not read and
-is often empty: `test_a_shifted_set_whose_field_has_lost_its_pointing_gets_it_from_its_antennas` is expected to fail. The second field in
-`tests/formats/test_msv4.py` gained a pointing of its own, and no comparison there was loosened.
+rounding hid the pointing in `DELAY_DIR`. The second field in `tests/formats/test_msv4.py` gained a pointing of its own, and no comparison there was loosened.
+
+**Why it stays open.** A shifted file that keeps no trace of its pointing has the same bytes as an observation that pointed at the new centre. Three of the four real sets have an empty `POINTING`, and one direction in their field, so refusing a beam to such files would refuse it to ordinary data. xradio's conversion of a shifted set is such a file, unless it has a table of pointings, which is not read. So is a shifted observation in a run of 30df955 itself, which is still exported as it was, or in one whose observation has been deleted. `test_a_shifted_set_with_no_record_of_its_pointing_gets_no_beam` is expected to fail.

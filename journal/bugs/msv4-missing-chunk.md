@@ -6,10 +6,10 @@ Scripts: `files/msv4-missing-chunk`. State: partly fixed.
 
 **Cause.** Zarr reads an absent chunk as its fill value.
 
-**Fix.** A set is refused if a chunk of its visibilities, weights or UVW is absent where samples are unflagged. A set with no visibilities at all is taken for a predict's template. An absent chunk of `FLAG` cannot be noticed, since that is how Zarr stores a chunk without flags.
+**Fix.** A set is refused if a chunk of its visibilities, weights or UVW is absent where samples are unflagged. A set with no visibilities at all is taken for a predict's template. An absent chunk of `FLAG` is refused if another chunk is stored although it has no flags, which shows that the writer left none out.
 
-**Test.** `tests/formats/test_msv4.py::test_a_converted_set_is_read_as_its_original`. `tests/formats/test_msv4.py::test_a_missing_chunk_of_flags_is_noticed` is expected to fail.
+**Test.** `tests/formats/test_msv4.py::test_a_converted_set_is_read_as_its_original`, `test_a_missing_chunk_of_flags_is_noticed`
 
-**Cost.** Opening a set looks for each of those files.
+**Cost.** Opening a set looks for each of those files. If one of `FLAG` is absent, up to 64 of the smallest are read.
 
-**Review.** An independent review read the check, and agrees that an absent chunk of flags cannot be told from one without flags. It made no trials of its own.
+**Why it stays open.** By default Zarr 3 leaves out a chunk that has no flags, and keeps no list of those that it wrote. Losing a chunk's file leaves exactly the same files and folders as clearing its flags, which `test_a_chunk_of_flags_that_is_lost_leaves_the_same_files_as_one_that_is_cleared` shows. To refuse every absent chunk would refuse ordinary sets. The second case of `test_a_missing_chunk_of_flags_is_noticed` is expected to fail.

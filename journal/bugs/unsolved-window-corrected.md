@@ -1,20 +1,20 @@
 # A window that was not solved on got its neighbours' gains
 
-Scripts: `science/unsolved-window-corrected`. State: partly fixed.
+Scripts: `science/unsolved-window-corrected`. State: fixed.
 
 **How it showed.** After `selfcal --spw 0,2 --to-ms`, window 1 was corrected and not flagged, and `invert --spw 1
---gains RUN` was accepted. The H5parm had the same fault.
+--gains RUN` was accepted. The H5parm had the same fault. An independent review then showed that an unselected window
+still got gains where it overlapped a selected one.
 
 **Cause.** A table's band is one span from its lowest channel to its highest, and only that was tested.
 
-**Fix.** A solve records the selected span of each window. Channels outside those are flagged by `--to-ms` and in the
-H5parm, and a run that selects them is refused. Older tables take the spans from their bandpass bins.
+**Fix.** A solve records the selected span of each window, and the windows that it left out. Channels outside those spans, or in
+those windows, are flagged by `--to-ms`, and a run that selects them is refused. An H5parm gets flagged entries at their frequencies,
+which any reader finds as the nearest. It has no axis of windows, so a frequency that a solved window has too keeps the gain that was solved at it.
+For that case the file lists the windows that were left out, and Skyfacet's own reader flags them whole. Older tables take the spans from their
+bandpass bins, and do not say which windows were left out.
 
-**Test.** `tests/formats/test_h5parm.py::test_a_window_between_those_that_were_solved_gets_no_gains`
+**Test.** `tests/formats/test_h5parm.py::test_a_window_between_those_that_were_solved_gets_no_gains`, `test_a_window_that_overlaps_a_solved_one_gets_no_gains`
 
-**Cost.** A solve's setup has the new fields `windows` and `unsolved_windows`.
-
-**Review.** An independent review showed that an unselected window still got gains where it overlapped a selected one. A solve now records
-the windows that it left out, which `--to-ms` flags and `--gains RUN` refuses. An H5parm has only an axis of frequency, so there the
-bug stays open, as it does for older tables. `test_a_window_that_overlaps_a_solved_one_gets_no_gains` has both cases, and that of
-the H5parm is expected to fail.
+**Cost.** A solve's setup has the new fields `windows` and `unsolved_windows`. An H5parm may have the further dataset `skyfacet_unsolved_windows`,
+and a longer axis of frequency where windows are interleaved.

@@ -9,13 +9,20 @@ import pytest
 from casacore.tables import msconcat, table
 from scipy.spatial.transform import Rotation
 
+from skyfacet.api.schemas import RunObservation
+from skyfacet.client.primary_beam import beam_named
+from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.formats import coverage, survey
+from skyfacet.formats import coverage, sorting, survey
 from skyfacet.formats.ms import MeasurementSet, write_simulation
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.simulate import Simulation
+from skyfacet.state import senders
+from skyfacet.state.records import decode, encodings
+from skyfacet.store import write
+from skyfacet.store.memory import MemoryStore
 from tests.support.measurement_sets import edit
 
 SIMULATION = Simulation("demo", 1, antennas=10, channels=4, dumps=6, size=64)
@@ -129,32 +136,136 @@ def test_observations_may_share_samples_that_are_not_selected(service, whole):
     service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(times=DUMPS[1::4]))
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/overlapping-files-count-twice.md")
-
-
-@pytest.mark.parametrize("is_copy", [pytest.param(True, marks=OPEN), False])
-def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_copy):
-    own, other = SIMULATION.pointing.direction, part(whole, "b.ms", "TRUE")
-    with edit(other, "FIELD") as fields:
+def shifted(path, is_copy=True):
+    """Move a set's phase centre, and also its pointing unless it is to be a copy."""
+    own = SIMULATION.pointing.direction
+    with edit(path, "FIELD") as fields:
         for column in ("PHASE_DIR", "REFERENCE_DIR", "DELAY_DIR")[: 1 if is_copy else 3]:
             fields.putcell(column, 0, np.array([[own[0], own[1] + 1e-4]]))
-    with edit(other) as main:
+    with edit(path) as main:
         main.putcol("UVW", Rotation.from_rotvec([1e-4, 0, 0]).apply(main.getcol("UVW")))
+    return path
+
+
+@pytest.mark.parametrize("rows", ["TRUE", on_dumps(1)])
+@pytest.mark.parametrize("is_copy", [True, False])
+def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_copy, rows):
     service.add_node()
-    service.client.ingest(whole, "a")
-    service.client.ingest(other, "b")
-    with pytest.raises(BadInputError, match="counted twice") if is_copy else nullcontext():
-        service.client.invert(["a", "b"], SIMULATION.image, selection=Selection(centre=own))
+    client, selection = service.client, Selection(centre=SIMULATION.pointing.direction)
+    sizes = [
+        client.ingest(path, name).accepted.visibilities
+        for name, path in (("a", whole), ("b", shifted(part(whole, "b.ms", rows), is_copy)))
+    ]
+    is_refused = is_copy and rows != "TRUE"
+    with pytest.raises(BadInputError, match="counted twice") if is_refused else nullcontext():
+        run = client.invert(["a", "b"], SIMULATION.image, selection=selection)
+        assert run.visibilities == sum(sizes[: 2 - is_copy])
+        assert any("only a is used" in each for each in run.warnings) == is_copy
 
 
-@OPEN
+def averaged(whole, name, rows, in_time, in_frequency):
+    """A part of a set, with the coordinates that averaging pairs of dumps or channels gives."""
+    path = part(whole, name, f"{rows} and {on_dumps(0, 2, 4) if in_time else 'TRUE'}")
+    with edit(path) as main:
+        main.putcol("TIME", main.getcol("TIME") + in_time * (DUMPS[1] - DUMPS[0]) / 2)
+        main.putcol("INTERVAL", (1 + in_time) * main.getcol("INTERVAL"))
+    with edit(path, "SPECTRAL_WINDOW") as windows:  # the upper half is beyond the original's band
+        middles, widths = (windows.getcol(each) for each in ("CHAN_FREQ", "CHAN_WIDTH"))
+        steps = np.arange(middles.size) + 0.5
+        windows.putcol("CHAN_FREQ", middles + in_frequency * steps * widths)
+        windows.putcol("CHAN_WIDTH", (1 + in_frequency) * widths)
+    return path
+
+
+@pytest.mark.parametrize("overlap", [True, False])
+@pytest.mark.parametrize(("in_time", "in_frequency"), [(1, 0), (0, 1), (1, 1)])
+def test_an_averaged_copy_is_a_repeat_and_other_baselines_are_not(
+    service, whole, in_time, in_frequency, overlap
+):
+    rows = "ANTENNA1 >= 2" if overlap else "ANTENNA1 >= 3"
+    paths = (
+        part(whole, "a.ms", "ANTENNA1 < 3"),
+        averaged(whole, "b.ms", rows, in_time, in_frequency),
+    )
+    service.add_node()
+    for name, path in zip("ab", paths, strict=True):
+        service.client.ingest(path, name)
+    for join in (
+        lambda: service.client.ingest(paths, "together"),
+        lambda: service.client.invert(["a", "b"], SIMULATION.image),
+        lambda: service.client.invert(["b", "a"], SIMULATION.image),
+    ):
+        with pytest.raises(BadInputError, match="counted twice") if overlap else nullcontext():
+            join()
+
+
 def test_a_copy_that_was_averaged_in_time_is_a_repeat(service, whole):
-    averaged = part(whole, "b.ms", on_dumps(0, 2, 4))
-    with edit(averaged) as main:
-        main.putcol("TIME", main.getcol("TIME") + (DUMPS[1] - DUMPS[0]) / 2)
-        main.putcol("INTERVAL", 2 * main.getcol("INTERVAL"))
     with pytest.raises(BadInputError, match="counted twice"):
-        service.client.ingest([whole, averaged], "together")
+        service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 1, 0)], "together")
+
+
+def test_a_copy_whose_coordinates_were_rounded_is_a_repeat(service, whole):
+    with edit(copy := part(whole, "b.ms", on_dumps(0, 1))) as main:
+        main.putcol("TIME", main.getcol("TIME") + 0.003)
+        main.putcol("UVW", main.getcol("UVW").astype(np.float32).astype(float))
+    service.add_node()
+    with pytest.raises(BadInputError, match="counted twice"):
+        service.client.ingest([whole, copy], "together")
+    service.client.ingest(whole, "a")
+    service.client.ingest(copy, "b")
+    with pytest.raises(BadInputError, match="counted twice"):
+        service.client.invert(["a", "b"], SIMULATION.image)
+
+
+def test_a_file_that_was_ingested_without_its_pointing_gets_only_a_beam_that_is_named(
+    service, whole, monkeypatch
+):
+    client = service.client
+    now = client.ingest(whole, "now")
+    monkeypatch.setattr(sorting, "SourceFile", lambda *given: SourceFile(*given[:3]))
+    earlier = client.ingest(whole, "earlier")
+    now, earlier = (
+        [RunObservation.model_validate(each).model_copy(update={"dish": 13.5})]
+        for each in (now, earlier)
+    )
+    assert beam_named(client, now, "auto") and not beam_named(client, earlier, "auto")
+    assert beam_named(client, earlier, "airy") == beam_named(client, now, "airy")
+
+
+def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole):
+    paths = whole, averaged(whole, "b.ms", "TRUE", 0, 1)
+    store, declarations = MemoryStore(), []
+    for sender, path in enumerate(paths):
+        _, earlier = encodings(MeasurementSet(path).description_among(2))
+        assert b"interval" not in earlier
+        assert encodings(decode(FileSetDescription, earlier))[1] == earlier
+        declarations.append(senders._Declaration(sender, "", write(store, str(sender), earlier)))
+    found = senders.UnmergedDeclarations(senders.DeclaredFiles(), declarations).replay(store)
+    assert len(found.whole.files) == 2
+
+
+def test_a_lone_dump_that_overstates_its_length_repeats_nothing(service, whole):
+    paths = part(whole, "a.ms", on_dumps(0, 1, 2)), part(whole, "b.ms", on_dumps(3))
+    with edit(paths[1]) as main:  # as real VLBI data do
+        main.putcol("INTERVAL", 5 * main.getcol("INTERVAL"))
+    service.add_node()
+    for name, path in zip("ab", paths, strict=True):
+        service.client.ingest(path, name)
+    service.client.ingest(paths, "together")
+    service.client.invert(["a", "b"], SIMULATION.image)
+
+
+def test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_repeats(
+    service, whole
+):
+    later = averaged(whole, "later.ms", on_dumps(2, 4), 1, 1)
+    other = averaged(whole, "other.ms", on_dumps(0, 1), 0, 0.3)
+    paths = part(whole, "early.ms", on_dumps(0, 1)), later, other
+    service.add_node()
+    for name, path in zip("abc", paths, strict=True):
+        service.client.ingest(path, name)
+    service.client.ingest(paths, "together")
+    service.client.invert(["a", "b", "c"], SIMULATION.image)
 
 
 def test_icrs_and_fk5_are_combined_only_where_the_pixels_cannot_tell_them_apart(service, whole):

@@ -4,7 +4,10 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from astropy.coordinates import AltAz, EarthLocation, SkyCoord
 from astropy.io import fits
+from astropy.time import Time
+from astropy.utils import iers
 from astropy.wcs import WCS
 from casacore.tables import makescacoldesc, maketabdesc
 
@@ -51,15 +54,71 @@ def test_a_shifted_set_keeps_its_pointing(path, reference, delay, aim):
     assert (source.fingerprint == before) == (aim == CENTRE)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/beam-at-phase-centre.md"
-)
 def test_a_shifted_set_whose_field_has_lost_its_pointing_gets_it_from_its_antennas(path):
     put(path, REFERENCE_DIR=CENTRE, DELAY_DIR=CENTRE)
     with edit(path, "POINTING") as pointings:
         pointings.addrows(1)
         pointings.putcell("DIRECTION", 0, np.atleast_2d(AIM))
     assert open_chunked_file(path).pointing.aim == AIM
+
+
+def record_pointings(path, frame, directions, start=5e9, **others):
+    """Fill POINTING with one direction for each second."""
+    with edit(path, "POINTING") as pointings:
+        first, count = pointings.nrows(), len(directions)
+        pointings.addrows(count)
+        pointings.putcolkeyword("DIRECTION", "MEASINFO", {"type": "direction", "Ref": frame})
+        cells = {"TIME": start + np.arange(count), "INTERVAL": np.ones(count)} | others
+        for name, values in (cells | {"DIRECTION": np.array(directions)[:, None]}).items():
+            pointings.putcol(name, values, first, count)
+
+
+@pytest.mark.parametrize("aim", [CENTRE, AIM])
+@pytest.mark.parametrize("kind", ["exact", "measured", "AZELGEO"])
+def test_the_antennas_directions_give_the_pointing_or_show_that_it_is_not_known(path, kind, aim):
+    directions = np.tile(aim, (40, 1))
+    if kind == "measured":
+        directions += np.random.default_rng(0).normal(0, 1e-5, (40, 2))
+    if kind == "AZELGEO":
+        site = EarthLocation.from_geodetic(-67.8, -23.0, 5000)
+        with edit(path, "ANTENNA") as antennas:
+            antennas.addrows(9)
+            antennas.putcol("POSITION", np.tile([each.value for each in site.geocentric], (9, 1)))
+        with edit(path) as main:
+            main.putcol("TIME", times := main.getcol("TIME") - 48000)
+        with iers.conf.set_temp("auto_download", False):
+            frame = AltAz(obstime=Time(times / 86400, format="mjd"), location=site)
+            seen = SkyCoord(*aim, unit="rad").transform_to(frame)
+        assert (seen.alt.rad > 0).all()
+        record_pointings(path, kind, np.c_[seen.az.rad, seen.alt.rad], times[0])
+    else:
+        record_pointings(path, "J2000", directions)
+        record_pointings(path, "J2000", np.full((100, 2), 0.3), 5e9 + 40)  # at another field
+    pointing = open_chunked_file(path).pointing
+    assert pointing.mixed_pointings == (aim == AIM and kind != "exact")
+    assert pointing.mixed_pointings or pointing.aim == aim
+
+
+def test_a_zenith_that_is_called_j2000_is_not_taken_for_the_pole(path):
+    record_pointings(path, "J2000", [(0, np.pi / 2)] * 40)
+    assert open_chunked_file(path).pointing.aim == CENTRE
+
+
+@pytest.mark.parametrize("reference", [CENTRE, AIM])
+def test_a_set_that_casa_has_shifted_gets_no_beam_unless_it_keeps_its_pointing(path, reference):
+    put(path, REFERENCE_DIR=reference)
+    with edit(path, "HISTORY") as history:
+        history.addrows(1)
+        history.putcell("MESSAGE", 0, "taskname=phaseshift")
+    assert open_chunked_file(path).pointing.mixed_pointings == (reference == CENTRE)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/beam-at-phase-centre.md"
+)
+def test_a_shifted_set_with_no_record_of_its_pointing_gets_no_beam(path):
+    put(path, PHASE_DIR=AIM, REFERENCE_DIR=AIM, DELAY_DIR=AIM)
+    assert open_chunked_file(path).pointing.mixed_pointings
 
 
 def test_a_pointing_that_is_fixed_to_the_ground_is_no_one_place(path):

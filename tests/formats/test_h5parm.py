@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import h5py
 import numpy as np
 import pytest
 
@@ -32,7 +33,7 @@ def read(path, antennas=CONTENTS.antennas):
 
 def test_antennas_of_one_name_are_matched_in_order_or_refused(tmp_path):
     table = GainTable(GainSolveSetup.of(Calibration(), [CONTENTS]).intervals, row)
-    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS.ravel(), "run")
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run")
     np.testing.assert_allclose(read(tmp_path / "g.h5")[:, 0], [1, 2, 4])
     with pytest.raises(BadInputError, match="2 antennas named 'a'"):
         read(tmp_path / "g.h5", ("a", "b"))
@@ -52,39 +53,33 @@ def test_a_window_between_those_that_were_solved_gets_no_gains(tmp_path, chain, 
     labels = np.array([5e9]), np.array([[0, 1]])
     sampling = Sampling(np.ones((1, 3)), CHANNELS.ravel(), np.arange(1), 0, 0, *labels)
     np.testing.assert_allclose(_corrections(table, sampling)[0], np.repeat(solved, 4) / 2, 1e-6)
-    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS.ravel(), "run")
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run")
     np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2 * np.repeat(solved, 4), 1e-6)
 
 
-@pytest.mark.parametrize(
-    "through",
-    [
-        "the run",
-        pytest.param(
-            "an H5parm",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/unsolved-window-corrected.md",
-            ),
-        ),
-    ],
-)
-def test_a_window_that_overlaps_a_solved_one_gets_no_gains(tmp_path, through):
+@pytest.mark.parametrize("chain", [False, True])
+@pytest.mark.parametrize("through", ["the run", "an H5parm", "another program"])
+def test_a_window_that_overlaps_a_solved_one_gets_no_gains(tmp_path, through, chain):
     wide, narrow = CHANNELS[0], CHANNELS[0, 1] + 1e4 * np.arange(4)
     windows = WINDOWS[0], Window(1, tuple(narrow.tolist()), (1e4,) * 4)
     contents = replace(CONTENTS, windows=windows)
     solving = GainSolveSetup.of(Calibration(), [contents], Selection(windows=(0,)))
     assert [solving.covers(contents, Selection(windows=(n,))) for n in range(2)] == [True, False]
     table = GainTable(solving.intervals, row)
+    if chain:
+        table = ChainTable(solving.intervals, row, BandpassBins(solving.bins))
     table.solved_spans, table.unsolved_windows = solving.solved_spans, solving.unsolved_windows
-    write_h5parm(tmp_path / "g.h5", table, CENTRE, np.r_[wide, narrow], "run")
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, [wide, narrow], "run")
+    if through == "another program":  # which can only give a frequency of both windows its gain
+        narrow = narrow[1:]
+        with h5py.File(tmp_path / "g.h5", "r+") as file:
+            del file["sol000/skyfacet_unsolved_windows"]
     labels = np.array([5e9]), np.array([[0, 1]])
     for channels, is_solved in ((wide, True), (narrow, False)):
         gains = _corrections(
             table, Sampling(np.ones((1, 3)), channels, np.arange(1), 0, 0, *labels)
         )
-        if through == "an H5parm":
+        if through != "the run":
             file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
             gains = file.gains(labels[0], channels, np.arange(1), "X")
         assert ((np.nan_to_num(gains) != 0) == is_solved).all()

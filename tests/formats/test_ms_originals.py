@@ -101,6 +101,14 @@ def test_new_flags_are_noticed_although_the_files_keep_their_times(exported):
     np.testing.assert_array_equal(weights_read(exported), weights_stored(exported, KEPT_WEIGHTS))
 
 
+def test_a_sorted_copy_does_not_get_back_the_flags_of_an_earlier_export(path, tmp_path):
+    for level in (2, 3):
+        write_corrected_column(path, correction(path, level))
+    with table(str(path), ack=False) as main:
+        main.sort("TIME desc").copy(str(copy := tmp_path / "b.ms"), deep=True).close()
+    np.testing.assert_array_equal(weights_read(copy, "CORRECTED_DATA"), weights_stored(copy))
+
+
 def test_later_weights_are_read_and_become_the_originals(exported):
     first = column(exported, KEPT_WEIGHTS)
     update(exported, "WEIGHT_SPECTRUM = 0 * WEIGHT_SPECTRUM where ANTENNA2 == 5")

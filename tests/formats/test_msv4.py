@@ -159,16 +159,41 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
     check_refusals(tmp_path, monkeypatch)
 
 
-@pytest.mark.xfail(strict=True, reason="Zarr stores a chunk without flags by leaving it out.")
-def test_a_missing_chunk_of_flags_is_noticed(tmp_path):
+def flagged_partition(folder, **config):
+    """A partition of two chunks, of which only the first has flags."""
     roles = "weight", "uvw", "correlated_data"
-    for role in (*roles, "flag"):
-        ones = np.ones(
-            (2, 2, 3) if role == "uvw" else (2, 2, 2, 2), bool if role == "flag" else float
-        )
-        zarr.create_array(tmp_path / role, data=ones)
-    shutil.rmtree(tmp_path / "flag/c")
-    with pytest.raises(BadInputError):
-        partitions.Partition(tmp_path, {role: role for role in (*roles, "flag")}).check_complete(
-            roles
-        )
+    for role in roles:
+        zarr.create_array(folder / role, data=np.ones((2, 2, 3) if role == "uvw" else (2, 2, 2, 2)))
+    flags = np.arange(16).reshape(2, 2, 2, 2) < 5
+    zarr.create_array(folder / "flag", data=flags, chunks=(1, 2, 2, 2), config=config)
+    return partitions.Partition(folder, {role: role for role in (*roles, "flag")}), roles
+
+
+@pytest.mark.parametrize(
+    "all_are_stored",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/msv4-missing-chunk.md"),
+        ),
+    ],
+)
+def test_a_missing_chunk_of_flags_is_noticed(tmp_path, all_are_stored):
+    partition, roles = flagged_partition(tmp_path, write_empty_chunks=all_are_stored)
+    partition.check_complete(roles)
+    shutil.rmtree(tmp_path / "flag/c/0")
+    with pytest.raises(BadInputError, match="lacks the file flag/c/0"):
+        partition.check_complete(roles)
+
+
+def test_a_chunk_of_flags_that_is_lost_leaves_the_same_files_as_one_that_is_cleared(tmp_path):
+    def files(folder):
+        found = folder.rglob("*")
+        return {each.relative_to(folder): each.is_dir() or each.read_bytes() for each in found}
+
+    for name in ("lost", "cleared"):
+        flagged_partition(tmp_path / name)
+    (tmp_path / "lost/flag/c/0/0/0/0").unlink()
+    zarr.open_array(tmp_path / "cleared/flag")[0] = False
+    assert files(tmp_path / "lost") == files(tmp_path / "cleared")

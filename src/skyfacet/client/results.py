@@ -199,16 +199,16 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
 
     info, status = api.gains_info(run, product), api.status(run)
     settings, pinned = status.provenance.settings, api.pinned(status.observations)
-    table, channels = fetch_gain_table(api, run, info), list[float]()
+    table, channels = fetch_gain_table(api, run, info), list[NDArray[np.float64]]()
     for observation in status.observations:
         with suppress(NotFoundError):  # the gains outlive their observation
             windows = pinned.contents(observation.name).windows
-            channels += [each for own in windows for each in own.frequencies]
+            channels += [np.array(own.frequencies) for own in windows]
     if not channels:
         known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
-        channels = known[table.was_solved(known)].tolist()
+        channels = [known[table.was_solved(known)]]
     regions = regions_beside(path) if table.directions else None
-    write_h5parm(path, table, info.direction, np.array(channels), run)
+    write_h5parm(path, table, info.direction, channels, run)
     if not regions:
         return [path]
     image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)

@@ -1,5 +1,6 @@
 """What an observation holds: its spectral windows, its times and its antennas."""
 
+import dataclasses
 import math
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -53,6 +54,8 @@ class Contents:
     antennas: tuple[str, ...]  # names, by number
     field: str = ""  # its name
     dish: float = 0.0  # the smallest antenna's diameter, in metres; 0 if it is not known
+    interval: float = dataclasses.field(default=0.0, repr=False, compare=False)
+    """The usual length of a dump in seconds, or 0 if it is not known. No fingerprint has it."""
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -66,6 +69,8 @@ class Contents:
             raise BadInputError(f"Name from 1 to {MAX_ANTENNAS} antennas.")
         if not 0 <= self.dish < math.inf:
             raise BadInputError("Give the dishes' diameter in metres, or 0.")
+        if not 0 <= self.interval < math.inf:
+            raise BadInputError("Give the length of a dump in seconds, or 0.")
 
     def window(self, number: int) -> Window | None:
         return next((window for window in self.windows if window.number == number), None)

@@ -1,7 +1,11 @@
-"""Which samples some files hold, by window, dump and baseline, so that none is counted twice."""
+"""Which samples some files hold, by window, dump and baseline, so that none is counted twice.
+
+An average of samples repeats them, although its time and its frequency are new. Windows and dumps
+that merely overlap do not, since a correlator may be set up so.
+"""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 
@@ -9,6 +13,9 @@ from skyfacet.data.contents import Contents
 from skyfacet.errors import BadInputError
 
 _SAME_TIME = 1e-4  # seconds
+_ROUNDED_TIME = 0.01  # seconds, as by the single precision of UVFITS
+_SAME_FREQUENCY = 0.05  # Hz
+_SAME_EDGE = 1e-3  # of a channel's width
 _MAX_STEPS = 2**24  # of one comparison, whose input a user chooses
 
 
@@ -23,6 +30,7 @@ class Coverage:
     times: tuple[float, float]  # of the first dump and the last
     dumps: tuple[float, ...]  # ascending; none if there are too many, which stands for any time
     baselines: tuple[int, ...]  # the start and the stop of each run of numbers, ascending
+    interval: float = 0.0  # the usual length of a dump in seconds, if it is known
 
     @property
     def size(self) -> int:
@@ -33,7 +41,7 @@ def joined(parts: Iterable[Coverage]) -> tuple[Coverage, ...]:
     """Join the parts that differ only in their windows, as the sub-bands of one recording do."""
     firsts, windows, places = list[Coverage](), list[list[int]](), dict[object, int]()
     for part in parts:
-        place = places.get(key := (part.times, len(part.dumps), part.baselines))
+        place = places.get(key := (part.times, len(part.dumps), part.baselines, part.interval))
         if place is None or firsts[place].dumps != part.dumps:
             place = places[key] = len(firsts)
             firsts.append(part)
@@ -43,13 +51,74 @@ def joined(parts: Iterable[Coverage]) -> tuple[Coverage, ...]:
     return tuple(replace(part, windows=tuple(sorted(set(own)))) for part, own in pairs)
 
 
+def gap_between(one: Contents, other: Contents) -> float:
+    """Return the seconds from the end of one to the start of the other, or 0 if they overlap."""
+    return max(0.0, one.times[0] - other.times[1], other.times[0] - one.times[1])
+
+
+def is_averaged(one: float, other: float) -> bool:
+    """Return whether two known lengths of dumps differ so much that one may be an average."""
+    return 0 < 1.4 * min(one, other) <= max(one, other)
+
+
+def repeat_seconds(one: float, other: float, gap: float) -> float:
+    """Return how near in time two dumps of these lengths must be, for one to repeat the other.
+
+    An average of several dumps has one of them within a quarter of its own length, and lies
+    among them. So there is none if a `gap` of some seconds parts the two recordings, whatever
+    lengths they claim.
+    """
+    short, long = sorted((one, other))
+    may_be_average = is_averaged(one, other) and gap <= short / 2
+    return max(_SAME_TIME, 0.35 * long if may_be_average else min(_ROUNDED_TIME, long / 10))
+
+
+class Channels:
+    """Some channels, arranged for finding those that repeat others."""
+
+    def __init__(self, widths: Mapping[float, float]) -> None:
+        """Take each channel's width by its frequency, in Hz."""
+        self.middles, self._widths = sorted(widths), widths
+        self._lows = sorted((each - widths[each] / 2, each) for each in widths)
+        self._highs = sorted((each + widths[each] / 2, each) for each in widths)
+
+    def _near(self, other: "Channels") -> list[float]:
+        """Return the frequencies of those that lie within the other's band."""
+        if not other.middles:
+            return []
+        low, high = other._lows[0][0] - _SAME_FREQUENCY, other._highs[-1][0] + _SAME_FREQUENCY
+        return self.middles[bisect_left(self.middles, low) : bisect_right(self.middles, high)]
+
+    def repeats(self, other: "Channels") -> Iterator[tuple[float, float]]:
+        """Yield pairs of our frequency and the other's, where one is, or averages, the other."""
+        for ours in self._near(other):
+            if theirs := other._part_of(ours, self._widths[ours]):
+                yield ours, theirs
+        for theirs in other._near(self):
+            if own := self._part_of(theirs, other._widths[theirs]):
+                yield own, theirs
+
+    def _part_of(self, middle: float, width: float) -> float | None:
+        """Find our channel at this frequency, or the first of a run that has these very edges."""
+        place = bisect_left(self.middles, middle - _SAME_FREQUENCY)
+        if place < len(self.middles) and self.middles[place] <= middle + _SAME_FREQUENCY:
+            return self.middles[place]
+        ends = []
+        for edges, edge in ((self._lows, middle - width / 2), (self._highs, middle + width / 2)):
+            place = bisect_left(edges, (edge,))
+            ends += [
+                own
+                for found, own in edges[max(0, place - 1) : place + 1]
+                if abs(found - edge) < _SAME_EDGE * min(width, self._widths[own])
+            ][:1]
+        return ends[0] if len(ends) == 2 else None
+
+
 def shared_frequency(
     ours: Sequence[Coverage], our_contents: Contents, theirs: Sequence[Coverage], others: Contents
 ) -> float | None:
     """Return the frequency in Hz of a sample that both hold, or None if they share none."""
-    channels = [
-        {each.number: each.frequencies for each in own.windows} for own in (our_contents, others)
-    ]
+    numbered = [{each.number: each for each in own.windows} for own in (our_contents, others)]
     steps = 0
 
     def spend(count: int) -> None:
@@ -61,16 +130,31 @@ def shared_frequency(
             )
 
     @cache
-    def frequencies(side: int, windows: tuple[int, ...]) -> frozenset[int]:
-        own = [channels[side].get(number, ()) for number in windows]
-        spend(sum(map(len, own)))
-        return frozenset(round(each * 10) for window in own for each in window)
+    def band(side: int, number: int) -> tuple[float, float]:
+        window = numbered[side][number]
+        margin = max(window.widths) / 2 + _SAME_FREQUENCY
+        return min(window.frequencies) - margin, max(window.frequencies) + margin
+
+    def channels(side: int, windows: Sequence[int], beside: Sequence[int]) -> Channels:
+        """Gather the channels of the windows that reach into the band of the other side's."""
+        lows, highs = zip(*(band(1 - side, number) for number in beside), strict=True)
+        low, high = min(lows), max(highs)
+        own = [
+            numbered[side][n] for n in windows if band(side, n)[0] < high and low < band(side, n)[1]
+        ]
+        spend(sum(len(window.frequencies) for window in own))
+        return Channels(dict(each for window in own for each in window.channels))
 
     @cache
-    def shared(one: tuple[int, ...], other: tuple[int, ...]) -> int | None:
-        here, there = frequencies(0, one), frequencies(1, other)
-        spend(min(len(here), len(there)) // 8)
-        return min(here & there, default=None)
+    def shared(one: tuple[int, ...], other: tuple[int, ...]) -> float | None:
+        spend(len(one) + len(other))
+        here, there = (
+            [n for n in own if n in numbered[side]] for side, own in enumerate((one, other))
+        )
+        if not (here and there):
+            return None
+        repeats = channels(0, here, there).repeats(channels(1, there, here))
+        return next((frequency for frequency, _ in repeats), None)
 
     for one, other in _simultaneous(ours, theirs):
         spend(1 + (len(one.windows) + len(other.windows)) // 8)
@@ -79,8 +163,8 @@ def shared_frequency(
         spend(min(len(one.baselines), len(other.baselines)))
         if _share_a_baseline(one.baselines, other.baselines):
             spend(min(len(one.dumps), len(other.dumps)))
-            if _share_a_dump(one.dumps, other.dumps):
-                return found / 10
+            if _share_a_dump(one, other, gap_between(our_contents, others)):
+                return found
     return None
 
 
@@ -90,8 +174,11 @@ def _simultaneous(
     """Yield each pair of one of ours and one of theirs whose ranges of time overlap."""
     sided = [(side, part) for side, own in enumerate((ours, theirs)) for part in own]
     begun = [list[Coverage](), list[Coverage]()]
+    lengths = [{part.interval for part in own if part.interval} or {0.0} for own in (ours, theirs)]
+    widest = (repeat_seconds(max(lengths[side]), min(lengths[1 - side]), 0) for side in (0, 1))
+    margin = max(_ROUNDED_TIME, *widest)
     for side, part in sorted(sided, key=lambda each: each[1].times[0]):
-        going = [each for each in begun[1 - side] if each.times[1] + _SAME_TIME >= part.times[0]]
+        going = [each for each in begun[1 - side] if each.times[1] + margin >= part.times[0]]
         begun[1 - side] = going
         begun[side].append(part)
         yield from ((each, part) if side else (part, each) for each in going)
@@ -106,8 +193,11 @@ def _share_a_baseline(one: tuple[int, ...], other: tuple[int, ...]) -> bool:
     return False
 
 
-def _share_a_dump(one: tuple[float, ...], other: tuple[float, ...]) -> bool:
-    few, many = sorted((one, other), key=len)
+def _share_a_dump(one: Coverage, other: Coverage, gap: float) -> bool:
+    near = repeat_seconds(one.interval, other.interval, gap)
+    if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + near:
+        return False
+    few, many = sorted((one.dumps, other.dumps), key=len)
     return not few or any(
-        bisect_left(many, time - _SAME_TIME) < bisect_right(many, time + _SAME_TIME) for time in few
+        bisect_left(many, time - near) < bisect_right(many, time + near) for time in few
     )

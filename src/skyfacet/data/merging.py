@@ -34,15 +34,20 @@ class FileSetDescription:
     def chunks(self) -> int:
         return sum(file.chunks for file in self.files)
 
-    def merged(self, other: "FileSetDescription") -> tuple["FileSetDescription", dict[int, int]]:
+    def merged(
+        self, other: "FileSetDescription", is_accepted: bool = False
+    ) -> tuple["FileSetDescription", dict[int, int]]:
         """Add more files to these, or raise `BadInputError` if they are of another observation.
+
+        Files that have been accepted, perhaps by an earlier version's rules, are not judged again.
 
         Returns:
             The description of all, and the new number of each of the other's spectral windows.
             A window that is already known takes that one's number. A new window keeps its own
             number if that is free.
         """
-        self._require_compatible(other)
+        if not is_accepted:
+            self._require_compatible(other)
         ours, theirs = self.contents, other.contents
         numbers = _window_numbers(ours.windows, theirs.windows)
         renumbered = other.renumbered(numbers)
@@ -55,6 +60,7 @@ class FileSetDescription:
             times=(min(ours.times[0], theirs.times[0]), max(ours.times[1], theirs.times[1])),
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
+            interval=min(filter(None, (ours.interval, theirs.interval)), default=0.0),
         )
         middle, width = band_centre_and_width(
             (each.pointing.frequency, each.pointing.bandwidth) for each in (self, other)

@@ -53,14 +53,14 @@ class WithGains(VisibilityReader):
         partners = [self._partner(own, each) for each in stokes]
         wanted = list(dict.fromkeys([*stokes, *partners]))
         read = self._file.samples(setup, rows, excluded, wanted, channels)
-        given, frequencies = dict(zip(wanted, read, strict=True)), own.window.frequencies[channels]
+        given, frequencies = dict(zip(wanted, read, strict=True)), np.array(own.window.frequencies)
         out = [(given[each][0].copy(), given[each][1].copy()) for each in stokes]
-        step = max(1, _PIECE_SAMPLES // len(frequencies))
+        step = max(1, _PIECE_SAMPLES // len(frequencies[channels]))
         for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
             for each, partner, (values, weights) in zip(stokes, partners, out, strict=True):
                 hands = own.hands(each)
                 a, b = (
-                    self._factors(labels[piece], np.array(frequencies), own.correlations[hand])
+                    self._factors(labels[piece], frequencies, channels, own.correlations[hand])
                     for hand in (hands.first, hands.second)
                 )
                 other = given[partner][0][piece] * (hands.factor / own.hands(partner).factor)
@@ -70,11 +70,17 @@ class WithGains(VisibilityReader):
         return out
 
     def _factors(
-        self, labels: NDArray[np.void], frequencies: NDArray[np.float64], correlation: str
+        self,
+        labels: NDArray[np.void],
+        frequencies: NDArray[np.float64],
+        channels: slice,
+        correlation: str,
     ) -> NDArray[np.complex128]:
         """Return 1 / (g_p conj(g_q)) for a correlation such as XY, or 0 where either is flagged."""
         p, q = (
-            self._gains.gains(labels["time"], frequencies, labels["antennas"][:, end], feed)
+            self._gains.gains(
+                labels["time"], frequencies, labels["antennas"][:, end], feed, channels
+            )
             for end, feed in ((0, correlation[0]), (1, correlation[-1]))
         )
         product = p * q.conj()

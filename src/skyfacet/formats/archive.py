@@ -20,6 +20,9 @@ LABEL = np.dtype([("time", np.float64), ("antennas", np.int32, 2), ("excluded", 
 
 ALL_CHANNELS = slice(None)
 
+Aim = tuple[tuple[float, float], str]
+"""A direction in which a file says that the antennas pointed, and its frame."""
+
 
 class Field(NamedTuple):
     """The name, phase centre, telescope and antennas of the field that is read from a file."""
@@ -30,8 +33,8 @@ class Field(NamedTuple):
     telescope: str
     antennas: tuple[str, ...]
     diameters: tuple[float, ...]  # in metres, of each antenna or of none
-    aims: tuple[tuple[tuple[float, float], str], ...] = ()
-    """Each direction, with its frame, in which the file says that the antennas pointed."""
+    aims: tuple[Aim, ...] = ()
+    interval: float = 0.0  # the usual length of a dump in seconds, or 0 if it is not given
 
 
 class ScatteredReads(NamedTuple):

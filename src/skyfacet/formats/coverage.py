@@ -55,7 +55,7 @@ def _parts(
     for places, own in groups:
         dumps = tuple(contents.dumps[each] for each in numbers[places] if contents.dumps)
         times = (dumps[0], dumps[-1]) if dumps else contents.times
-        yield Coverage((window,), times, dumps, tuple(own.ravel().tolist()))
+        yield Coverage((window,), times, dumps, tuple(own.ravel().tolist()), contents.interval)
 
 
 def _keys_of_rows(archive: VisibilityReader, setup: int, contents: Contents) -> Runs:

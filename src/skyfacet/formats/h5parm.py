@@ -21,7 +21,7 @@ from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
-from skyfacet.formats.archive import change_stamp
+from skyfacet.formats.archive import ALL_CHANNELS, change_stamp
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.gain_sums import find_spans
@@ -33,6 +33,7 @@ MAX_GAINS = 2**27
 _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
 _CENTRE = "POINTING"
+_UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
 _KINDS = {"amplitude", "phase", "tec", "clock"}
@@ -42,7 +43,7 @@ Floats = NDArray[np.float64]
 
 
 def write_h5parm(
-    path: str | Path, table: GainTable, centre: Direction, channels: Floats, run: str
+    path: str | Path, table: GainTable, centre: Direction, windows: Sequence[Floats], run: str
 ) -> None:
     """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
 
@@ -53,7 +54,8 @@ def write_h5parm(
         path: The file.
         table: The gains.
         centre: The phase centre that the table's directions refer to.
-        channels: The observation's frequencies in Hz, at which smooth gains are sampled.
+        windows: The frequencies in Hz of each of the observation's spectral windows, at which
+            smooth gains are sampled.
         run: The id of the run that solved for them.
     """
     directions = named_directions(table, centre)
@@ -64,14 +66,19 @@ def write_h5parm(
     antennas["name"] = names
     sources = np.array(list(directions.items()), [("name", "S128"), ("dir", "f4", 2)])
     times = _samples_of(table.intervals.times)
-    frequencies = _frequencies(table, channels, len(times) * len(names) * len(sources))
-    solved = table.was_solved(channels)[_nearest(channels, frequencies)]
+    channels = np.unique(np.hstack(windows))
+    taken = [each for each in windows if span_of(each) not in table.unsolved_windows]
+    solved = table.was_solved(channels) & np.isin(channels, np.hstack([[], *taken]))
+    frequencies = _frequencies(table, channels, solved, len(times) * len(names) * len(sources))
+    solved = solved[_nearest(channels, frequencies)]
     axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
     with atomic_output(path, replace=True) as draft, h5py.File(draft, "w") as file:
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
+        if table.unsolved_windows:
+            solutions[_UNSOLVED] = np.array(table.unsolved_windows)
         solutions["antenna"], solutions["source"] = antennas, sources
         for kind in ("amplitude", "phase"):
             group = solutions.create_group(f"{kind}000")
@@ -109,10 +116,15 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
     )
 
 
-def _frequencies(table: GainTable, channels: Floats, gains_in_each: int) -> Floats:
+def span_of(frequencies: Any) -> Span:
+    return float(np.min(frequencies)), float(np.max(frequencies))
+
+
+def _frequencies(
+    table: GainTable, channels: Floats, solved: NDArray[np.bool_], gains_in_each: int
+) -> Floats:
     """Choose the frequency axis: every channel for gains that vary smoothly, if there is room."""
-    channels = np.unique(channels)
-    solved, bands = table.was_solved(channels), table.intervals.bands
+    bands = table.intervals.bands
     if solved.all() and not isinstance(table, ChainTable):
         return _samples_of(bands)
     # A reader takes the nearest solution, so channels that have none need flagged ones nearby.
@@ -229,6 +241,7 @@ class H5parm:
             if wanted:
                 raise self._refusal(f"has nothing named {min(wanted)}", "check the name")
             self._terms = [self._term(each, direction) for each in tables]
+            self._unsolved = set(map(tuple, np.asarray(solutions.get(_UNSOLVED, ())).tolist()))
 
     def check_times(self, first: float, last: float) -> None:
         """Raise if the solutions are over a day from this range of times, in MJD seconds.
@@ -244,17 +257,24 @@ class H5parm:
             raise self._refusal("was written to while it was being read", "try again")
 
     def gains(
-        self, times: Floats, frequencies: Floats, antennas: NDArray[np.integer], feed: str
+        self,
+        times: Floats,
+        frequencies: Floats,
+        antennas: NDArray[np.integer],
+        feed: str,
+        channels: slice = ALL_CHANNELS,
     ) -> NDArray[np.complex128]:
         """Return one feed's gain for each row's antenna as [row, channel], and 0 where flagged.
 
         Args:
             times: [row], seconds since MJD 0.
-            frequencies: [channel], Hz.
+            frequencies: Those of a whole spectral window, in Hz.
             antennas: [row], places among the data's antennas.
             feed: X, Y, R or L.
+            channels: The part of the window that is wanted.
         """
-        total = np.ones((len(times), len(frequencies)), np.complex128)
+        has_gains, frequencies = span_of(frequencies) not in self._unsolved, frequencies[channels]
+        total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
             rows, columns = _nearest(term.times, times), _nearest(term.frequencies, frequencies)

@@ -90,6 +90,7 @@ class FileSurvey:
             antennas=field.antennas,
             field=field.name,
             dish=min(filter(None, diameters), default=0.0),
+            interval=_dump_length(field.interval, np.array(dumps)),
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
@@ -131,6 +132,15 @@ class FileSurvey:
         labels, samples = self._archive.read(setup, rows[probed], self._stokes)
         for array in (labels, *(array for each in samples for array in each)):
             self.digest.update(array.data)
+
+
+def _dump_length(stated: float, dumps: NDArray[np.float64]) -> float:
+    """Limit a dump's stated length to the usual step between dumps, which some files exceed."""
+    if not 0 < stated < math.inf:
+        return 0.0
+    steps = np.diff(dumps)
+    steps = steps[steps > stated / 10]  # the rows of one dump may differ a little in time
+    return min(stated, float(np.median(steps))) if len(steps) else stated
 
 
 def _aim_of(field: Field, centre: Direction) -> Direction | None:

@@ -180,7 +180,12 @@ class UvFits(VisibilityReader):
             frame = "ICRS"
         antennas = self._read_antennas(hdus)
         aims = (((math.radians(aim[0]), math.radians(aim[1])), frame),)
-        self._field = Field(names[self._source], direction, frame, telescope, *antennas, aims)
+        first = np.arange(min(self._count, _PIECE_SAMPLES))
+        is_timed = "INTTIM" in self._parameters
+        interval = float(np.median(self._parameter("INTTIM", first))) if is_timed else 0.0
+        self._field = Field(
+            names[self._source], direction, frame, telescope, *antennas, aims, interval
+        )
 
         ids = sorted(id for number, id in found if number == self._source)
         self._bands = [_Band(id, index) for id in ids for index in range(self._cell_shape[0])]

@@ -1,6 +1,7 @@
 """What an invert reads: its observations, checked against each other and divided up."""
 
 from collections.abc import Collection
+from itertools import compress
 from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
@@ -46,7 +47,14 @@ class InvertInputs:
         self.stokes = self._stokes_parameters()
         self._require_windows()
         self._require_no_copies()
-        require_distinct_samples(self._members, self._sources, request.selection)
+        copies = require_distinct_samples(self._members, self._sources, request.selection)
+        self.warnings = [
+            f"{copy} is {original} at another phase centre, so only {original} is used."
+            for copy, original in copies.items()
+        ]
+        kept = [each.name not in copies for each in self._members]
+        self._members = list(compress(self._members, kept))
+        self._sources = list(compress(self._sources, kept))
         self.whole = self.data_for_stokes(None, request.selection)
         if not self.whole.observation.accepted.weight_sum:
             raise BadInputError(

@@ -2,24 +2,35 @@
 
 Most pairs share no dump or no channel, which their contents show. The rest may hold different
 baselines, so their rows are compared: all that could repeat, or a spread of dumps if very many.
+
+An averaged or shifted copy has other rows. It is known by what it measured: the same baselines, of
+the same lengths, over the same times and channels, with the antennas pointing at the same place.
 """
 
+import math
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import combinations
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.coverage import Channels, gap_between, is_averaged, repeat_seconds
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import SAME_POINTING, separation
 from skyfacet.errors import BadInputError
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
 
 _ROWS = 2**24  # compared at one frequency, of all the observations together
 _FREQUENCIES = 16  # for one pair of observations
+_COPY_ROWS = 2**18  # of one observation that may be a copy of another, at one frequency
+_SAME_LENGTH = 1e-2  # of a baseline
+_EARTH_TURNS = 7.3e-5  # radians a second
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
+_ROW = np.dtype([("baseline", "u8"), ("time", "f8"), ("length", "f4"), ("hash", "u8")])
 
 
 class _Member:
@@ -32,9 +43,60 @@ class _Member:
         self.last = min(self._times[1], contents.times[1])
         self.dumps = {time for time in contents.dumps if self.first <= time <= self.last}
         self.channels = defaultdict[float, list[tuple[int, int]]](list)  # window and channel
+        self._widths = dict[float, float]()
         for window in contents.windows:
             for channel in np.flatnonzero(selection.wanted(window.number, 0, window.frequencies)):
                 self.channels[window.frequencies[channel]].append((window.number, int(channel)))
+                self._widths[window.frequencies[channel]] = window.widths[channel]
+
+    @cached_property
+    def _band(self) -> Channels:
+        return Channels(self._widths)
+
+    def is_whole_copy(self, other: "_Member") -> bool:
+        """Return whether two that share samples have all their dumps, channels and weight alike."""
+        ours, theirs = self.observation.accepted, other.observation.accepted
+        return (
+            (self.first, self.last, self.dumps) == (other.first, other.last, other.dumps)
+            and self.channels.keys() == other.channels.keys()
+            and ours.visibilities == theirs.visibilities
+            and math.isclose(ours.weight_sum, theirs.weight_sum, rel_tol=1e-6)
+        )
+
+    def copied_frequency(self, other: "_Member") -> float | None:
+        """Return a frequency at which one is an averaged or shifted copy of the other, if any."""
+        one, two = self.observation.pointing, other.observation.pointing
+        lengths = self._contents.interval, other._contents.interval
+        near = repeat_seconds(*lengths, gap_between(self._contents, other._contents))
+        apart = max(self.first, other.first) > min(self.last, other.last) + near
+        if apart or separation(one.aim, two.aim) > SAME_POINTING:
+            return None
+        channels = [*self._band.repeats(other._band)]
+        times = self._near_times(other, near) if channels else []
+        is_alike = one.direction == two.direction and not is_averaged(*lengths)
+        is_alike = is_alike and all(ours == theirs for ours, theirs in times)
+        pairs = {
+            (self.channels[ours][0][0], other.channels[theirs][0][0]): (ours, theirs)
+            for ours, theirs in channels
+            if times and not (is_alike and ours == theirs)  # which `_compare` sees to
+        }
+        for ours, theirs in [*pairs.values()][:: 1 + len(pairs) // _FREQUENCIES]:
+            here = self.rows(ours, [time for time, _ in times], _COPY_ROWS)
+            there = other.rows(theirs, [time for _, time in times], _COPY_ROWS)
+            if _measure_the_same(here, there, near):
+                return ours
+        return None
+
+    def _near_times(self, other: "_Member", seconds: float) -> list[tuple[float, float]]:
+        """Pair our dumps with the other's that are so near them, in an order that is spread."""
+        if not (self._contents.dumps and other._contents.dumps):
+            return [(time, time) for time in self.shared_times(other)]
+        if not (self.dumps and other.dumps):
+            return []
+        ours, theirs = (np.array(sorted(each.dumps)) for each in (self, other))
+        nearest = theirs[np.searchsorted((theirs[1:] + theirs[:-1]) / 2, ours)]
+        pairs = np.column_stack([ours, nearest])[np.abs(ours - nearest) <= seconds].tolist()
+        return sorted(map(tuple, pairs), key=lambda pair: zlib.crc32(pair[0].hex().encode()))
 
     def shared_times(self, other: "_Member") -> list[float]:
         first, last = max(self.first, other.first), min(self.last, other.last)
@@ -50,8 +112,8 @@ class _Member:
         found = [*{(self.channels[f][0][0], other.channels[f][0][0]): f for f in shared}.values()]
         return found[:: 1 + len(found) // _FREQUENCIES]
 
-    def rows(self, frequency: float, times: Sequence[float], most: int) -> NDArray[np.uint64]:
-        """Hash the rows of the chunks that hold a frequency, for each of `times` in turn."""
+    def rows(self, frequency: float, times: Sequence[float], most: int) -> NDArray[np.void]:
+        """Read the rows of the chunks that hold a frequency, for each of `times` in turn."""
         places, spans, first = [], [], 0
         for summaries in self._source.summaries():
             starts, holds = summaries["first_channel"], np.zeros(len(summaries), bool)
@@ -64,18 +126,18 @@ class _Member:
             spans.append(summaries["times"][holds])
             first += len(summaries)
         indices, (begins, ends) = np.concatenate(places), np.concatenate(spans).T
-        unread, hashes = np.ones(len(indices), bool), [np.empty(0, np.uint64)]
+        unread, rows = np.ones(len(indices), bool), [np.empty(0, _ROW)]
         for time in times:
             wanted = unread & (begins <= time) & (time <= ends)
             unread &= ~wanted
-            read = list(map(self._hashes, indices[wanted].tolist()))
-            hashes += read
+            read = list(map(self._rows_of, indices[wanted].tolist()))
+            rows += read
             if (most := most - sum(map(len, read))) <= 0 or not unread.any():
                 break
-        return np.unique(np.concatenate(hashes))
+        return np.concatenate(rows)
 
-    def _hashes(self, index: int) -> NDArray[np.uint64]:
-        """Hash the time, antennas and uvw of each of a chunk's selected rows that has weight."""
+    def _rows_of(self, index: int) -> NDArray[np.void]:
+        """Describe a chunk's selected rows that have weight. A hash is of time, ends and uvw."""
         sampling = self._source.sampling(index)
         times, pairs = sampling.times, sampling.antennas
         assert times is not None
@@ -87,18 +149,45 @@ class _Member:
         for column in np.column_stack([times, ends, np.abs(sampling.uvw)]).view(np.uint64).T:
             hashes = (hashes ^ hashes >> np.uint64(29) ^ column) * _MIXER
         counts = (self.first <= times) & (times <= self.last) & (pairs[:, 0] != pairs[:, 1])
-        return hashes[counts if sampling.weighted_rows is None else counts & sampling.weighted_rows]
+        rows = np.empty(len(times), _ROW)
+        rows["baseline"] = ends[:, 0].astype(np.uint64) << np.uint64(32) | ends[:, 1].astype(
+            np.uint64
+        )
+        rows["time"], rows["hash"] = times, hashes
+        rows["length"] = np.linalg.norm(sampling.uvw, axis=1)
+        return rows[counts if sampling.weighted_rows is None else counts & sampling.weighted_rows]
+
+
+def _measure_the_same(one: NDArray[np.void], other: NDArray[np.void], seconds: float) -> bool:
+    """Return whether some rows share a baseline and a time, and mostly its length as well.
+
+    The lengths tell different arrays apart whose antennas have the same names.
+    """
+    rows = np.concatenate([one, other])
+    order = np.lexsort((rows["time"], rows["baseline"]))
+    rows, sides = rows[order], order >= len(one)
+    early, late = rows[:-1], rows[1:]
+    met = (sides[:-1] != sides[1:]) & (early["baseline"] == late["baseline"])
+    met &= late["time"] - early["time"] <= seconds
+    shrinkage = (_EARTH_TURNS * seconds) ** 2  # of an average along an arc
+    alike = np.isclose(early["length"][met], late["length"][met], rtol=_SAME_LENGTH + shrinkage)
+    return 2 * int(np.count_nonzero(alike)) > len(alike)
 
 
 def require_distinct_samples(
     observations: Sequence[Observation], sources: Sequence[WholeSource], selection: Selection
-) -> None:
+) -> dict[str, str]:
     """Raise `BadInputError` if two observations of one Stokes parameter hold the same sample.
 
     Simulations are separate experiments, even of one array at the same times.
+
+    Returns:
+        Each observation that is the whole of an earlier one, shifted to another phase centre, with
+        the name of that one. Leaving these out counts every sample once.
     """
+    copies = dict[str, str]()
     if all(each.recipe and not each.made_by for each in observations):
-        return
+        return copies
     for stokes in {each.pointing.stokes for each in observations}:
         pairs = [
             (each, source)
@@ -106,7 +195,28 @@ def require_distinct_samples(
             if each.pointing.stokes == stokes and (each.contents or each.streamed)
         ]
         if pairs[1:]:
-            _compare([_Member(*pair, selection) for pair in pairs])
+            _compare(members := [_Member(*pair, selection) for pair in pairs])
+            copies |= _whole_copies(members)
+    return copies
+
+
+def _whole_copies(members: list[_Member]) -> dict[str, str]:
+    """Find the copies that can be left out, and raise if there is any other."""
+    copies = dict[str, str]()
+    for one, other in combinations(members, 2):
+        names = one.observation.name, other.observation.name
+        if copies.keys().isdisjoint(names) and (frequency := one.copied_frequency(other)):
+            if not one.is_whole_copy(other):
+                raise _repeat_error(*names, frequency)
+            copies[names[1]] = names[0]
+    return copies
+
+
+def _repeat_error(one: str, other: str, frequency: float) -> BadInputError:
+    return BadInputError(
+        f"{one} and {other} hold some of the same samples, at {frequency / 1e6:.6g} MHz, "
+        "which would be counted twice: name only one of them."
+    )
 
 
 def _compare(members: list[_Member]) -> None:
@@ -120,7 +230,11 @@ def _compare(members: list[_Member]) -> None:
                 ranks[times[0]] = -1
     for frequency, own in suspects.items():
         hashes = [
-            member.rows(frequency, sorted(ranks, key=ranks.__getitem__), _ROWS // len(own))
+            np.unique(
+                member.rows(frequency, sorted(ranks, key=ranks.__getitem__), _ROWS // len(own))[
+                    "hash"
+                ]
+            )
             for member, ranks in own.items()
         ]
         ordered = np.sort(np.concatenate(hashes))
@@ -130,7 +244,4 @@ def _compare(members: list[_Member]) -> None:
                 for member, rows in zip(own, hashes, strict=True)
                 if repeated[0] in rows
             )
-            raise BadInputError(
-                f"{one} and {other} hold some of the same samples, at {frequency / 1e6:.6g} MHz, "
-                "which would be counted twice: name only one of them."
-            )
+            raise _repeat_error(one, other, frequency)

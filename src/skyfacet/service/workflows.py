@@ -100,6 +100,7 @@ class WorkflowBuilder:
             return self._solve_workflow(new)
         inputs = InvertInputs(self._context, new)
         self.observation = inputs.whole.observation
+        self.warnings += inputs.warnings
         if isinstance(new, NewSelfcal):
             return self._selfcal_workflow(new, inputs)
         model = self._find_model(new.subtract, new.image) if new.subtract else None

@@ -47,6 +47,7 @@ from skyfacet.state.records import (
     decode_readable_entries,
     derived_id,
     encode,
+    encodings,
 )
 from skyfacet.state.senders import MAX_CHUNKS, DeclaredFiles, Replayer, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
@@ -175,7 +176,8 @@ class Observations:
             wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
         found = self._create(wanted)
         if contents and found.contents and found.id != id:
-            mend(self._store, found.contents, encode(contents))
+            for form in encodings(contents):
+                mend(self._store, found.contents, form)
         return found
 
     def declare(

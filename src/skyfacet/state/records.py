@@ -30,6 +30,7 @@ trash/FOLDER            (a record)   that of a deleted thing, until its objects 
 
 import hashlib
 import logging
+import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
@@ -423,6 +424,12 @@ def encode(record: object) -> bytes:
             "check the data and the options for extreme values."
         ) from error
     return data
+
+
+def encodings(described: object) -> list[bytes]:
+    """Encode a description of data as it is stored now, and as it was before dumps had lengths."""
+    data = encode(described)
+    return [data, re.sub(rb',"interval":[^,}]+', b"", data)]
 
 
 def decode(kind: type[T], data: Bytes) -> T:

@@ -21,7 +21,7 @@ from skyfacet.catalog import ABSENT, Catalog, delete_all
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import BadInputError, ConflictError, UnavailableError
 from skyfacet.state.chunk_objects import folder
-from skyfacet.state.records import Observation, decode, encode
+from skyfacet.state.records import Observation, decode, encode, encodings
 from skyfacet.store import Ref, Store, checksum, damage_to, mend, read, write
 
 RECORD_BYTES = 600
@@ -75,11 +75,16 @@ class DeclaredFiles:
         return next((each for each in self.each if each.sender == sender), None)
 
     def extended(
-        self, sender: int, fingerprint: str, description: FileSetDescription, version: str = ""
+        self,
+        sender: int,
+        fingerprint: str,
+        description: FileSetDescription,
+        version: str = "",
+        is_accepted: bool = False,
     ) -> "DeclaredFiles":
         """Add a sender's files, or raise `BadInputError` if they do not fit the others."""
         if self.whole:
-            whole, numbers = self.whole.merged(description)
+            whole, numbers = self.whole.merged(description, is_accepted)
         else:
             whole, numbers = description, {w.number: w.number for w in description.contents.windows}
         delivery = SenderFiles(
@@ -100,7 +105,7 @@ class UnmergedDeclarations:
         for each in self.declarations:
             description = decode(FileSetDescription, read(store, each.description))
             deliveries = deliveries.extended(
-                each.sender, each.fingerprint, description, each.version
+                each.sender, each.fingerprint, description, each.version, is_accepted=True
             )
         return deliveries
 
@@ -206,8 +211,10 @@ class Senders:
             raise BadInputError(f"{name} was opened for {observation.senders} senders: check that.")
         data = encode(description)
         own = Ref(f"{folder(observation.id)}senders/{checksum(data)}", len(data), checksum(data))
-        if own in self.descriptions(observation):
-            mend(self._store, own, data)
+        declared = {each.checksum: each for each in self.descriptions(observation)}
+        for form in encodings(description):
+            if ref := declared.get(checksum(form)):
+                mend(self._store, ref, form)
         before = self.deliveries(observation)
         if found := before.of(sender):
             if found.fingerprint != fingerprint:
@@ -220,7 +227,8 @@ class Senders:
                 and before.whole
                 and damage_to(self._store, observation.contents)
             ):
-                mend(self._store, observation.contents, encode(before.whole.contents))
+                for form in encodings(before.whole.contents):
+                    mend(self._store, observation.contents, form)
             return found
         after = before.extended(sender, fingerprint, description, version)
         _require_within_limits(after)

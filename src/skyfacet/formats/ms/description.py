@@ -12,6 +12,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.frames import J2000, to_j2000
+from skyfacet.formats.ms.pointings import recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
 CORRELATIONS = dict(
@@ -20,6 +21,7 @@ CORRELATIONS = dict(
 """The name of each correlation, by its code in casacore's CORR_TYPE."""
 
 _IDENTIFYING_ROWS = 64
+_TIMED_ROWS = 2**16
 
 
 def read_setup(main: Table, description: int) -> SpectralSetup:
@@ -64,8 +66,9 @@ def read_field(main: Table, number: int) -> Field:
         others = [_direction(fields, each, number) for each in ("REFERENCE_DIR", "DELAY_DIR")]
     given = (each for each in others if each and any(each[0]) and np.isfinite(each[0]).all())
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
+    aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
     antennas = _antenna_names(main), _dish_diameters(main)
-    return Field(name, direction, frame, _telescope(main), *antennas, aims)
+    return Field(name, direction, frame, _telescope(main), *antennas, aims, _interval(main, number))
 
 
 def uvw_frame(main: Table, number: int) -> J2000:
@@ -77,6 +80,14 @@ def uvw_frame(main: Table, number: int) -> J2000:
         converted = to_j2000(*_phase_centre(fields, number))
     stated = main.getcolkeywords("UVW").get("MEASINFO", {}).get("Ref")
     return J2000(converted.direction) if stated in ("J2000", "ICRS") else converted
+
+
+def _interval(main: Table, field: int) -> float:
+    """Return the median length of a field's first rows, in seconds."""
+    for span in segments(main, _TIMED_ROWS) if "INTERVAL" in main.colnames() else ():
+        if (own := read_column(main, "FIELD_ID", span) == field).any():
+            return float(np.median(read_column(main, "INTERVAL", span)[own]))
+    return 0.0
 
 
 def _dish_diameters(main: Table) -> tuple[float, ...]:

@@ -6,6 +6,7 @@ next export keeps it.
 """
 
 import json
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
@@ -16,7 +17,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.formats.archive import Rows
-from skyfacet.formats.ms.description import read_setup
+from skyfacet.formats.ms.description import identity, read_setup
 from skyfacet.formats.ms.swap import Draft, manager_files, numbered
 from skyfacet.formats.ms.tables import Table, data_columns, filled, read_column, segments, select
 
@@ -53,7 +54,8 @@ class WeightColumns(NamedTuple):
 
     def is_rewritten(self, rows: Rows) -> NDArray[np.bool_]:
         """Return a mask of the rows whose data are new, and have the standard weights."""
-        return np.searchsorted(self.rewritten, rows, side="right") % 2 == 1
+        first, stop = (bisect_right(self.rewritten, row) for row in (rows.min(), rows.max()))
+        return (first + np.searchsorted(self.rewritten[first:stop], rows, side="right")) % 2 == 1
 
 
 def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
@@ -129,7 +131,7 @@ def record_weights(
         "flag_times": _file_times(draft.table, draft.names["FLAG"]),
         "replaced_flags": {
             "column": kept_flags(originals),
-            "rows": main.nrows(),
+            "identity": identity(main),
             "checksum": checksum(main, "FLAG"),
             "times": _file_times(main, "FLAG"),
         },
@@ -283,7 +285,7 @@ def _rewritten_rows(main: Table, source: dict[str, Any], field: int) -> tuple[in
 def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
     """Find the column that was FLAG, if a program that stayed open has since saved flags there."""
     old = record.get("replaced_flags")
-    if not old or old["column"] not in main.colnames() or old["rows"] != main.nrows():
+    if not old or old["column"] not in main.colnames() or old.get("identity") != identity(main):
         return None
     name = str(old["column"])
     is_same = old["times"] == _file_times(main, name) or old["checksum"] == checksum(main, name)

@@ -3,6 +3,7 @@
 Nothing here reads a visibility.
 """
 
+import heapq
 import math
 import re
 from collections.abc import Iterable, Iterator
@@ -21,6 +22,7 @@ from skyfacet.errors import BadInputError, SkyfacetError
 LARGEST_ZARR_CHUNK = 2**31
 """The most bytes in a Zarr chunk. Each is decompressed whole, so this bounds a reader's memory."""
 
+_TRIED_CHUNKS = 64
 _GROUPS = {"DATA": "base", "CORRECTED_DATA": "corrected", "MODEL_DATA": "model"}
 _EPOCHS = {"unix": 40587 * 86400.0, "mjd": 0.0}  # seconds since MJD 0
 _NUMBERED = re.compile(r"(.*)_(\d{1,9})")
@@ -87,6 +89,9 @@ class Partition:
         antennas = self.values("antenna_xds/antenna_name").tolist()
         return dict(zip(antennas, self.values(name).tolist(), strict=True))
 
+    def interval(self) -> float:
+        return float(self.attributes("time").get("integration_time", {}).get("data", 0))
+
     def window_name(self) -> str:
         return self.attributes("frequency")["spectral_window_name"]
 
@@ -136,12 +141,13 @@ class Partition:
         """Raise if one of these arrays lacks a chunk in which there are samples to be used.
 
         Zarr leaves out a chunk that holds only the fill value, so absence alone proves nothing.
+        Absent flags are known to be lost only if their writer stored such chunks too.
         """
-        for role in roles:
-            for key, region in self._absent_chunks(role):
+        for role in (*roles, *["flag"] * self._stores_empty_flags()):
+            for key, region in self._chunks(role, stored=False):
                 place = region[:2] if role == "uvw" else region
                 uvw = np.nan_to_num(self.array("uvw")[region[:2]])
-                used = ~np.asarray(self.array("flag")[place], bool)
+                used = ~np.asarray(self.array("flag")[place], bool) | (role == "flag")
                 if role != "uvw":
                     used &= np.any(uvw, axis=-1, keepdims=True)[..., None]
                 if role != "weight":
@@ -149,17 +155,29 @@ class Partition:
                 if used.any():
                     raise BadInputError(
                         f"{self.path} lacks the file {self.variables[role]}/{key}, whose samples "
-                        "are not flagged: copy it again from its source, or flag them."
+                        "may be needed: copy it again from its source, or flag them."
                     )
 
-    def _absent_chunks(self, role: str) -> Iterator[tuple[str, tuple[slice, ...]]]:
-        """Yield the name and the region of each of an array's files that is not there."""
+    def _stores_empty_flags(self) -> bool:
+        """Return whether flags are absent although a chunk of nothing but the fill value is not."""
+        if next(self._chunks("flag", stored=False), None) is None:
+            return False
+        flags, folder = self.array("flag"), self.path / self.variables["flag"]
+        # Such a chunk compresses best. Many that are wholly flagged may be as small.
+        stored = self._chunks("flag", stored=True)
+        smallest = heapq.nsmallest(
+            _TRIED_CHUNKS, stored, lambda each: (folder / each[0]).stat().st_size
+        )
+        return any(np.all(flags[region] == (flags.fill_value or 0)) for _, region in smallest)
+
+    def _chunks(self, role: str, stored: bool) -> Iterator[tuple[str, tuple[slice, ...]]]:
+        """Yield the name and the region of each of an array's files that is there, or is not."""
         array = self.array(role)
         sides = array.shards or array.chunks
         counts = (math.ceil(whole / side) for whole, side in zip(array.shape, sides, strict=True))
         for index in np.ndindex(*counts):
             key = array.metadata.encode_chunk_key(index)
-            if not (self.path / self.variables[role] / key).exists():
+            if (self.path / self.variables[role] / key).exists() == stored:
                 yield (
                     key,
                     tuple(slice(i * n, (i + 1) * n) for i, n in zip(index, sides, strict=True)),

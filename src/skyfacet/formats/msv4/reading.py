@@ -81,13 +81,16 @@ class ProcessingSet(VisibilityReader):
             telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
             sizes = {name: size for each in partitions for name, size in each.diameters().items()}
             aims = tuple(each.aim(self._field) for each in partitions)
+            interval = min(each.interval() for each in partitions)
         if len(centres) > 1:
             raise BadInputError(
                 f"Field {self._field} has several phase centres in {self.path}: "
                 "ingest its partitions one by one."
             )
         diameters = tuple(sizes.get(name, 0.0) for name in self._antennas)
-        return Field(self._field_name, *centres.pop(), telescope, self._antennas, diameters, aims)
+        return Field(
+            self._field_name, *centres.pop(), telescope, self._antennas, diameters, aims, interval
+        )
 
     def segments(self, setup: int) -> list[range]:
         first, dumps, baselines = self._grids[setup]
