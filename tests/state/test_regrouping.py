@@ -23,8 +23,10 @@ from skyfacet.planning.regrouping import RegroupPlan, plan_regrouping
 from skyfacet.simulate import Simulation
 from skyfacet.state import chunk_table, regrouping
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.deletion import Deletion
 from skyfacet.state.observations import Observations
 from skyfacet.state.regrouping import Regrouper, SampleChecksum, require_same_samples, table_pages
+from skyfacet.state.runs import keys_after_end
 from skyfacet.state.sources import whole_source
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.pushes import SHAPES, every_sample, pushed_chunks
@@ -271,3 +273,23 @@ def test_sealing_goes_on_where_an_outage_stopped_it(tmp_path, monkeypatch, page_
     assert copy.state == "sealed"
     found = list(map(whole_source(bench.store, copy).chunk, range(copy.accepted.chunks)))
     assert np.array_equal(every_sample(found), every_sample(chunks))
+
+
+@pytest.mark.parametrize("source_is_lost", [False, True])
+def test_a_copy_is_kept_after_a_cancellation_only_if_its_source_is_lost(tmp_path, source_is_lost):
+    with running_service(tmp_path) as service:
+        service.add_node()
+        service.simulate()
+        observations = Observations(service.catalog, service.store)
+        run = service.client.regroup("obs", "copy").id
+        copy, table = observations.get("copy"), observations.get("obs").table
+        page = chunk_table.ChunkTable(service.store, table).page(0)
+        pages = [lambda: chunk_table.read_page(service.store, page, 0)]
+        service.client.cancel(run)
+        with pytest.raises(ConflictError):
+            observations.seal_with("copy", copy.id, pages, keys_after_end(run))
+        if source_is_lost:  # as when it was deleted, and the catalog was then restored
+            service.store.delete(next(observations.stored_chunks("obs"))[0].key)
+        Deletion(service.catalog, service.store).sweep_run(run)
+        kept = [each.name for each in observations.all() if each.state == "sealed"]
+        assert kept == ["copy"] * source_is_lost + ["obs"] and len(observations.all()) == len(kept)

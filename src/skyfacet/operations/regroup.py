@@ -22,7 +22,7 @@ from skyfacet.state.regrouping import (
     require_same_samples,
     table_pages,
 )
-from skyfacet.state.runs import folder, write_document
+from skyfacet.state.runs import folder, keys_after_end, write_document
 from skyfacet.store import Ref, Store, read
 
 
@@ -60,7 +60,9 @@ class _Regrouping(Rewrite):
         require_same_samples(accepted, samples_read, written)
         pages = table_pages(gathered.store, [each.index for each in units])
         observations = Observations(gathered.materials.catalog, gathered.store)
-        observations.seal_with(self.copy_name, self.copy_id, pages)
+        observations.seal_with(
+            self.copy_name, self.copy_id, pages, keys_after_end(gathered.job.run)
+        )
         manifest = Manifest(accepted, (samples_read.tally,))
         return Result(manifest, {"chunks_written": written.tally.chunks})
 

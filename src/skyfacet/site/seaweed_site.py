@@ -104,10 +104,12 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return []
 
     def repair(self, keys: Keys) -> None:
-        seaweed.repair(self._master_addresses, keys.folder)
         try:
+            seaweed.repair(self._master_addresses, keys.folder)
             with _client(keys, 60) as http:
                 copies = self._count_copies(http)
+        except RuntimeError as error:
+            raise UnavailableError(str(error)) from None
         except httpx.HTTPError as error:
             raise UnavailableError(f"SeaweedFS's copies cannot be checked: {error}") from None
         if lost := sorted(volume for volume in copies if not copies[volume]):

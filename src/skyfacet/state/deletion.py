@@ -13,6 +13,7 @@ has gone. Objects are deleted by the names in that record, because a listing may
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 from skyfacet.catalog import ABSENT, Catalog, Change, delete_all
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnreadableError
@@ -98,10 +99,22 @@ class Deletion:
             name, id = (run.step.operation[each] for each in ("copy_name", "copy_id"))
             observations = Observations(self._catalog, self._store)
             with suppress(ConflictError, NotFoundError, DamagedError):
-                observations.recover_copy(name, id)  # its source may have been deleted since
+                observations.recover_copy(name, id, partial(self._needs_whole_copy, run))
             with suppress(ConflictError, NotFoundError):
                 observations.abandon(name, id)
             self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since
+
+    def _needs_whole_copy(self, run: Run) -> bool:
+        """Return whether to seal a copy that an ended regrouping had finished but not sealed.
+
+        A restored catalog may have forgotten the seal, and the source may have been deleted since.
+        So it is discarded only if the run was cancelled, and its source is still there.
+        """
+        source, observations = run.observation, Observations(self._catalog, self._store)
+        with suppress(ConflictError, NotFoundError, DamagedError):
+            harm = observations.find_damage(source.name, read_all=False, id=source.id)
+            return run.state != "cancelled" or any(harm)
+        return True
 
     def empty_if_deleted(self, place: str) -> None:
         """Empty a folder again if it has been deleted, to remove what a late writer has

@@ -412,7 +412,11 @@ class Observations:
         return observation
 
     def seal_with(
-        self, name: str, observation_id: str, pages: Sequence[Callable[[], NDArray[np.void]]]
+        self,
+        name: str,
+        observation_id: str,
+        pages: Sequence[Callable[[], NDArray[np.void]]],
+        unless: Iterable[str] = (),
     ) -> None:
         """Seal a copy that `reserve_copy` has opened. Repeating it is harmless.
 
@@ -421,11 +425,12 @@ class Observations:
 
         Args:
             pages: each gives a page of the chunk table, of type `ROW`. Every chunk must be durable.
+            unless: keys of the catalog, any of which keeps the copy from being sealed.
         """
         observation, version = self.versioned(name, observation_id)
         if observation.state == "open":
             id, stored = observation.id, list[StoredPage]()
-            expect = {_key(name): version, _deleted_key(id): ABSENT}
+            expect = {_key(name): version} | dict.fromkeys([_deleted_key(id), *unless], ABSENT)
             named = self._catalog.scan(_stored_prefix(id))
             for number, read_rows in enumerate(pages):
                 if entry := named.get(key := _stored_key(id, number)):
@@ -450,14 +455,14 @@ class Observations:
             raise ConflictError(f"{name} was abandoned while it was being made: begin again.")
         self._clear_rows(observation_id)
 
-    def recover_copy(self, name: str, observation_id: str) -> None:
+    def recover_copy(self, name: str, observation_id: str, is_wanted: Callable[[], bool]) -> None:
         """Seal an open copy whose chunk table is in the store, as a restored catalog may not know.
 
         Its run writes the list of pages last, once it has proved that the copy lacks nothing.
         """
         if self.versioned(name, observation_id)[0].state != "open":
             return
-        if table := table_recovery.find_unnamed_list(self._store, observation_id):
+        if (table := table_recovery.find_unnamed_list(self._store, observation_id)) and is_wanted():
             pages = enumerate(ChunkTable(self._store, table).pages())
             readers = [partial(chunk_table.read_page, self._store, ref, n) for n, ref in pages]
             self.seal_with(name, observation_id, readers)

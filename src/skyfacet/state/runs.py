@@ -87,6 +87,11 @@ def use_key(place: str) -> str:
     return f"used/{checksum(place.encode())[0]}"
 
 
+def keys_after_end(run_id: str) -> list[str]:
+    """Return catalog keys of which one exists from a run's end until it has been cleared up."""
+    return [f"sweep/{run_id}", f"deleted/{folder(run_id)}"]
+
+
 def receipt_key(run_id: str, step: str, unit: int) -> str:
     return f"predicted/{run_id}/{step}/{unit:09d}"
 
