@@ -1,17 +1,32 @@
-# Interference was counted as thermal noise, and bursts on redundant baselines were kept
+# Interference and far sources were counted as thermal noise, and some bursts were kept
 
 Scripts: `science/interference-counted-as-thermal`. State: partly fixed.
 
-**How it showed.** Bursts in 3 of 100 dumps of an evenly spaced array left a residual of 3.6 times the thermal noise, and the run reported 1.01. A bright source far outside the image inflated the estimate too.
-**Cause.** The estimate was a plain mean of squares. A row was compared with its nearest rows in the uv plane, which were the same dump's redundant baselines and held the same burst.
-**Fix.** A pass gathers a histogram of the squares, and takes their mean without those that are over 10 to 20 times that mean. A second histogram, of the samples that are closest in uv, gives the estimate if it is clearly lower. The redundant baselines of one dump count as one neighbour.
-**Test.** `tests/science/test_thermal_noise.py::test_interference_is_not_taken_for_noise`, `::test_a_source_far_outside_the_image_is_not_taken_for_noise`, and `tests/science/test_outliers.py`
-**Cost.** Looking for outliers sorts each block's rows once more. Data whose weights overstate a minority of samples more than tenfold get an estimate that is too low.
+**How it showed.** Bursts in 3 of 100 dumps of an evenly spaced array left a residual of 3.6 times the thermal noise, and the run reported 1.01. An independent review then found that a source of 100 sigma, twenty fields out, made the estimate up to 95 times too high, and that a burst of four dumps or more was kept.
 
-**Review.** An independent review found two limits, and each has a test that is expected to fail. A source whose fringes the channels do not
-resolve looks like noise in every difference: one of 10 sigma, four fields out, made the estimate 1.3 times too high with 128 channels and 2.8
-times with 16. One of 100 sigma, twenty fields out, made it up to 95 times too high
-(`test_a_source_far_outside_is_not_taken_for_noise_although_the_channels_are_wide`). A burst that fills the band for four dumps or more is kept,
-since on an east-west array a ridge of real sky raises the same rows (`test_a_burst_that_lasts_for_many_dumps_is_rejected`).
-The changes to `tests/science/test_thermal_noise.py`, `tests/support/inline.py` and `tests/audit/expected.py` follow new signatures,
-and are as strict as before.
+**Cause.** The estimate was a plain mean of squares of second differences, which cancel only a sky that changes slowly from channel to channel. A row was compared with its nearest rows in the uv plane. Those were the same dump's redundant baselines, or its own baseline's next dumps, and held the same burst.
+
+**Fix.** For the noise:
+
+- A pass gathers a histogram of the squares, and takes their mean without those that are over 10 to 20 times that mean. A second histogram, of the samples that are closest in uv, gives the estimate if it is clearly lower.
+- Before a difference is taken, the fringe that the samples around it show is stopped. Its rate is measured without the difference's own samples, so it fits none of their noise.
+- In a row of 24 channels or more, linear prediction cancels up to four fringes. What it leaves replaces the row's differences if it is 30 times less.
+
+| channels | sources outside the image | estimate over truth, before | now |
+|---|---|---|---|
+| 16 | one of 10 sigma | 2.8 | 0.99 |
+| 1, 4, 16 and 128 | one of 100 sigma | 20, 95, 95 and 36 | 1.16, 1.15, 0.98 and 1.00 |
+| 8 to 128 | one of 1 to 3 sigma | 1.2 to 2.1 | 1.2 to 1.4 |
+| 32 | two of 100 sigma, and three | not measured | 1.00 and 1.00 |
+| 32 | two of 3 sigma | not measured | 3.2 |
+| 16 | two of 100 sigma | not measured | 107 |
+
+For bursts, the redundant baselines of one dump count as one neighbour. A run of four or more raised dumps on one baseline is rejected too, if at either end it leaps from two quiet dumps to a level that it keeps. The sky changes smoothly along a track, and no row of twelve drawn ridges was taken for such a run.
+
+**Test.** `tests/science/test_thermal_noise.py::test_interference_is_not_taken_for_noise`, `::test_a_very_bright_source_twenty_fields_out_is_not_taken_for_noise`, `::test_several_sources_far_outside_are_not_taken_for_noise`, `tests/science/test_outliers.py::test_a_burst_that_lasts_for_many_dumps_is_rejected`, `::test_a_ridge_of_sky_is_no_long_burst`
+
+**Cost.** Looking for outliers sorts each block's rows once more, and twice if some are raised. Measuring the noise takes more work for each of the 8,192 samples that a neighbourhood gives. Data whose weights overstate a minority of samples more than tenfold get an estimate that is too low. A flare with a sudden start is now an outlier however long it lasts, until a self-calibration finds that [its outliers add up to a source](outliers-erase-sources.md).
+
+**Why it stays open.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Prediction needs more than that least number, since its samples must lie three channels apart to be independent after Hanning smoothing. Several sources of a few sigma each are not cancelled either, as prediction must win by a wide margin or it would be chosen whenever it had fitted the noise. `test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels` is expected to fail.
+
+Three kinds of long burst are kept because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.

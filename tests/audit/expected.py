@@ -138,10 +138,11 @@ class Data:
             sky = None if model is None else model[own]
             data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
             times = nights.DUMPS[samples["dump"][own[:, 0]]]
+            pairs = np.column_stack([samples[each][own[:, 0]] for each in "pq"])
             usual, more, fewer = (
                 np.array([each.samples, each.samples | each.rows[:, None]]).reshape(2, -1)
                 for factor in (1, 1 - _DOUBT, 1 + _DOUBT)
-                for each in [find_outliers(*data, self.outliers * factor, times)]
+                for each in [find_outliers(*data, self.outliers * factor, times, pairs)]
             )
             found.append([*usual, (more != fewer).any(axis=0)])
         return Outliers(*np.concatenate(found, axis=1))

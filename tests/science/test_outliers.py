@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
+from skyfacet.science.calibration import outliers
 from skyfacet.science.calibration.outliers import find_outliers
 
 
-def rejected_rows(extra, dumps=100, misplaced=0.0):
+def rejected_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
     """Return which rows of an evenly spaced east-west array are rejected, and their dumps.
 
     `extra(dump, uv)` is added to the noise, in sigmas.
@@ -19,7 +20,9 @@ def rejected_rows(extra, dumps=100, misplaced=0.0):
     noise = random.normal(size=(len(uv), 16, 2)) @ [1, 1j]
     residuals = (noise + extra(dump, uv)[:, None]).astype(np.complex64)
     uvw, weights = np.column_stack([uv.real, uv.imag, 0 * dump]), np.ones(noise.shape, np.float32)
-    return find_outliers(residuals, weights, 0 * residuals, uvw, 3.6, 10.0 * dump).rows, dump
+    times = 10.0 * dump + 600 * np.searchsorted(pauses, dump, side="right")
+    labels = times, np.tile(np.column_stack([first, second]), (dumps, 1))
+    return find_outliers(residuals, weights, 0 * residuals + model, uvw, 3.6, *labels).rows, dump
 
 
 @pytest.mark.parametrize("misplaced", [0, 0.03])
@@ -30,13 +33,34 @@ def test_a_burst_that_redundant_baselines_share_is_rejected(hit, misplaced):
     assert not rows[~np.isin(dump, hit)].any()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
-)
-def test_a_burst_that_lasts_for_many_dumps_is_rejected():
-    hit = range(40, 46)
+@pytest.mark.parametrize("hit", [range(40, 46), range(40, 44), range(8), range(30, 90)])
+def test_a_burst_that_lasts_for_many_dumps_is_rejected(hit):
     rows, dump = rejected_rows(lambda dump, uv: 50 * np.isin(dump, hit))
     assert rows[np.isin(dump, hit)].mean() > 0.97
+    assert not rows[~np.isin(dump, hit)].any()
+
+
+def test_a_burst_that_fades_is_rejected():
+    rows, dump = rejected_rows(lambda dump, uv: 80 * (dump >= 40) * 0.9 ** (dump - 40))
+    assert rows[(dump >= 40) & (dump < 60)].mean() > 0.97
+
+
+@pytest.mark.parametrize("shape", [np.sinc, lambda x: np.exp(-(x**2))])
+@pytest.mark.parametrize("height", [20, 1000])
+@pytest.mark.parametrize("width", [10, 30, 100])
+def test_a_ridge_of_sky_is_no_long_burst(monkeypatch, shape, height, width):
+    def ridge(dump, uv):
+        return height * shape((uv * np.exp(-1.3j)).imag / width)
+
+    found, _ = rejected_rows(ridge)
+    monkeypatch.setattr(outliers, "_long_bursts", lambda *_: False)
+    np.testing.assert_array_equal(found, rejected_rows(ridge)[0])
+
+
+@pytest.mark.parametrize("excuse", [{"model": 30}, {"pauses": (40, 46)}])
+def test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept(excuse):
+    rows, _ = rejected_rows(lambda dump, uv: 50 * np.isin(dump, range(40, 46)), **excuse)
+    assert not rows.any()
 
 
 @pytest.mark.parametrize("dumps", [1, 3, 8, 100])

@@ -15,7 +15,8 @@ SIGMA = 0.3  # Jy, in the real part of a sample whose weight is 1
 
 def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False, bursts=0.0, out=0.25):
     """The stored weights are uneven and 40 times too large, and the imaging weights differ from
-    them. `sky` is the flux in Jy of a source that the model lacks, `out` fields from the centre.
+    them. `sky` is the flux in Jy of a source that the model lacks, `out` fields from the centre,
+    or of one at each of several places.
     `bursts` is the size in Jy of interference in one dump of twenty.
     `slope` is the change in Jy across the band of a source at the centre."""
     simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=dumps, size=128)
@@ -30,7 +31,8 @@ def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False, bur
         if smoothed:
             noise = ndimage.convolve1d(noise, [0.25, 0.5, 0.25], axis=1)
         u = np.outer(sampling.uvw[:, 0], sampling.frequencies) / 299792458
-        data = noise + sky * np.exp(2j * np.pi * u * image.pixel * image.size * out)
+        turns = np.multiply.outer(np.atleast_1d(out), u * image.pixel * image.size)
+        data = noise + sky * np.exp(2j * np.pi * turns).sum(axis=0)
         hit = np.isin(sampling.times, simulation.contents.dumps[3::20])[:, None]
         data += bursts * hit * np.exp(2j * np.pi * np.random.default_rng(4).random(u.shape))
         data += slope * sampling.frequencies / np.ptp(simulation.frequencies) if slope else 0
@@ -67,11 +69,26 @@ def test_a_source_far_outside_the_image_is_not_taken_for_noise():
     assert estimate_over_truth(128, 20, sky=10 * SIGMA, out=4) < 1.4
 
 
+def test_a_source_far_outside_is_not_taken_for_noise_although_the_channels_are_wide():
+    assert estimate_over_truth(16, 20, sky=10 * SIGMA, out=4) < 1.1
+
+
+@pytest.mark.parametrize(("channels", "dumps"), [(1, 200), (4, 100), (8, 20), (32, 20), (128, 8)])
+def test_a_very_bright_source_twenty_fields_out_is_not_taken_for_noise(channels, dumps):
+    assert 0.9 < estimate_over_truth(channels, dumps, sky=100 * SIGMA, out=20) < 1.2
+
+
+@pytest.mark.parametrize("out", [(20, -7), (20, -7, 12)])
+@pytest.mark.parametrize("channels", [32, 128])
+def test_several_sources_far_outside_are_not_taken_for_noise(channels, out):
+    assert 0.8 < estimate_over_truth(channels, 8, sky=100 * SIGMA, out=out) < 1.25
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
 )
-def test_a_source_far_outside_is_not_taken_for_noise_although_the_channels_are_wide():
-    assert estimate_over_truth(16, 20, sky=10 * SIGMA, out=4) < 1.1
+def test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels():
+    assert estimate_over_truth(8, 20, sky=100 * SIGMA, out=(20, -7, 12, -15)) < 1.25
 
 
 def test_hanning_smoothing_does_not_hide_the_noise():

@@ -8,13 +8,16 @@ the real part of a sample. With imaging weights W,
     noise^2 = s sum(W^2 / w) / (sum W)^2
 
 The differences are taken after the model has been subtracted. Those that are far above the rest are
-interference, and are left out. A source far outside the image shows in all but the differences
-between the closest samples, so those give s if they give clearly less. See docs/selfcal.md.
+interference, and are left out. A bright source far outside the image turns too fast to cancel, so
+its fringe is stopped first. Several such sources are cancelled by linear prediction, if there are
+channels enough. What is left of them shows in all but the differences between the closest samples,
+so those give s if they give clearly less. See docs/selfcal.md.
 """
 
 import math
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
@@ -33,9 +36,16 @@ _CLOSEST = _CLOSE / 32  # the same, for a sky that is so many times as wide as t
 _TOO_LARGE = 10  # times s, and up to twice that: noise passes it in one difference of 22,000
 _MARGIN = 6  # standard errors by which the closest samples must give less, were they independent
 _MAX_AVERAGED = 4  # channels: neighbours share noise after Hanning smoothing, but blocks hardly do
+_FRINGE_CHANNELS, _FRINGE_DUMPS = 16, 2  # on either side; a track curves, and so its rate changes
+_CLEAR_FRINGE = 4.0  # times the power that noise gives it, which passes this once in 50
+_FRINGES, _MIN_PREDICTED = 4, 24  # so many fringes can be cancelled, given so many channels
+_APART = 3  # channels, which share no noise after Hanning smoothing
+_FAR_LESS = 30  # times: a row's differences give way to a prediction that leaves so much less
+_RUN_DUMPS = 64
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
 Floats = NDArray[np.float64]
+Complexes = NDArray[np.complex128]
 
 
 def image_noise(sums: NoiseSums, weight_sum: float) -> float | None:
@@ -75,7 +85,7 @@ def _sums_of_neighbourhood(
     chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry
 ) -> NoiseSums:
     sampling, (row_count, channels) = chunk.sampling, chunk.sampling.shape
-    rows, baselines = _sample_rows(chunk)
+    rows, runs = _sample_rows(chunk)
     waves = sampling.frequencies * (image.pixel / SPEED_OF_LIGHT)
     uv = sampling.uvw[rows, :2]
     on_grid = np.outer(np.abs(uv).max(axis=1), waves) < 0.5
@@ -85,26 +95,21 @@ def _sums_of_neighbourhood(
     residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
     variances = _safe_divide(imaging**2, weights)
 
-    width = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED)
-
-    def in_blocks(values: NDArray) -> NDArray:
-        whole = values[..., : channels - channels % width]
-        return whole.reshape(*values.shape[:-1], -1, width).sum(axis=-1)
-
-    block_weights, shares = in_blocks(weights), in_blocks(variances)
-    means = _safe_divide(in_blocks(weights * residuals), block_weights)
-    cells = np.outer(uv @ [1, 1j], in_blocks(waves) / width * image.size)
-    thirds = slice(None, -2), slice(1, -1), slice(2, None)
-    a, b, c = ((slice(None), third) if channels >= 3 else (third, slice(None)) for third in thirds)
-    inverses = _safe_divide(np.ones_like(block_weights), block_weights)
-    differences = np.abs(means[a] - 2 * means[b] + means[c])
-    scales = _safe_divide(differences**2 / 2, inverses[a] + 4 * inverses[b] + inverses[c])
-    steps = np.maximum(np.abs(cells[a] - cells[b]), np.abs(cells[b] - cells[c]))
-    steps *= math.sqrt(width)  # an average has less noise to outweigh the sky's change
-    factor = row_count / len(rows)
-    importance = factor * np.minimum(np.minimum(shares[a], shares[b]), shares[c])
+    cells = np.outer(uv @ [1, 1j], waves * image.size)
+    width, reach = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED), _FRINGE_CHANNELS
+    tracks = runs if channels < 3 else np.arange(len(rows))
+    series = [residuals, weights, variances, cells, np.broadcast_to(tracks[:, None], used.shape)]
     if channels < 3:
-        importance *= (baselines[:-2] == baselines[2:])[:, None]
+        series, reach = [each.T for each in series], _FRINGE_DUMPS
+    elif channels < _MIN_BLOCKS:  # the dumps before and after show the fringe across the band
+        series, reach = [each.reshape(1, -1) for each in series], channels
+    scales, importance, steps = _differences(width, reach, *series)
+    if channels >= _MIN_PREDICTED:
+        left = _unpredictable(np.sqrt(weights) * residuals)[:, None]
+        usual = _safe_divide((scales * importance).sum(axis=1), importance.sum(axis=1))[:, None]
+        scales = np.where(_FAR_LESS * left < usual, left, scales)
+    factor = row_count / len(rows)
+    importance *= factor
     usable = (importance > 0) & (scales > 0) & np.isfinite(scales)  # rejected rows are all 0
     scales, importance, steps = scales[usable], importance[usable], steps[usable]
     return NoiseSums(
@@ -113,6 +118,78 @@ def _sums_of_neighbourhood(
         float(variances.sum()) * factor,
         float(imaging.sum()) * factor,
     )
+
+
+def _differences(
+    width: int,
+    reach: int,
+    residuals: Complexes,
+    weights: Floats,
+    variances: Floats,
+    cells: Complexes,
+    tracks: NDArray[np.int64],
+) -> tuple[Floats, Floats, Floats]:
+    """Take the second differences of blocks of `width` samples, along arrays of [series, sample].
+
+    Only samples that have the same number in `tracks` are compared.
+
+    Returns:
+        Each one's estimate of s, its importance, and how many uv cells lie between its blocks.
+    """
+    starts = np.arange(0, residuals.shape[1] - 3 * width + 1, width)
+    own = starts[:, None, None] + np.arange(3 * width).reshape(3, width)  # [triple, block, sample]
+    weighted, totals = weights * residuals, weights[:, own].sum(axis=-1)
+    turns = _fringe_rates(np.sqrt(weights) * residuals, tracks, starts, starts + 3 * width, reach)
+    stopped, turning = weighted[:, own], turns != 0
+    stopped[turning] *= np.exp(-1j * np.multiply.outer(turns[turning], own[:1].reshape(-1, width)))
+    means = _safe_divide(stopped.sum(axis=-1), totals)
+    inverses = _safe_divide(np.ones_like(totals), totals)
+    scales = _safe_divide(np.abs(means @ [1, -2, 1]) ** 2 / 2, inverses @ [1, 4, 1])
+    steps = np.abs(np.diff(cells[:, own].mean(axis=-1))).max(axis=-1)
+    steps *= math.sqrt(width)  # an average has less noise to outweigh the sky's change
+    unbroken = tracks[:, starts] == tracks[:, starts + 3 * width - 1]
+    return scales, variances[:, own].sum(axis=-1).min(axis=-1) * unbroken, steps
+
+
+def _fringe_rates(
+    values: Complexes,
+    tracks: NDArray[np.int64],
+    starts: NDArray[np.intp],
+    stops: NDArray[np.intp],
+    reach: int,
+) -> Floats:
+    """Return [series, range] radians a sample of the fringe around each range, or 0 if none shows.
+
+    It is measured within `reach` on either side, and not in the range, whose noise it would fit.
+    """
+    pairs = values[:, 1:] * values[:, :-1].conj() * (tracks[:, 1:] == tracks[:, :-1])
+    pairs = _safe_divide(pairs, np.abs(pairs))  # so that interference counts for no more
+    ends = np.clip([starts - 1 - reach, starts - 1, stops, stops + reach], 0, pairs.shape[1])
+    turn, count = (
+        [-1, 1, -1, 1] @ np.pad(each.cumsum(axis=1), [(0, 0), (1, 0)])[:, ends]
+        for each in (pairs, pairs != 0)
+    )
+    shows = np.abs(turn) ** 2 > count * np.minimum(_CLEAR_FRINGE, 0.9 * count)
+    scatter = count - np.abs(turn) ** 2 / count.clip(1)
+    moves = np.abs(turn - np.abs(turn)) ** 2 > _CLEAR_FRINGE * scatter
+    return np.angle(turn) * (shows & moves & (count > 1))
+
+
+def _unpredictable(values: Complexes) -> Floats:
+    """Estimate each row's s from what linear prediction leaves of it, or give infinity.
+
+    That cancels any `_FRINGES` fringes. The [row, channel] values have the variance s, or are 0.
+    """
+    windows = sliding_window_view(values, _FRINGES * _APART + 1, axis=1)[..., ::_APART]
+    whole = (windows != 0).all(axis=-1) & np.isfinite(windows).all(axis=-1)
+    windows, freedom = np.where(whole[..., None], windows, 0), whole.sum(axis=1) - _FRINGES
+    products = windows.conj().swapaxes(1, 2) @ windows
+    ridge = 1e-13 * np.trace(products, axis1=1, axis2=2).real + np.finfo(float).tiny ** 0.5
+    normal = products[:, 1:, 1:] + ridge[:, None, None] * np.eye(_FRINGES)
+    taps = np.linalg.solve(normal, products[:, 1:, :1])
+    left = np.square(np.abs(windows[..., :1] - windows[..., 1:] @ taps)).sum(axis=(1, 2))
+    gains = 1 + np.square(np.abs(taps)).sum(axis=(1, 2))
+    return np.where(freedom >= _FRINGES, left / (2 * gains * freedom.clip(1)), np.inf)
 
 
 def _histogram(scales: Floats, importance: Floats) -> Scatter:
@@ -146,18 +223,19 @@ def _clipped_mean(scatter: Scatter) -> float:
 
 
 def _sample_rows(chunk: Chunk) -> tuple[NDArray[np.intp], NDArray[np.int64]]:
-    """Choose the rows of evenly spaced baselines. Returns them, ordered by baseline and time, and
-    the number of each one's baseline. A row that names no antennas is a baseline by itself."""
+    """Choose evenly spaced rows, or if channels are few, runs of one baseline's successive dumps.
+
+    Returns them, and the number of each one's run.
+    """
     sampling = chunk.sampling
     stride = math.ceil(chunk.visibilities.size / SAMPLES_PER_NEIGHBOURHOOD)
-    if sampling.antennas is None or sampling.times is None or sampling.shape[1] >= 3:
+    if sampling.antennas is None or sampling.times is None or sampling.shape[1] >= _MIN_BLOCKS:
         rows = np.arange(0, sampling.shape[0], stride)
         return rows, rows
-    first, second = sampling.antennas.T.astype(np.int64)
-    baselines = np.unique(first * 2**32 + second, return_inverse=True)[1]
-    rows = np.flatnonzero(baselines % stride == 0)
-    rows = rows[np.lexsort((sampling.times[rows], baselines[rows]))]
-    return rows, baselines[rows]
+    order = np.lexsort((sampling.times, *sampling.antennas.T))
+    places = np.flatnonzero(np.arange(len(order)) // _RUN_DUMPS % stride == 0)
+    begins = np.diff(sampling.antennas[order[places]], axis=0).any(axis=1) | (np.diff(places) > 1)
+    return order[places], np.r_[0, begins.cumsum()]
 
 
 def _safe_divide(top: NDArray, bottom: Floats) -> NDArray:

@@ -10,12 +10,16 @@ from typing import NamedTuple
 
 import numpy as np
 import scipy
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 _NEIGHBOURS = 31  # rows of nearly the same length, which see about as much unmodelled sky
 _CHANNELS_FOR_MEDIAN = 128
 
 _NEAREST = 7  # rows in the uv plane, which a ridge of real sky would raise too
+
+_LONG_BURST = 4  # dumps, which are most of the nearest rows
+_NO_GAP = 1.5  # dumps: the sky may change freely during a longer pause
 
 _SAME_BASELINE = 1.0  # metres, which is less than any antenna's width
 
@@ -38,6 +42,7 @@ def find_outliers(
     uvw: NDArray[np.float64],
     threshold: float,
     times: NDArray[np.float64] | None = None,
+    antennas: NDArray[np.integer] | None = None,
 ) -> Outliers:
     """Find samples that stand out from their row, and rows that stand out from their neighbours.
 
@@ -48,6 +53,7 @@ def find_outliers(
         uvw: [row, 3], metres.
         threshold: In medians of |residual| sqrt(weight).
         times: [row], by which the redundant baselines of one dump are recognised.
+        antennas: [row, 2], by which a baseline is followed through a long burst.
     """
     sizes = np.abs(residuals) * np.sqrt(weights)
     stride = -(-sizes.shape[1] // _CHANNELS_FOR_MEDIAN)
@@ -72,11 +78,55 @@ def find_outliers(
             places[suspects], range(1, count + 1)
         )
         rows[suspects] = medians[suspects] > threshold * np.median(medians[voters][nearest], axis=1)
+    if model is not None:
+        lasting = np.zeros_like(rows)
+        if times is not None and antennas is not None and len(weighted):
+            tracks = antennas[weighted], times[weighted]
+            lasting[weighted] = _long_bursts(medians[weighted], *tracks, threshold)
+        suspects = np.flatnonzero(rows | lasting)
         used = weights[suspects] > 0
         powers = (np.abs(model[suspects]) ** 2 * weights[suspects]).sum(axis=1) / used.sum(axis=1)
-        too_large = rows[suspects] & (medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
+        too_large = medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers)
         samples[suspects] |= used & too_large[:, None]
+        rows[suspects] |= too_large  # a lesser one may be a jump in a gain, which images must show
     return Outliers(samples, rows)
+
+
+def _long_bursts(
+    medians: NDArray[np.float32],
+    antennas: NDArray[np.integer],
+    times: NDArray[np.float64],
+    threshold: float,
+) -> NDArray[np.bool_]:
+    """Return which rows are in a long run of raised dumps of one baseline, with an abrupt end.
+
+    Such rows are each other's nearest neighbours, as are those on a ridge of real sky. But the sky
+    changes smoothly along a track: it cannot leap from two quiet dumps to a level that it keeps.
+    """
+    found, raised = np.zeros(len(medians), bool), medians > threshold * np.quantile(medians, 0.25)
+    if np.count_nonzero(raised) < _LONG_BURST or len(medians) < _LONG_BURST + 2:
+        return found
+    order = np.lexsort((times, *antennas.T))
+    raised, begins = raised[order], np.r_[True, np.diff(antennas[order], axis=0).any(axis=1)]
+    runs = np.cumsum(begins | np.diff(raised, prepend=False))
+    for way in (slice(None), slice(None, None, -1)):
+        level, when, run, baseline, high = (
+            sliding_window_view(each[way], 2 + _LONG_BURST)
+            for each in (medians[order], times[order], runs, np.cumsum(begins), raised)
+        )
+        at = (
+            high[:, 2]
+            & ~high[:, 1]
+            & (run[:, 2] == run[:, -1])
+            & (baseline[:, 0] == baseline[:, 2])
+        )
+        level, steps = level[at], np.abs(np.diff(when[at], axis=1))
+        # A smooth flank is steep only if the rows beyond it differ much more among themselves.
+        evenness = level[:, 2:].min(axis=1) / level[:, 2:].max(axis=1)
+        abrupt = level[:, 2] * evenness**2 > threshold * level[:, :2].max(axis=1)
+        abrupt &= steps[:, 1] <= _NO_GAP * steps[:, 2:].min(axis=1)
+        found[order] |= np.isin(runs, run[at, 2][abrupt])
+    return found
 
 
 def _redundant_groups(

@@ -87,8 +87,8 @@ class Subtraction:
                 residuals[weights == 0] = 0
             found = None
             if outliers is not None:
-                uvw, times = block.sampling.uvw, block.sampling.times
-                found = find_outliers(residuals, weights, sky, uvw, self.outliers, times)
+                uvw, labels = block.sampling.uvw, (block.sampling.times, block.sampling.antennas)
+                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))
