@@ -1,12 +1,25 @@
-# The catalogue merged sources that lay behind diffuse emission
+# The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped
 
 Scripts: `science/catalogue-merges-sources`. State: partly fixed.
 
-**How it showed.** Of 16 points of 15 to 45 sigma behind a faint halo, the catalogue had 4. The others' flux went to the halo's row.
+**How it showed.** Of 16 points of 15 to 45 sigma behind a faint halo, the catalogue had 4. The others' flux went to the halo's row. An independent review then found that bright sources whose wings overlap shared their flux wrongly, or left those wings as a third row.
 
-**Cause.** Components that touch were one source, and a halo's touch everything. Only cores above 50 sigma were split off.
+**Cause.** Components that touch were one source, and a halo's touch everything. Only cores above 50 sigma were split off. Cutting a source out along a circle or a valley cannot share pixels that belong to two.
 
-**Fix.** Each peak that stands 5 sigma above its surroundings, and falls to a level background all round, is first taken from its island. Its flux is that of its components less the background, which rings around it measure. This does not rely on the halo being smooth in the model, so it serves for Hogbom's CLEAN too. What remains is listed as before, except that noise no longer makes cores at the 50 sigma level.
+**Fix.** An island with a peak of 50 sigma is first fitted with one elliptical profile for each of its peaks, and a wide one for a background if that helps. A profile's wings may be anything from an exponential disc's to steeper than a Gaussian's. If the fit explains every pixel, the island's flux is shared by it. These are 100 drawn groups of each kind, of 200 to 20,000 sigma, in which every source has a peak of its own:
+
+| group | with a spurious row, before and now | with a flux over 10% wrong, before and now | worst flux now |
+|---|---|---|---|
+| pairs of Gaussians and points | 26, 0 | 25, 0 | under 0.1% |
+| 3 to 6 of those | 65, 0 | 77, 0 | under 0.1% |
+| 2 to 4 of those on a halo | 7, 0 | 46, 0 | 3% |
+| 2 to 4 exponential discs and points | 88, 1 | 92, 2 | 28% |
+| 2 to 4 flat discs and points | 32, 1 | 29, 0 | 8% |
+| one exponential disc or point | 40, 0 | 54, 0 | 7% |
+
+Errors leave out the first 4 sigma. In 80 random skies that were really cleaned, the fit made 17 of 405 sources better by over 10% of their flux, and one worse.
+
+In any other island, each peak that stands 5 sigma above its surroundings, and falls to a level background all round, is first taken from its island. Its flux is that of its components less the background, which rings around it measure. This does not rely on the halo being smooth in the model, so it serves for Hogbom's CLEAN too. What remains is listed as before, except that noise no longer makes cores at the 50 sigma level.
 
 | field | rows before | rows now |
 |---|---|---|
@@ -19,8 +32,8 @@ Scripts: `science/catalogue-merges-sources`. State: partly fixed.
 | M87, with the VLBA | 2, with the core 17 pixels from its peak | 5: the core at its peak, and parts of the jet |
 | the ring of HD 142527, with ALMA | 2 | 1 |
 
-**Test.** `tests/science/test_restoring.py::test_sources_behind_a_halo_are_listed_apart_from_it`, `tests/science/test_restoring.py::test_a_smooth_source_is_not_broken_up`
+**Test.** `tests/science/test_restoring.py::test_sources_behind_a_halo_are_listed_apart_from_it`, `::test_a_smooth_source_is_not_broken_up`, `::test_a_resolved_source_takes_no_flux_from_its_neighbour`, `::test_two_bright_sources_whose_wings_overlap_are_two_rows`, `::test_each_source_of_a_tight_group_has_its_own_flux`
 
-**Cost.** Listing the sources of these small images took under 0.1 s, which is about three times what it took before.
+**Cost.** A fit takes 0.01 to 0.07 s for each group, and took 0.7 s for M87's jet, which it does not explain.
 
-**Review.** An independent review compared the lists before and after the fix, on drawn models: crowded fields of points, elongated beams, negative sources and pairs. Fields of points gave nearly the same rows as before. It found that a resolved source took flux from a neighbour about three beams away, which was listed with 0.36 to 0.86 of its flux where it had been right before. A source now ends at the valley before such a neighbour: see `test_a_resolved_source_takes_no_flux_from_its_neighbour`. Two faults remain for bright, resolved sources whose wings overlap. The fainter can still lose flux, 40% in the worst case tried, and the wings that both leave can be listed as a third row. `test_two_bright_sources_whose_wings_overlap_are_two_rows` is expected to fail.
+**Why it stays open.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape, groups of over 12 peaks and islands over 512 pixels wide are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.

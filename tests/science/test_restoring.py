@@ -75,6 +75,38 @@ def test_a_resolved_source_takes_no_flux_from_its_neighbour(sign, gap):
     assert found["x"] == pytest.approx([80, 80 + gap], abs=0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="The wings that both sources leave are listed as a third.")
 def test_two_bright_sources_whose_wings_overlap_are_two_rows():
-    assert len(listed(gaussian(96, 80, 8, 20000) + gaussian(96, 104, 8, 1500))) == 2
+    found = np.sort(listed(gaussian(96, 80, 8, 20000) + gaussian(96, 104, 8, 1500)), order="x")
+    assert found["flux"] == pytest.approx([20000, 1500], rel=0.01)
+
+
+def disc(y, x, width, flux):
+    shape = 0.5 ** (3 * np.hypot(Y - y, 1.3 * (X - x)) / width)
+    return flux * shape / shape.sum()
+
+
+def test_an_exponential_disc_is_one_row():
+    assert listed(disc(96, 96, 8, 10000))["flux"] == pytest.approx([10000], rel=0.02)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize(("shape", "halo"), [(gaussian, 0), (disc, 0), (gaussian, 3000)])
+def test_each_source_of_a_tight_group_has_its_own_flux(seed, shape, halo):
+    random = np.random.default_rng(seed)
+    places = 96 + 8.5 * np.array([(-1, -1), (-1, 1), (1, -1), (1, 1)]) + random.normal(size=(4, 2))
+    widths, fluxes = random.uniform(3, 9, 4), 10 ** random.uniform(3, 4, 4)
+    found = listed(sum(map(shape, *places.T, widths, fluxes)) + gaussian(90, 105, 60, halo))
+    assert len(found) == 4 + bool(halo)
+    for (y, x), flux in zip(places, fluxes, strict=True):
+        [own] = found[np.hypot(found["y"] - y, found["x"] - x) < 0.5]
+        assert own["flux"] == pytest.approx(flux, rel=0.05)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/catalogue-merges-sources.md"
+)
+def test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes():
+    """The first has a tail, which reaches beneath the second."""
+    tailed = gaussian(96, 80, 6, 10000) + sum(gaussian(96, x, 6, 800) for x in range(84, 112, 4))
+    found = np.sort(listed(tailed + gaussian(96, 102, 6, 3000)), order="x")
+    assert found["flux"] == pytest.approx([15600, 3000], rel=0.1)

@@ -153,7 +153,8 @@ def find_sources(
     """
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
-    for places, components, heights, has_background in separate_sources(scene, restored, noise):
+    for source in separate_sources(scene, restored, noise):
+        places, components, heights, has_background, fitted = source
         top = np.abs(heights).argmax()
         ours = all(
             side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
@@ -171,6 +172,7 @@ def find_sources(
             if has_background or (abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS):
                 middle = _peak_between_pixels(restored, places[top], middle)
                 width = min(width, scene.beam * math.sqrt(excess))
+            middle = middle if fitted is None else fitted
             index = np.nan if indices is None else indices[tuple(places[top])]
             found.append((*(middle + corner), flux, heights[top], width, index))
     return np.array(found, SOURCE)
