@@ -164,14 +164,16 @@ def test_the_faint_end_of_a_steep_spectrum_survives_single_precision(index):
     np.testing.assert_allclose(found, (hertz / 1e8) ** index, rtol=3e-7)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/power-law-over-a-wide-band.md"
+@pytest.mark.parametrize(
+    ("index", "low", "high"),
+    [(3, 1e7, 2.4e8), (4, 1e7, 9e7), (-4.5, 1e7, 2.4e8), (-2.5, 5e7, 15e9)],
 )
-def test_a_spectrum_is_right_where_it_is_below_a_ten_thousandth_of_its_peak():
-    model = drawn_on_image(source_at(70, 100, index=3), 0.5, Pointing(0.01, -1.2, 1.25e8, 2.3e8))
-    hertz, terms = np.linspace(1e7, 2.4e8, 99), model.read(slice(100, 101), slice(70, 71)).ravel()
+def test_a_spectrum_is_right_where_it_is_below_a_ten_thousandth_of_its_peak(index, low, high):
+    pointing = Pointing(0.01, -1.2, (low + high) / 2, high - low)
+    model = drawn_on_image(source_at(70, 100, index=index), 0.5, pointing)
+    hertz, terms = np.linspace(low, high, 99), model.read(slice(100, 101), slice(70, 71)).ravel()
     found = terms.astype(np.float32) @ model.terms.powers(hertz)
-    np.testing.assert_allclose(found, (hertz / 1e8) ** 3, rtol=1e-6)
+    np.testing.assert_allclose(found, (hertz / 1e8) ** index, rtol=1e-6)
 
 
 def test_a_spectrum_that_cannot_be_fitted_is_refused():

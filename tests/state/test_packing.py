@@ -35,6 +35,14 @@ def test_a_model_s_visibilities_lose_most_of_their_bytes_within_the_tolerance(
     assert reference.error(packing.unpack(packed.data), values) <= packing.ERROR_SHARE * 1e-6
 
 
+def test_the_faint_end_of_a_steep_spectrum_keeps_its_own_accuracy() -> None:
+    values, cycles = predicted(128, CORNER)
+    values *= np.geomspace(1, 0.01, 128, dtype=np.float32)
+    packed = packing.pack(values, cycles, 1e-6 * packing.faintest_share(values))
+    found = values if packed is None else packing.unpack(packed.data)
+    assert reference.error(found[:, -1], values[:, -1]) <= 1e-6
+
+
 def has_basis(values: np.ndarray, cycles: float, accuracy: float = 1e-6) -> bool:
     """Pack a chunk, check it against its tolerance, and tell whether a basis was used."""
     packed = packing.pack(values, cycles, accuracy)

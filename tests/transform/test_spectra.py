@@ -86,7 +86,7 @@ def test_each_channel_is_predicted_at_its_own_frequency(case, count, kind, metho
 
 
 @pytest.mark.parametrize("method", METHODS)
-@pytest.mark.parametrize("form", ["logarithmic", "steps"])
+@pytest.mark.parametrize("form", ["logarithmic", "power law", "steps"])
 @pytest.mark.parametrize("case", ["wide band", "descending, off the grid", "shuffled"])
 def test_spectra_that_are_no_ordinary_polynomial_are_predicted_too(case, form, method) -> None:
     samples = CASES[case]
@@ -94,6 +94,9 @@ def test_spectra_that_are_no_ordinary_polynomial_are_predicted_too(case, form, m
     low, middle, high = np.quantile(hertz, [0.3, 0.5, 0.8]) + 1
     terms = TaylorTerms(middle, 3, logarithmic=True)
     factors = [np.log(hertz / middle) ** power for power in range(3)]
+    if form == "power law":
+        terms = TaylorTerms(middle, 3, logarithmic=True, index=-2.5)
+        factors = [each * (hertz / middle) ** -2.5 for each in factors]
     if form == "steps":
         terms = TaylorTerms(middle, 3, edges=(low - 1, low, high, high + 1))
         factors = [hertz < low, (low <= hertz) & (hertz < high), high <= hertz]

@@ -27,7 +27,7 @@ from skyfacet.data.sky import (
     ImageGeometry,
     Pointing,
 )
-from skyfacet.data.spectra import MAX_TERMS, TaylorTerms, frequencies_across
+from skyfacet.data.spectra import MAX_INDEX, MAX_TERMS, TaylorTerms, frequencies_across
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
 
@@ -43,7 +43,6 @@ _PIXEL_ERROR = 2e-7  # of each pixel's own visibilities, which large weights mag
 _ON_PIXEL = 1e-8  # pixels
 _DRAWING_ERROR = 5e-7
 _SPECTRAL_ERROR = 1e-7
-_FAINTEST_FIT = 1e-4  # of the spectra's peak: the least flux by which an error is judged
 _MAX_CANCELLATION = 10  # how many times larger than the spectra their terms may be
 _POINTS_AT_ONCE = 2**12
 
@@ -349,21 +348,30 @@ def _fit_spectra(
     # A steep spectrum's faint end may be imaged alone, so errors are judged by the flux at each
     # frequency if possible. Terms that are expanded about that end do not cancel there.
     sizes = np.linalg.norm(spectra, axis=1)
+    slope = np.log(sizes[-1] / sizes[0]) / math.log(high / low) if sizes.all() and low < high else 0
+    middle, index = math.sqrt(low * high), float(np.clip(slope, -MAX_INDEX, MAX_INDEX))
     forms = (
         TaylorTerms((low + high) / 2, 1),
         TaylorTerms(float(frequencies[sizes.argmin()]), 1, logarithmic=True),
-        TaylorTerms(math.sqrt(low * high), 1, logarithmic=True),
+        TaylorTerms(middle, 1, logarithmic=True),
+        TaylorTerms(middle, 2, logarithmic=True, index=index),
     )
-    floors = _FAINTEST_FIT * sizes.max(), np.median(sizes)
+    # Only a polynomial can pass through 0, where no error is small beside the flux.
+    polynomials = [not each.logarithmic for each in sources]
+    floors = 0.0, *([np.median(np.linalg.norm(spectra[:, polynomials], axis=1))] * any(polynomials))
     for floor, form, count in product(floors, forms, range(1, MAX_TERMS + 1)):
-        terms, units = replace(form, count=count), np.maximum(sizes, floor or 1)[:, None]
+        terms, units = (
+            replace(form, count=max(count, form.count)),
+            np.maximum(sizes, floor)[:, None],
+        )
+        units[units == 0] = sizes.max() or 1
         powers, wanted = terms.powers(frequencies).T / units, spectra / units
         scales = np.linalg.norm(powers, axis=0).clip(np.finfo(float).tiny)
         fluxes = linear.lstsq(powers / scales, wanted) / scales[:, None]
         misfit = np.linalg.norm(powers @ fluxes - wanted, axis=1).max()
         summed = np.sqrt(powers**2 @ (fluxes**2).sum(axis=1)).max()
         if misfit <= _SPECTRAL_ERROR and summed <= _MAX_CANCELLATION:
-            return terms if count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
+            return terms if terms.count > 1 else None, fluxes, np.abs(spectra).max(axis=0)
     raise BadInputError(
         f"The sources' spectra change too much from {low / 1e6:.6g} to {high / 1e6:.6g} MHz to be "
         "fitted accurately: check their SpectralIndex, or ingest parts of the band apart."

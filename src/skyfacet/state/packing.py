@@ -59,6 +59,12 @@ def bandwidth(image: ImageGeometry, sampling: Sampling) -> float:
     return float(reach.max(initial=0) * step / SPEED_OF_LIGHT)
 
 
+def faintest_share(values: NDArray[np.complex64]) -> float:
+    """Return the rms of the faintest channel of [row, channel] that is not 0, over that of all."""
+    powers = np.square(np.abs(values), dtype=float).sum(axis=0)
+    return math.sqrt(powers[powers > 0].min() / powers.mean()) if powers.any() else 1.0
+
+
 def pack(values: NDArray[np.complex64], cycles: float, accuracy: float) -> NDArray[np.uint8] | None:
     """Pack a chunk's visibilities, or return None if that would be inexact or save too little.
 

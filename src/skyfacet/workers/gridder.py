@@ -291,7 +291,8 @@ class Gridder(WorkerActor[_State]):
                     check()
                     # A local disk that keeps up takes all the bytes for less than packing costs.
                     if self._store.remote or self._behind.store_is_behind():
-                        _pack_last_chunk(writer, values, cycles, operation.accuracy)
+                        share = packing.faintest_share(values) if job.terms else 1.0
+                        _pack_last_chunk(writer, values, cycles, share * operation.accuracy)
                 writer.flush()
                 spent, tally, subgrids = (
                     turn.spent(model.waited),
