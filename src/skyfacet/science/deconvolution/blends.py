@@ -72,7 +72,7 @@ def fit_group(
     with np.errstate(all="ignore"):
         profiles = np.array([_profile(each, np.indices(own.shape)) for each in shapes])
         misfit = (image - np.tensordot(signs, profiles, 1)) * own
-        inside = ((0 <= shapes[:, 1:3] + 0.5) & (shapes[:, 1:3] + 0.5 <= own.shape)).all()
+        inside = ((shapes[:, 1:3] + 0.5 >= 0) & (shapes[:, 1:3] + 0.5 <= own.shape)).all()
         if not (
             inside and _are_in_place(profiles, own, peaks) and (np.abs(misfit) <= allowed).all()
         ):
