@@ -6,7 +6,7 @@ Scripts: `files/msv4-missing-chunk`. State: partly fixed.
 
 **Cause.** Zarr reads an absent chunk as its fill value.
 
-**Fix.** A set is refused if a chunk of its visibilities, weights or UVW is absent where samples are unflagged. A set with no visibilities at all is taken for a predict's template. An absent chunk of `FLAG` is refused if another chunk is stored although it has no flags, which shows that the writer left none out.
+**Fix.** A set is refused if a chunk of its visibilities, weights or UVW is absent where samples are unflagged. A set with no visibilities at all is taken for a predict's template. An absent chunk of `FLAG` is refused if another chunk is stored although it has no flags, which shows that the writer left none out. Deleting each kind of file in turn showed that a partition which had lost its `zarr.json` was passed over in silence. That is refused too, as is the loss of a whole partition that the consolidated metadata list.
 
 **Test.** `tests/formats/test_msv4.py::test_a_converted_set_is_read_as_its_original`, `test_a_missing_chunk_of_flags_is_noticed`
 

@@ -1,5 +1,6 @@
 """What ingest learns of a field: where its antennas pointed, its dishes, its frame and its name."""
 
+import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -97,6 +98,15 @@ def test_the_antennas_directions_give_the_pointing_or_show_that_it_is_not_known(
     pointing = open_chunked_file(path).pointing
     assert pointing.mixed_pointings == (aim == AIM and kind != "exact")
     assert pointing.mixed_pointings or pointing.aim == aim
+
+
+def test_a_table_of_pointings_that_is_cut_short_or_deleted_is_passed_over(path):
+    record_pointings(path, "J2000", [AIM] * 40)
+    for file in (path / "POINTING").glob("table.f*"):
+        file.write_bytes(b"")
+    assert open_chunked_file(path).pointing.aim == CENTRE
+    shutil.rmtree(path / "POINTING")
+    assert open_chunked_file(path).pointing.aim == CENTRE
 
 
 def test_a_zenith_that_is_called_j2000_is_not_taken_for_the_pole(path):

@@ -132,6 +132,10 @@ def check_refusals(folder, monkeypatch):
         aside = (copy / "plain_1" / name / "c").rename(copy.with_name("set aside"))
         refused(f"lacks the file {name}/c/0/0", copy)
         aside.rename(copy / "plain_1" / name / "c")
+    for lost in (copy / "plain_1", copy / "plain_1/zarr.json"):
+        aside = lost.rename(copy.with_name("set aside"))
+        refused("lacks its partition plain_1", copy)
+        aside.rename(lost)
     zarr.open_array(copy / "plain_1/FLAG")[...] = True
     shutil.rmtree(copy / "plain_1/VISIBILITY/c")
     open_chunked_file(copy)  # since nothing that is missing would be used

@@ -27,7 +27,10 @@ def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]
 
     One in a frame that is not supported stands for a pointing that is elsewhere, but not known.
     """
-    times, aims = _samples(main, field)
+    try:
+        times, aims = _samples(main, field)
+    except RuntimeError:  # the table is large, and is often deleted or cut short
+        times, aims = np.empty(0), ()
     if not aims:
         return _UNKNOWN if _was_shifted(main) else ()
     if frames.is_supported(frame := aims[0][1]):
@@ -43,16 +46,9 @@ def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]
 
 def _samples(main: Table, field: int) -> tuple[NDArray[np.float64], tuple[Aim, ...]]:
     """Read a spread of the directions that hold during a field's dumps, each with such a time."""
-    nothing = np.empty(0), ()
-    if "POINTING" not in main.keywordnames():
-        return nothing
-    try:
-        opened = open_subtable(main, "POINTING")
-    except RuntimeError:  # it is large, and is often deleted
-        return nothing
-    with opened as table:
+    with open_subtable(main, "POINTING") as table:
         if not table.nrows():
-            return nothing
+            return np.empty(0), ()
         rows = np.unique(np.linspace(0, table.nrows() - 1, _READ_ROWS).astype(np.int64))
         times, lengths = map(select(table, rows).getcol, ("TIME", "INTERVAL"))
         dumps, dump_length = _dumps(main, field)

@@ -6,7 +6,7 @@ Nothing here reads a visibility.
 import heapq
 import math
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -53,7 +53,10 @@ class Partition:
     @classmethod
     def find_all(cls, path: Path, column: str) -> list[Self]:
         root = _open(path)
-        groups = [(path, root), *((path / name, group) for name, group in sorted(root.groups()))]
+        members = dict(root.groups())
+        if root.attrs.get("type") != "visibility":
+            _require_every_partition(path, members)
+        groups = [(path, root), *((path / name, members[name]) for name in sorted(members))]
         found = [
             cls(place, _data_group(place, group.attrs["data_groups"], column))
             for place, group in groups
@@ -206,6 +209,17 @@ def _open(path: Path) -> zarr.Group:
     partitions change.
     """
     return zarr.open_group(path, mode="r", use_consolidated=False)
+
+
+def _require_every_partition(path: Path, found: Collection[str]) -> None:
+    """Raise if a partition cannot be opened, although its arrays or the set's index show it."""
+    listed = (name for name, _ in zarr.open_group(path, mode="r").groups())
+    begun = (each.parent.name for each in path.glob("*/baseline_id"))
+    if lost := {*listed, *begun}.difference(found):
+        raise BadInputError(
+            f"{path} lacks its partition {min(lost)}, or a part of it: copy it again from its "
+            "source, or run zarr.consolidate_metadata on it if you removed that yourself."
+        )
 
 
 def _data_group(path: Path, groups: Any, column: str) -> dict[str, str]:
