@@ -150,7 +150,7 @@ def test_a_joined_set_in_another_folder_opens_once_its_parts_have_had_the_same_e
     parts = [build(tmp_path / "parts" / f"{n}.ms") for n in (0, 1)]
     whole, data = tmp_path / "elsewhere" / "whole.ms", column(parts[0], "DATA")
     if kind == "msconcat":
-        msconcat(list(map(str, parts)), str(whole), concatTime=True)
+        msconcat(list(map(str, parts)), str(whole))
     else:
         with table(list(map(str, parts)), ack=False) as both:
             both.rename(str(whole))
