@@ -6,7 +6,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skyfacet.data.sky import Beam
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.science.calibration.outliers import find_outliers
 from skyfacet.science.deconvolution import restoring
 from tests.audit import long_nights, nights
@@ -131,10 +133,12 @@ class Data:
     def find_outliers(
         self, samples: nights.Samples, residuals: np.ndarray, model: np.ndarray | None
     ) -> Outliers:
-        """By the product's own rule, applied to the audit's residuals of each whole chunk."""
-        found, weights = [], samples["weight"] * nights.on_grid(samples)
-        for own in np.split(np.arange(len(samples)), np.flatnonzero(np.diff(samples["chunk"])) + 1):
-            own = own.reshape(-1, len(np.unique(samples["channel"][own])))
+        """By the product's own rule, applied to the audit's residuals in each neighbourhood."""
+        found, weights = (
+            np.zeros((3, len(samples)), bool),
+            samples["weight"] * nights.on_grid(samples),
+        )
+        for own in self._neighbourhoods(samples):
             sky = None if model is None else model[own]
             data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
             times = nights.DUMPS[samples["dump"][own[:, 0]]]
@@ -144,5 +148,14 @@ class Data:
                 for factor in (1, 1 - _DOUBT, 1 + _DOUBT)
                 for each in [find_outliers(*data, self.outliers * factor, times, pairs)]
             )
-            found.append([*usual, (more != fewer).any(axis=0)])
-        return Outliers(*np.concatenate(found, axis=1))
+            found[:, own.ravel()] = [*usual, (more != fewer).any(axis=0)]
+        return Outliers(*found)
+
+    def _neighbourhoods(self, samples: nights.Samples) -> Iterator[np.ndarray]:
+        """Yield the places among the samples of each neighbourhood's [row, channel]."""
+        for own in np.split(np.arange(len(samples)), np.flatnonzero(np.diff(samples["chunk"])) + 1):
+            own = own.reshape(-1, len(np.unique(samples["channel"][own])))
+            uvw, frequencies = samples["metres"][own[:, 0]], samples["frequency"][own[0]]
+            sampling = Sampling(uvw, frequencies, np.arange(len(own)))
+            for region in neighbourhoods(sampling, ImageGeometry(self.size, nights.PIXEL)):
+                yield own[region]
