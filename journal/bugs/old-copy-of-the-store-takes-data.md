@@ -1,18 +1,31 @@
 # A node with an old copy of the store acknowledged data that the cluster never had
 
-Scripts: `audit/old-copy-of-the-store-takes-data`. State: partly fixed.
+Scripts: `audit/old-copy-of-the-store-takes-data`. State: fixed.
 
 **How it showed.** A node restarted on a copy of the store, and acknowledged six chunks that no other node could read.
 
-**Cause.** A store was known by an object that was written once, which every copy has.
+**Cause.** A store was known by an object that was written once, which every copy has. A first fix renewed a mark every 5 s, so a younger copy
+could still take the store's place, without the last seconds' data.
 
-**Fix.** Each node as it starts, and the leader every 5 s, writes a numbered mark to the store and names it in the catalog. A store that lacks it accepts and deletes nothing. The API and the coordinator look again after every put. Workers have no catalog, so their node stops them when its own check fails, which takes up to 5 s if a file system is swapped beneath them. A copy that is less than 5 s old can still take the store's place, and the store is then the one that is refused.
+**Fix.** Each node as it starts, and the leader every 5 s, writes a numbered mark to the store and names it in the catalog. A store that lacks it
+accepts and deletes nothing, and its node stops its workers. A folder has two more rules.
 
-**Test.** `tests/state/test_identity.py::test_an_old_copy_accepts_and_deletes_nothing_until_it_is_trusted`, the two after it, and `tests/simulation/test_store_faults.py::test_a_store_that_goes_back_accepts_no_chunk`
+A write counts only once a mark has been named that was made after it, and the object has been seen beside that mark. So a snapshot that passes has all that was ever
+acknowledged, whenever it was made, and even if every node starts on it after a crash. No clock is involved. A writer that loses the race for a mark twice can use the second
+winner's, so none waits for ever.
 
-**Cost.** One read of the catalog and one of the store for each put by the API or the coordinator. Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.
+Such a whole copy must not shut the other nodes out either. Each mark names the machine, device and inode from which it was made. The first from a new place
+waits until another node's mark has arrived there, which in a copy it never does. If the leader makes no marks, every other node does. Only if there is no leader, or no mark for 20 s, does a node go ahead alone,
+as it must after a remount. By the first rule that loses nothing.
 
-**Review.** An independent review found that after a catalog and a store were both restored, the store that they replaced was still accepted, since its marks were later. One node that still had it mounted could take data and make the restored store the old one. The mark of a node's start is now kept for good and named in the catalog, and a store that is ahead must have it (`tests/state/test_identity.py::test_the_store_that_a_restored_backup_has_replaced_is_refused`). That leaves one empty object for each start of a node. The review also tested a node whose store is swapped beneath it (`tests/node/test_supervisor.py::test_a_node_whose_store_goes_back_stops_its_workers_until_the_store_returns`). By its reading, a slow backup of a live store can miss the marks and then needs `--trust-store`, and a command that serves the API with no cluster checks the marks but makes none.
+A copy that is made file by file while data arrive is no snapshot. It passes only if it caught the very last mark and no other node is running. It is then a store that has lost objects, which a scrub lists, and it does hold whatever is acknowledged from then on.
 
-**Still open.** A copy that was made since the last mark passes for the store.
-`tests/state/test_identity.py::test_a_copy_that_was_made_since_the_last_mark_accepts_nothing` shows it, and is expected to fail.
+**Test.** In `tests/state/test_identity.py`, `test_whenever_a_copy_comes_the_store_that_is_accepted_has_all_that_was_acknowledged` swaps the folder, or rolls it back, before each call
+that a put makes. See also `test_a_copy_that_was_made_since_the_last_mark_accepts_nothing`, `test_a_whole_copy_does_not_take_the_place_of_a_store_that_is_in_use`,
+`test_a_store_that_is_mounted_anew_is_soon_used`, and `tests/node/test_supervisor.py::test_a_node_whose_store_goes_back_stops_its_workers_until_the_store_returns`.
+
+**Cost.** One read of the catalog and one of the store for each put by the API or the coordinator. On a folder there is also an empty object, a commit and a deletion, which a process's concurrent writers share.
+So the viewer builds no zoom levels there while the catalog takes no writes. A folder that is new to a machine takes no writes for up to 10 s, or 20 s if no other node runs.
+Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.
+
+**Review.** An independent review of the first fix found that after a catalog and a store were both restored, the store that they replaced was still accepted, since its marks were later. The mark of a node's start is now kept for good and named in the catalog, and a store that is ahead must have it (`tests/state/test_identity.py::test_the_store_that_a_restored_backup_has_replaced_is_refused`). That leaves one empty object for each start of a node. By its reading, a slow backup of a live store can miss the marks and then needs `--trust-store`.

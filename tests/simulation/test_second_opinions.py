@@ -17,7 +17,6 @@ from skyfacet.state import probes
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
 from skyfacet.state.nodes import leader_of
-from skyfacet.store.hedged import HedgedStore
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
@@ -305,16 +304,3 @@ def test_a_store_that_hangs_for_some_work_or_some_node_fails_no_run(
 
 def test_a_unit_that_hangs_by_itself_still_fails_its_run() -> None:
     play(something_hangs, 3, "unit", True)
-
-
-def a_pass_is_long(desk: Desk) -> None:
-    marks, HedgedStore.place = set[str](), lambda _: "here"  # as a folder has
-    before(FacetWorker, "expect_mark", marks.add)
-    before(Gridder, "grid", lambda *_: time.sleep(100))
-    desk.cluster.nodes[desk.leader].processes["coordinator"].kill()
-    desk.submit("invert", "run", facets=1)
-    desk.wait(lambda: len(marks) > 5, 90)
-
-
-def test_a_facet_worker_hears_of_the_stores_marks_during_a_pass() -> None:
-    play(a_pass_is_long, 1)

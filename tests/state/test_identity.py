@@ -1,10 +1,14 @@
 """A process that is given the wrong store can neither lose data there nor call any lost."""
 
 import shutil
+from contextlib import suppress
+from itertools import count
 
 import pytest
 
+from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import MissingObjectError, UnavailableError
+from skyfacet.state import identity
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import (
     OldStoreError,
@@ -13,6 +17,9 @@ from skyfacet.state.identity import (
     identity_key,
     open_cluster_store,
 )
+from skyfacet.state.nodes import LEASE
+from skyfacet.state.records import Lease, encode
+from skyfacet.state.runs import Runs
 from skyfacet.store import read, write
 from skyfacet.store.directory import DirectoryStore
 
@@ -136,17 +143,140 @@ def test_an_old_copy_accepts_and_deletes_nothing_until_it_is_trusted(
         store.put("a/d", b"astray")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="journal/bugs/old-copy-of-the-store-takes-data.md",
-)
 def test_a_copy_that_was_made_since_the_last_mark_accepts_nothing(tmp_path, catalog):
     (store := open_cluster_store(str(tmp_path / "store"), catalog)).mark()
     shutil.copytree(tmp_path / "store", tmp_path / "copy")
     store.put("a/b", b"which the copy lacks")
     with pytest.raises(OldStoreError):
         open_cluster_store(str(tmp_path / "copy"), catalog).put("a/c", b"astray")
+
+
+def mount(tmp_path, name):
+    (tmp_path / "next").symlink_to(tmp_path / name)
+    (tmp_path / "next").replace(tmp_path / "mount")
+
+
+@pytest.fixture
+def mounted(tmp_path, catalog):
+    """A process's store, which it reaches by a mount, while the cluster has a leader."""
+    establish_store(str(tmp_path / "store"), catalog)
+    mount(tmp_path, "store")
+    (store := open_cluster_store(str(tmp_path / "mount"), catalog)).mark(lasting=True)
+    catalog.commit({}, {LEASE: encode(Lease())})
+    return store
+
+
+@pytest.mark.parametrize("remote", [False, True])
+@pytest.mark.parametrize("is_starting", [False, True])
+def test_a_whole_copy_does_not_take_the_place_of_a_store_that_is_in_use(
+    tmp_path, catalog, monkeypatch, mounted, is_starting, remote
+):
+    monkeypatch.setattr(DirectoryStore, "remote", remote)
+    other = open_cluster_store(str(tmp_path / "store"), catalog)
+    shutil.copytree(tmp_path / "store", tmp_path / "copy")
+    mount(tmp_path, "copy")
+    astray = open_cluster_store(str(tmp_path / "copy"), catalog) if is_starting else mounted
+    for call in (astray.mark, lambda: astray.put("a/b", b"astray")):
+        with pytest.raises(UnavailableError, match="may be a copy"):
+            call()
+    for _ in range(2):
+        other.mark_if_nobody_has()
+    monkeypatch.setattr(identity, "ALONE_SECONDS", 0)
+    with pytest.raises(OldStoreError):
+        astray.put("a/b", b"astray")
+    other.put("a/b", b"data")
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_store_that_is_mounted_anew_is_soon_used(
+    tmp_path, catalog, monkeypatch, mounted, is_alone
+):
+    other = open_cluster_store(str(tmp_path / "store"), catalog)
+    mounted.place = lambda: "otherdevice"
+    with pytest.raises(UnavailableError, match="may be a copy"):
+        mounted.put("a/b", b"data")
+    if is_alone:
+        monkeypatch.setattr(identity, "ALONE_SECONDS", 0)
+    else:
+        other.mark()
+    mounted.put("a/b", b"data")
+    other.check()
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+@pytest.mark.parametrize("in_place", [False, True])
+def test_whenever_a_copy_comes_the_store_that_is_accepted_has_all_that_was_acknowledged(
+    tmp_path, monkeypatch, is_old, in_place
+):
+    """The folder is swapped or rolled back before each in turn of the calls that one put makes."""
+    calls, at = [0], None
+
+    def counted(real):
+        def call(*arguments):
+            calls[0] += 1
+            if calls[0] == at:
+                if in_place:
+                    for each in (root / "store").iterdir():
+                        shutil.rmtree(each)
+                    shutil.copytree(root / "copy", root / "store", dirs_exist_ok=True)
+                else:
+                    mount(root, "copy")
+            return real(*arguments)
+
+        return call
+
+    for name in ("put", "get", "delete", "place"):
+        monkeypatch.setattr(DirectoryStore, name, counted(getattr(DirectoryStore, name)))
+    for moment in count(1):
+        root, catalog, at, acknowledged = tmp_path / str(moment), MemoryCatalog(), None, []
+        establish_store(str(root / "store"), catalog)
+        mount(root, "store")
+        (store := open_cluster_store(str(root / "mount"), catalog)).mark()
+        shutil.copytree(root / "store", root / "copy")
+        if is_old:
+            acknowledged.append(write(store, "a/first", b"data").key)
+        calls[0], at = 0, moment
+        with suppress(UnavailableError):
+            store.put("a/second", b"data")
+            acknowledged.append("a/second")
+        if calls[0] < moment:
+            break
+        at = None
+        for name in ("store", "copy"):
+            with suppress(OldStoreError):
+                open_cluster_store(str(root / name), catalog).check()
+                assert all((root / name / key).exists() for key in acknowledged), moment
+    assert moment > 5
+
+
+def test_a_writer_that_is_overtaken_twice_needs_no_mark_of_its_own(tmp_path, catalog, monkeypatch, mounted):
+    other, commit, lost = open_cluster_store(str(tmp_path / "store"), catalog), catalog.commit, []
+
+    def overtaken(*change):
+        with monkeypatch.context() as patch:
+            patch.setattr(catalog, "commit", commit)
+            other.mark()
+        lost.append(commit(*change))
+
+    monkeypatch.setattr(catalog, "commit", overtaken)
+    mounted.put("a/b", b"data")
+    assert lost == [None, None]  # the first of the other's marks may be older than the write
+
+
+def test_a_marker_that_was_held_up_does_not_take_the_catalog_for_restored(
+    catalog, monkeypatch, mounted
+):
+    def stale(key):
+        monkeypatch.setattr(catalog, "get", get)
+        entry = get(key)
+        for _ in range(3):
+            mounted.mark()
+        return entry
+
+    get = catalog.get
+    monkeypatch.setattr(catalog, "get", stale)
+    monkeypatch.setattr(Runs, "warn_of_restore", lambda _: pytest.fail("It was not restored."))
+    assert not mounted.mark()
 
 
 def test_of_two_copies_that_are_marked_at_once_only_one_counts(tmp_path, catalog, monkeypatch):

@@ -58,12 +58,10 @@ from skyfacet.state.commits import (
     publish_standing,
 )
 from skyfacet.state.drains import all_drains
-from skyfacet.state.identity import MARK_SECONDS, latest_mark
 from skyfacet.state.nodes import all_nodes, all_rosters, leader_of, live_nodes, write_rosters
 from skyfacet.state.records import LivePassProgress, Node, QueueState, Run
 from skyfacet.state.runs import Runs, is_lost_to_restore
 from skyfacet.state.users import Users
-from skyfacet.store import is_folder
 from skyfacet.workers.facet_worker import FacetWorker
 
 log = logging.getLogger(__name__)
@@ -212,8 +210,6 @@ class Coordinator:
                 self._spawn(loop())
             for chore in (self._keep_standing, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
-            if is_folder(self._runs.store):
-                self._spawn(_run_with_restarts(self._spread_marks))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = self._tasks.create_task(work)
@@ -258,14 +254,6 @@ class Coordinator:
                 write_rosters, self._runs.catalog, self._fence, rosters
             ):
                 raise DeposedError
-
-    async def _spread_marks(self) -> None:
-        """Keep the facet workers told of the store's mark, since they may not write for hours."""
-        while True:
-            await asyncio.sleep(MARK_SECONDS)
-            if self._passes:
-                mark = await retry_until_available(latest_mark, self._runs.catalog)
-                self._fleet.broadcast_to_facet_workers(FacetWorker.expect_mark, mark)
 
     async def _follow_queue(self) -> None:
         while True:

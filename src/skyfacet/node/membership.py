@@ -54,6 +54,7 @@ _REPORT_SECONDS = 4.0
 _STORE_CHECK_SECONDS = 5.0
 _STORE_PATIENCE = 15.0
 _FAREWELL_SECONDS = 2.0
+_MARK_ATTEMPTS = 3
 _MAX_PROPOSALS = 4
 """The most commits of the election that may be under way at once, while the catalog is slow."""
 
@@ -113,6 +114,7 @@ class Membership:
         self._outdone = False
         self._reported: tuple[NodeProcessStatus, float] | None = None
         self._store_answered = -math.inf
+        self._marked_place: str | None = None
         self._store_recognised = threading.Event()
         self._leaving = threading.Event()
         self._threads: list[threading.Thread] = []
@@ -124,6 +126,8 @@ class Membership:
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
         self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)
+        if self._store.place:  # in case the leader has a copy, and so makes no marks
+            self._repeat(self._store.mark_if_nobody_has, 1.5 * MARK_SECONDS, lambda: None)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -281,9 +285,8 @@ class Membership:
         )
 
     def _check_store(self) -> None:
-        if not self._store_recognised.is_set():  # other nodes may be starting on a copy of it
-            with suppress(UnavailableError):  # a full store must still be served
-                self._store.mark(lasting=True)
+        with suppress(UnavailableError):  # a full store must still be served
+            self._mark_new_place()
         try:
             self._store.check()
         except WrongStoreError as error:
@@ -293,6 +296,14 @@ class Membership:
             raise
         self._store_answered = time.monotonic()
         self._store_recognised.set()
+
+    def _mark_new_place(self) -> None:
+        """Leave a lasting mark as the node starts, and whenever its folder is mounted anew."""
+        place = self._store.place() if self._store.place else ""
+        if place != self._marked_place and any(
+            self._store.mark(lasting=True) for _ in range(_MARK_ATTEMPTS)
+        ):
+            self._marked_place = place
 
     def _mark_store_if_leading(self) -> None:
         if (term := self.term) and term.leading:

@@ -84,7 +84,6 @@ class Job:
     owner: str = ""  # of the run
     sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
-    store_mark: str = ""  # the latest as the pass began, which an old copy of the store lacks
 
 
 @dataclass(frozen=True)

@@ -6,28 +6,39 @@ therefore neither calls an object lost nor acknowledges a write that nobody else
 
 A copy of the store has that object too. So each node as it starts, and the leader every few
 seconds, writes a mark `identity/ID.NUMBER.TOKEN` and names it in the catalog. A store is current if
-it has the mark that is named. Only the last two marks are kept, so a catalog that was restored from
+it has the mark that is named. Only the last few marks are kept, so a catalog that was restored from
 a backup names one that has gone. A store is therefore also current if it has a mark at least two
 numbers on, which it can only have gained after a later mark of its own had been named.
 
 A store that was replaced by its backup has such later marks too. So the mark of a node's start is
 never deleted, the catalog names the last of those as well, and a store that is ahead must have it.
+
+A folder needs more, since its path may lead to a copy at any moment, as when a mount drops:
+
+- Nothing that is written to it counts until a later mark has been named, and it has then been seen
+  beside that mark: see `confirm`. So a copy that has the latest mark lacks nothing that counts.
+- Such a copy must still not take the store's place while others use the store. So a mark says from
+  which place it was made, and the first from a new place waits until another node's has arrived
+  there, or until it is clear that no other node is making any.
 """
 
 import re
 import secrets
+import threading
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache, partial
 
 from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
+from skyfacet.state.nodes import is_led
 from skyfacet.state.runs import Runs
 from skyfacet.state.versions import record_format, require_known_format
-from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_folder, is_in_memory, write
+from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
 
 RECHECK_SECONDS = 30.0
 """How long a check of the store's identity is trusted. A missing object always causes a new
@@ -36,8 +47,12 @@ check."""
 MARK_SECONDS = 5.0
 """The time between the leader's marks. A copy that is older than this is known for one."""
 
+ALONE_SECONDS = 4 * MARK_SECONDS
+"""If no mark is named for this long, no node is taken to be using a folder."""
+
 _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
 _LASTING = "_lasting"  # ends the token of a mark that is never deleted
+_BRIEF = "_brief"  # ends that of a mark which follows a write, and is deleted after two more
 _CLAIM_KEY = "identity/founder"
 _MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
 
@@ -100,10 +115,6 @@ def _claim(store: Store, founder: str) -> str:
     )
 
 
-def latest_mark(catalog: Catalog) -> str:
-    return next(iter(_marks_in(catalog.get(_MARK))), "")
-
-
 def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":
     """Open the object store at `url`, which must be the one that this catalog describes.
 
@@ -117,8 +128,8 @@ def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -
 class IdentifiedStore:
     """A store that raises `WrongStoreError` unless it has the identity that `identity` returns.
 
-    Given a catalog, it must also have the latest mark. Workers have none, and are told of a mark
-    with each pass: see `expect_mark`.
+    Given a catalog, it must also have the latest mark. Workers have none, so the coordinator
+    confirms what they write.
     """
 
     def __init__(
@@ -126,11 +137,15 @@ class IdentifiedStore:
     ) -> None:
         self._catalog = catalog
         self._marks: list[str] | None = None  # as the catalog last gave them, the latest first
-        self._expected = ""  # with no catalog, the latest mark that it has been told of or has seen
         self._store = store
         self._identity = identity
         self._trusted_until = 0.0
         self.place = getattr(store, "place", None)
+        self._known_place = ""  # from which it may mark the folder
+        self._new_place: tuple[str, int, float] | None = None  # with the marks' version then
+        self._version_seen = ABSENT  # of the marks, by `mark_if_nobody_has`
+        self._marking = threading.Lock()
+        self._next_mark = Future[None]()  # for all who ask before it is begun
 
     @property
     def remote(self) -> bool:
@@ -142,46 +157,117 @@ class IdentifiedStore:
         self._require_current()
         self._trusted_until = time.monotonic() + RECHECK_SECONDS
 
-    def mark(self, trust: bool = False, lasting: bool = False) -> None:
+    def mark(self, trust: bool = False, lasting: bool = False) -> bool:
         """Write a new mark and name it, so that every earlier copy of the store is out of date.
 
-        Nothing happens if another node's mark comes first, or if there is no catalog to name it.
+        Returns False if another process's mark comes first, or if there is no catalog to name it.
 
         Args:
             trust: Whether to take this store for the cluster's, even if it is an old copy.
             lasting: Whether to keep the mark for good, as a node does when it starts.
         """
         if self._catalog is None:
-            return None
+            return False
+        return self._mark_after(self._catalog.get(_MARK), _LASTING * (lasting or trust), trust)
+
+    def mark_if_nobody_has(self) -> None:
+        """Mark a folder if no mark has been named since the last call, to show that it is used."""
+        if self._catalog and self.place:
+            entry = self._catalog.get(_MARK)
+            before, self._version_seen = self._version_seen, _version_of(entry)
+            if before == self._version_seen:
+                self._mark_after(entry, "")
+
+    def confirm(self, keys: Iterable[str]) -> bool:
+        """Outdate all earlier copies of a folder, and tell whether it has these new objects.
+
+        Raises:
+            OldStoreError: if this is such a copy.
+        """
+        if self._catalog is None or not self.place:
+            return True
+        shared = self._next_mark
+        with self._marking:
+            if not shared.done():
+                self._next_mark = Future()
+                try:
+                    self._outdate_copies(self._catalog)
+                    shared.set_result(None)
+                except Exception as error:
+                    shared.set_exception(error)
+        shared.result()
+        has_all = all(exists(self._store, key) for key in keys)
+        self._require_current(needs_catalog=True)
+        return has_all
+
+    def _outdate_copies(self, catalog: Catalog) -> None:
+        """Return once a mark has been named that was written after this call began.
+
+        If others come first twice, the second is such a mark, since its maker had read the first.
+        """
+        versions = {_version_of(entry := catalog.get(_MARK))}
+        while len(versions) < 3 and not self._mark_after(entry, _BRIEF):
+            versions.add(_version_of(entry := catalog.get(_MARK)))
+
+    def _mark_after(self, entry: Entry | None, kind: str, trust: bool = False) -> bool:
+        """Write the mark that follows those of `entry`, and return whether it could be named."""
+        assert self._catalog is not None
         self._require_identity()
-        marks = _marks_in(entry := self._catalog.get(_MARK))
+        marks = _marks_in(entry)
         number = _number_of(marks[0]) if marks else 0
-        if not (marks and exists(self._store, marks[0])):
+        has_latest = bool(marks) and exists(self._store, marks[0])
+        if kind == _LASTING or not has_latest:
             if marks and self._is_ahead_of(marks):
+                if self._catalog.get(_MARK) != entry:
+                    return False
                 Runs(self._catalog, self).warn_of_restore()
-            elif marks and not trust:
-                return self._require_current()
-            number = max(number, self._highest_mark())
-        key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}"
-        key += _LASTING * (lasting or trust)
+                number = self._highest_mark()
+            elif marks and not (has_latest or trust):
+                self._require_current(needs_catalog=True)
+                return False
+            elif not has_latest:
+                number = max(number, self._highest_mark())
+        place = self.place() if self.place else ""
+        if place != self._known_place and marks and not trust:
+            self._require_same_folder(self._catalog, place, _version_of(entry))
+        key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}{place}{kind}"
         write(self._store, key)
-        kept = " ".join(dict.fromkeys([key, *marks[:1], *_lasting([key, *marks])[:1]]))
-        expect = {_MARK: entry.version if entry else ABSENT}
-        is_named = self._catalog.commit(expect, {_MARK: kept.encode()}) is not None
-        spent = [each for each in marks[1:] if not each.endswith(_LASTING)]
-        return delete_many(self._store, spent if is_named else [key])
+        if place and not trust:  # or a mount that has just dropped would make an old copy current
+            self._require_current(needs_catalog=True)
+        kept = _worth_keeping([key, *marks])
+        named = {_MARK: " ".join(kept).encode()}
+        is_named = self._catalog.commit({_MARK: _version_of(entry)}, named) is not None
+        spent = [each for each in marks if each not in kept and not each.endswith(_LASTING)]
+        delete_many(self._store, spent if is_named else [key])
+        return is_named
+
+    def _require_same_folder(self, catalog: Catalog, place: str, version: int) -> None:
+        """Raise while a folder that has the latest mark may be a copy of one that others use."""
+        if self._new_place is None or self._new_place[0] != place:
+            self._new_place = place, version, time.monotonic()
+        _, first_version, since = self._new_place
+        if not (
+            version > first_version
+            or time.monotonic() - since >= ALONE_SECONDS
+            or any(place in key for key in self._store.keys("identity/"))
+            or not is_led(catalog)
+        ):
+            raise UnavailableError(
+                "The store was mounted only just now, and may be a copy: try again in a moment."
+            )
+        self._known_place = place
 
     def _is_ahead_of(self, marks: list[str]) -> bool:
         """Tell whether the store has gone on from these marks, as after a catalog's restore."""
         has_start = all(exists(self._store, key) for key in _lasting(marks)[:1])
         return has_start and self._highest_mark() >= _number_of(marks[0]) + 2
 
-    def _require_current(self) -> None:
+    def _require_current(self, needs_catalog: bool = False) -> None:
         """Raise `OldStoreError` unless the store has the latest mark, or has gone beyond it."""
-        while (marks := self._read_marks()) and not exists(self._store, marks[0]):
+        while (marks := self._read_marks(needs_catalog)) and not exists(self._store, marks[0]):
             if self._is_ahead_of(marks):
                 return
-            if marks == self._read_marks():
+            if marks == self._read_marks(needs_catalog):
                 self._trusted_until = 0.0
                 raise OldStoreError(
                     f"This store is an old copy of the cluster's, because it lacks {marks[0]}: "
@@ -189,28 +275,12 @@ class IdentifiedStore:
                     5.0,
                 )
 
-    def expect_mark(self, mark: str) -> None:
-        """Acknowledge no write to a folder that has neither this mark nor one as late.
-
-        A mount can drop at any moment, and an old copy may lie beneath it. Ceph and S3 cannot
-        change in that way.
-        """
-        if is_folder(self) and _number_of(mark) > _number_of(self._expected):
-            self._expected = mark
-
-    def _require_expected_mark(self) -> None:
-        if (expected := self._expected) and not exists(self._store, expected):
-            latest = max(self._store.keys("identity/"), key=_number_of, default="")
-            if _number_of(latest) < _number_of(expected):
-                raise OldStoreError("This store is an old copy of the cluster's.", 5.0)
-            self._expected = latest
-
-    def _read_marks(self) -> list[str]:
+    def _read_marks(self, needs_catalog: bool) -> list[str]:
         """Read the named marks, or give the last that were read if the catalog is away."""
         try:
             self._marks = _marks_in(self._catalog.get(_MARK)) if self._catalog else []
         except UnavailableError:
-            if self._marks is None:
+            if needs_catalog or self._marks is None:
                 raise
         return self._marks
 
@@ -231,8 +301,10 @@ class IdentifiedStore:
 
     def put(self, key: str, *parts: Bytes) -> None:
         self._checked().put(key, *parts)
-        self._require_current()  # a file system may have been unmounted since the last check
-        self._require_expected_mark()
+        if not self.place:
+            self._require_current()
+        elif not self.confirm([key]):
+            raise UnavailableError(f"The store has lost {key} at once: check its mount.", 5.0)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         try:
@@ -263,6 +335,17 @@ def _marks_in(entry: Entry | None) -> list[str]:
     return (
         [key for key in entry.value.decode("latin-1").split() if _number_of(key)] if entry else []
     )
+
+
+def _version_of(entry: Entry | None) -> int:
+    return entry.version if entry else ABSENT
+
+
+def _worth_keeping(marks: list[str]) -> list[str]:
+    """Choose the last two marks, the last two that a backup has time to copy, and a lasting one."""
+    periodic = [key for key in marks if not key.endswith(_BRIEF)]
+    kept = {*marks[:2], *periodic[:2], *_lasting(marks)[:1]}
+    return [key for key in marks if key in kept]
 
 
 def _lasting(marks: list[str]) -> list[str]:

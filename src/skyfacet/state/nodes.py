@@ -47,6 +47,12 @@ def lease_beat(catalog: Catalog) -> int:
     return lease.beat if lease else 0
 
 
+def is_led(catalog: Catalog) -> bool:
+    """Tell whether a node has taken the lease and has not released it. It may have died since."""
+    lease = decode_readable_entries(catalog.get_many([LEASE]), partial(decode, Lease)).get(LEASE)
+    return lease is not None and not lease.released
+
+
 def leader_of(catalog: Catalog) -> Leader | None:
     """Return the record of the current leader, or None if there is none that can be read."""
     return decode_readable_entries(catalog.get_many([LEADER]), partial(decode, Leader)).get(LEADER)

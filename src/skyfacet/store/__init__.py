@@ -188,14 +188,6 @@ def is_in_memory(store: Store, key: str, offset: int) -> bool:
     return bool(probe and probe(key, offset))
 
 
-def is_folder(store: Store) -> bool:
-    """Tell whether the store is reached by a path, which may come to lead somewhere else.
-
-    Such a store has a method `place`, and the rest need none.
-    """
-    return getattr(store, "place", None) is not None
-
-
 def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
     """Return those of the keys that have no object. Several are asked for at once."""
     keys = list(dict.fromkeys(keys))

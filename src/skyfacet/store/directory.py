@@ -191,7 +191,7 @@ class DirectoryStore:
         return disk.free - min(SLACK_BYTES, disk.total // 10)
 
     def _require_room(self, size: int) -> None:
-        if size > self._room():
+        if size and size > self._room():  # an empty one may be needed before any can be deleted
             raise UnavailableError("The store is full: free some space on its disk.", 5.0)
 
     def _require_mounted(self) -> None:

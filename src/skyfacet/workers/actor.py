@@ -20,7 +20,6 @@ from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
 from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
-from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
 from skyfacet.store.watched import WatchedStore
@@ -48,7 +47,6 @@ class WorkerActor(ABC, Generic[State]):
     CACHE_PUTS: ClassVar[bool] = True
 
     def __init__(self, store: Store, memory: int) -> None:
-        self._identified = store if isinstance(store, IdentifiedStore) else None
         self._store = self._watched = WatchedStore(store)
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
@@ -61,12 +59,6 @@ class WorkerActor(ABC, Generic[State]):
         Returns its id.
         """
         return os.getpid()
-
-    @served_by_thread_pool("control")
-    def expect_mark(self, mark: str) -> None:
-        """From now on, acknowledge no write to a copy of the store that is older than this mark."""
-        if self._identified:
-            self._identified.expect_mark(mark)
 
     @served_by_thread_pool("control")
     def wait_for_store(self) -> float:
@@ -163,7 +155,6 @@ class WorkerActor(ABC, Generic[State]):
     def _holding(self, job: str, state: State) -> WorkerHoldings: ...
 
     def _open(self, job: Job) -> State:
-        self.expect_mark(job.store_mark)
         with self._jobs_lock:
             if job.id in self._ended:
                 raise WorkAbandonedError

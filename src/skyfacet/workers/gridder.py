@@ -48,6 +48,7 @@ from skyfacet.state.sources import ChunkSource, OpenChunk
 from skyfacet.state.views import open_source
 from skyfacet.store import Store, write
 from skyfacet.store.cache import ChunkCache, CountingReader, node_disk
+from skyfacet.store.recording import RecordingStore
 from skyfacet.transform import (
     Unit,
     Workspace,
@@ -320,9 +321,9 @@ class Gridder(WorkerActor[_State]):
 
     def rewrite(
         self, job: Job, attempt: int, released: Released, members: list[ChunkOrPart]
-    ) -> tuple[UnitCoreTime, Receipt]:
-        """Do one unit of a `Rewrite` operation, such as regrouping, and return its timing and
-        receipt.
+    ) -> tuple[UnitCoreTime, Receipt, list[str]]:
+        """Do one unit of a `Rewrite` operation, such as regrouping, and return its timing, its
+        receipt and the keys that it has written.
         """
         operation, index = job.operation, chunk_index(members[0])
         assert isinstance(operation, Rewrite)
@@ -330,12 +331,13 @@ class Gridder(WorkerActor[_State]):
             turn = _CoreUseTimer()
             check()
             self._exclusive_workspace(job)  # which gives back the pages that other jobs have used
-            means = self._store, state.source, self._readers, check, state.cache
+            store = RecordingStore(self._store)
+            means = store, state.source, self._readers, check, state.cache
             try:
                 receipt = operation.rewrite(RewriteUnit(job, index, *means))
             finally:
                 allocator.return_memory()  # the next unit may be of a job that counts on it
-            return turn.spent(), receipt
+            return turn.spent(), receipt, store.written
 
     @contextmanager
     def _attempt(

@@ -15,7 +15,6 @@ from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job, Map, PerFacet, Reduce, Rewrite
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.identity import latest_mark
 from skyfacet.state.runs import Runs
 
 
@@ -39,7 +38,6 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         caches_tiles=run.step.caches_tiles,
         owner=run.owner,
         sample_bytes=plan.sample_bytes,
-        store_mark=await retry_until_available(latest_mark, runs.catalog),
     )
     if isinstance(operation, PerFacet):
         materials = await retry_until_available(operation.prepare, job, store)

@@ -46,6 +46,7 @@ from skyfacet.scheduler.schedule import (
     UnitAttempt,
 )
 from skyfacet.state.commits import DeposedError, FencedRun
+from skyfacet.state.identity import IdentifiedStore
 from skyfacet.store import Ref, Store, exists
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
@@ -130,6 +131,8 @@ class Pass(ABC, Generic[S, O]):
         self._feed, self._feed_all = context.feed, context.feed_all
         self._released = context.released
         self._store, self._fenced = context.store, fenced
+        store = context.store
+        self._folder = store if isinstance(store, IdentifiedStore) and store.place else None
         self._log = logging.LoggerAdapter(log, {"run": job.run})
         self._committing, self._budget = asyncio.Lock(), context.budgets[job.owner]
         self._budget.reserve(fenced.record_bytes, self._now())  # for the commit that started it
@@ -209,6 +212,18 @@ class Pass(ABC, Generic[S, O]):
         """Wait until the owner's budget lets the run's record be rewritten."""
         if seconds := self._budget.reserve(self._fenced.record_bytes, self._now()):
             await asyncio.sleep(seconds)
+
+    async def _confirm(self, keys: Iterable[str]) -> None:
+        """Raise `WorkAbandonedError` unless the cluster's store has what a worker has written.
+
+        A worker may have had a copy of a folder in its place.
+        """
+        if self._folder is None or not (written := list(keys)):
+            return
+        if not await retry_until_available(self._folder.confirm, written):
+            self._log.warning("The store lacks some of %s, which a worker wrote", written[:3])
+            await asyncio.sleep(STORE_PAUSE)
+            raise WorkAbandonedError
 
     async def _discard(self, garbage: Iterable[Ref]) -> None:
         with suppress(UnavailableError):  # the sweep will find them

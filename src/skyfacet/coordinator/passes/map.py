@@ -1,5 +1,7 @@
 """Carrying out a `Map` operation: gridders write each unit's chunks, and receipts name them."""
 
+from contextlib import suppress
+
 from skyfacet.coordinator.passes.base import (
     PATIENCE,
     SLOWEST_STORE,
@@ -8,13 +10,16 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
+from skyfacet.errors import MissingObjectError
 from skyfacet.operations.base import Job, Map, PassResults
 from skyfacet.planning.memory import IO_BYTES
-from skyfacet.scheduler.messages import FacetIncarnation
+from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.commits import FencedRun
+from skyfacet.state.predictions import read_index
+from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 
@@ -74,10 +79,18 @@ class MapPass(ReceiptPass[Map]):
             )
         finally:
             self._free_later(attempt)
+        if self._folder and receipt.index:
+            await self._confirm(await retry_until_available(self._objects_under, receipt.index))
         self.schedule.on_unit_predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
             self._commit_soon()
         return None
+
+    def _objects_under(self, index: Ref) -> list[str]:
+        """List the keys of a unit's index and of its chunks, or give the attempt up."""
+        with suppress(MissingObjectError):
+            return [ref.key for ref in (index, *read_index(self._store, index).refs)]
+        raise WorkAbandonedError
 
     async def _load_facet(self, incarnation: FacetIncarnation) -> None:
         await self._call_facet_worker(

@@ -8,6 +8,7 @@ from skyfacet.operations.base import Job, PassResults, PerFacet
 from skyfacet.planning import Plan
 from skyfacet.scheduler.messages import FacetIncarnation
 from skyfacet.scheduler.per_facet import FacetSchedule
+from skyfacet.state.artifacts import refs_in
 from skyfacet.state.commits import FencedRun
 from skyfacet.workers.facet_worker import FacetWorker, FinishedResult
 
@@ -59,6 +60,7 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
             answer = await self._call_facet_worker(
                 incarnation, FacetWorker.poll, self.job.id, incarnation
             )
+        await self._confirm(ref.key for ref in refs_in(answer.value))
         return answer.value
 
     def _gather_results(self) -> PassResults:

@@ -33,7 +33,7 @@ from skyfacet.scheduler.locality import ChunkHolders
 from skyfacet.scheduler.messages import DeliveryReport, FacetIncarnation, UnitOffer, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
-from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.artifacts import StoredImage, refs_in
 from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.commits import FencedRun
 from skyfacet.store import Ref
@@ -214,9 +214,11 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                     await retry_until_available(self._fenced.warn, _NO_ROOM)
             await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
             return
-        self._unnamed[incarnation] = await self._call_facet_worker(
+        copies, ledger = await self._call_facet_worker(
             incarnation, FacetWorker.save, self.job.id, incarnation
         )
+        await self._confirm(copy.key for copy in copies)
+        self._unnamed[incarnation] = copies, ledger
         async with self._committing:
             garbage = await self._name_checkpoints() if incarnation in self._unnamed else []
         await self._discard(garbage)
@@ -260,6 +262,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         tile, tally = await self._call_facet_worker(
             incarnation, FacetWorker.finish, self.job.id, incarnation
         )
+        await self._confirm(ref.key for ref in refs_in(tile))
         self.schedule.on_facet_succeeded(incarnation, self._now())
         self.schedule.on_facet_finished(incarnation, tile, tally)
 

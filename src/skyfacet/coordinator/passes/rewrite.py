@@ -27,7 +27,8 @@ class RewritePass(ReceiptPass[Rewrite]):
         self._runs = runs
 
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
-        spent, receipt = await self._call_gridder(attempt, Gridder.rewrite)
+        spent, receipt, written = await self._call_gridder(attempt, Gridder.rewrite)
+        await self._confirm(written)
         self.schedule.on_unit_predicted(
             attempt, UnitPredictedReport(spent, 0, {}), receipt, self._now()
         )

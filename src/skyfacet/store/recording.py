@@ -1,0 +1,33 @@
+"""A store that notes what is written through it."""
+
+from collections.abc import Iterator
+
+from skyfacet.store import Bytes, Health, Store
+
+
+class RecordingStore:
+    """A wrapper for a store, which lists in `written` the key of each object that is put."""
+
+    def __init__(self, store: Store) -> None:
+        self.written: list[str] = []
+        self._store = store
+
+    @property
+    def remote(self) -> bool:
+        return self._store.remote
+
+    def put(self, key: str, *parts: Bytes) -> None:
+        self._store.put(key, *parts)
+        self.written.append(key)
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        return self._store.get(key, length, start)
+
+    def keys(self, prefix: str) -> Iterator[str]:
+        return self._store.keys(prefix)
+
+    def delete(self, key: str) -> None:
+        self._store.delete(key)
+
+    def health(self) -> Health:
+        return self._store.health()

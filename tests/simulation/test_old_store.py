@@ -1,0 +1,57 @@
+"""Nothing is named that a worker wrote to a copy of a folder, however recent the copy is."""
+
+from typing import Any
+
+import pytest
+
+from skyfacet.api.schemas import NewRegroup
+from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.service import admission
+from skyfacet.state.observations import Observations
+from skyfacet.state.users import CLUSTER
+from skyfacet.store.hedged import HedgedStore
+from tests.simulation.scenarios import Desk, play
+
+
+def a_mount_drops_for_one_write_of_each_kind(desk: Desk, kind: str) -> None:
+    """The workers can read those objects back, and no other process can see them."""
+    HedgedStore.place = lambda _: "here"  # as a folder has
+    cluster, copy, kinds = desk.cluster, dict[str, bytes](), set[str]()
+    put, get = cluster.store.put, cluster.store.get
+
+    def is_worker() -> bool:
+        return "/" in this_thread().process.name
+
+    def put_astray(key: str, *parts: bytes) -> None:
+        if not is_worker() or (folder := key.rpartition("/")[0]) in kinds:
+            return put(key, *parts)
+        kinds.add(folder)
+        copy[key] = b"".join(parts)
+        return None
+
+    def get_astray(key: str, length: int | None = None, start: int = 0) -> Any:
+        if is_worker() and key in copy:
+            return memoryview(copy[key])[start:][:length]
+        return get(key, length, start)
+
+    cluster.store.put, cluster.store.get = put_astray, get_astray
+    cluster.nodes[desk.leader].processes["coordinator"].kill()
+    if kind == "regroup":
+        new = NewRegroup(owner="ann", observation="obs", name="copy")
+        desk._ask(lambda api: admission.submit(api, "run", new, CLUSTER))
+    else:
+        desk.submit(kind, "run", checkpoint_seconds=1)
+    desk.completed("run")
+    runs = desk.judge.runs
+    assert copy
+    assert all(
+        ref.key in cluster.store.contents.objects
+        for ref in runs.referenced_objects(runs.get("run"))
+    )
+    if kind == "regroup":
+        assert not list(Observations(runs.catalog, runs.store).find_damage("copy", read_all=True))
+
+
+@pytest.mark.parametrize("kind", ["invert", "predict", "clean", "regroup"])
+def test_a_write_beneath_a_dropped_mount_is_done_again(kind: str) -> None:
+    play(a_mount_drops_for_one_write_of_each_kind, 2, kind)
