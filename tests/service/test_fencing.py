@@ -1,11 +1,15 @@
 """No request takes effect after its sender has gone on, or has lost the right to make it."""
 
+import ctypes
 import json
+import socket
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from types import SimpleNamespace
+from urllib.parse import urlsplit
 
 import httpx
 import pytest
@@ -15,7 +19,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
-from skyfacet.service import fencing
+from skyfacet.service import connections, fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.state.chunk_format import encode_chunk
@@ -167,7 +171,7 @@ def test_a_command_that_was_given_up_cannot_follow(service, run, later):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/refused-delete-happens-later.md"
 )
-def test_a_command_without_a_fence_whose_close_was_lost_cannot_follow(service, run):
+def test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow(service, run):
     wire, headers = LosingWire("/pause"), service.http.headers
     with httpx.Client(transport=wire, headers=headers) as plain, pytest.raises(httpx.ReadTimeout):
         plain.post(f"{service.url}/runs/{run}/pause")
@@ -238,19 +242,89 @@ def test_reads_give_way_to_a_command_that_they_have_held_up(service, run, monkey
     assert answer.json()["paused"]
 
 
-def test_only_the_first_read_after_a_command_writes_and_it_need_not_succeed(service, run):
+def refuse_commits(service, monkeypatch):
     def refuse(*change):
-        refused.append(change)
         raise UnavailableError("The disk is full.")
 
-    commit, refused = service.catalog.commit, []
+    monkeypatch.setattr(service.catalog, "commit", refuse)
+
+
+def test_reads_need_no_write_once_the_users_commands_have_ended(service, run, monkeypatch):
     service.client.pause(run)
-    service.catalog.commit = refuse
-    assert service.http.get(f"/runs/{run}").json()["paused"] and len(refused) == 1
-    service.catalog.commit = commit
-    service.client.status(run)
-    service.catalog.commit = refuse
-    assert service.http.get(f"/runs/{run}").json()["paused"] and len(refused) == 1
+    assert service.http.delete(f"/runs/{run}").status_code == 409
+    for _ in range(2):
+        with monkeypatch.context() as patch:
+            refuse_commits(service, patch)
+            assert service.http.get(f"/runs/{run}").json()["paused"]
+            assert service.http.post(f"/runs/{run}/resume").status_code == 503
+            assert service.http.get(f"/runs/{run}").json()["paused"]
+        service.http.post(FENCES_PATH, params={"path": f"/runs/{run}"}).raise_for_status()
+
+
+def test_no_read_is_answered_that_cannot_fence_a_command_off(service, run, monkeypatch):
+    ann = service.user("ann")
+    with freezing_node(service, "runs/") as (node, frozen), monkeypatch.context() as patch:
+        with send(node, f"POST /runs/{run}/pause"):
+            assert frozen.wait(SECONDS)
+        refuse_commits(service, patch)
+        assert service.http.get(f"/runs/{run}").status_code == 503
+        assert not ann.status(run).paused
+
+
+def from_afar(node, line, token):
+    """Send a request from an address that is not the node's own, and return the socket."""
+    address = "127.0.0.1", urlsplit(node.url).port
+    peer = socket.create_connection(address, SECONDS, source_address=("127.0.0.2", 0))
+    peer.sendall(f"{line} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+    return peer
+
+
+def fall_silent(peer):
+    """Drop every packet to a socket, as a partition or a power cut does."""
+    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    so_attach_filter, program = 26, struct.pack("HP", 1, ctypes.addressof(drop_all))
+    peer.setsockopt(socket.SOL_SOCKET, so_attach_filter, program)
+
+
+@pytest.mark.parametrize("later", ["GET /runs/{}", "POST /runs/{}/resume", "DELETE /runs/unknown"])
+@pytest.mark.parametrize("reading", [False, True], ids=["about to commit", "not yet begun"])
+def test_a_plain_command_whose_close_was_lost_cannot_follow(
+    service, run, monkeypatch, later, reading
+):
+    ann = service.user("ann", admin=True).connection.locate().token
+    with (
+        ExitStack() as stack,
+        freezing_node(service, "users/" if reading else "runs/", reading) as (node, frozen),
+    ):
+        peer = stack.enter_context(from_afar(node, f"POST /runs/{run}/pause", ann))
+        assert frozen.wait(SECONDS)
+        fall_silent(peer)
+        monkeypatch.setattr(connections, "PROBE_SECONDS", 0.2)
+        service.http.request(*later.format(run).split(), headers={"Authorization": f"Bearer {ann}"})
+    assert not service.client.status(run).paused
+
+
+@pytest.mark.parametrize("reads", [0, 8, 9, 24, 30])
+def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
+    service, run, monkeypatch, reads
+):
+    commit, left = service.catalog.commit, list(range(reads))
+
+    def commit_after_a_read(expect, put, delete=()):
+        if f"runs/{run}" in put and left:
+            left.pop()
+            service.client.status(run)
+        return commit(expect, put, delete)
+
+    monkeypatch.setattr(fencing, "MAX_YIELD_SECONDS", 0.001)
+    monkeypatch.setattr(service.catalog, "commit", commit_after_a_read)
+    transport = httpx.HTTPTransport(local_address="127.0.0.2")
+    with httpx.Client(transport=transport, headers=service.http.headers, timeout=SECONDS) as plain:
+        for verb in ("pause", "resume"):
+            assert plain.post(f"{service.url}/runs/{run}/{verb}").json()["paused"] == (
+                verb == "pause"
+            )
+    assert not left
 
 
 def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):

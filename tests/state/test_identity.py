@@ -249,7 +249,9 @@ def test_whenever_a_copy_comes_the_store_that_is_accepted_has_all_that_was_ackno
     assert moment > 5
 
 
-def test_a_writer_that_is_overtaken_twice_needs_no_mark_of_its_own(tmp_path, catalog, monkeypatch, mounted):
+def test_a_writer_that_is_overtaken_twice_needs_no_mark_of_its_own(
+    tmp_path, catalog, monkeypatch, mounted
+):
     other, commit, lost = open_cluster_store(str(tmp_path / "store"), catalog), catalog.commit, []
 
     def overtaken(*change):

@@ -81,7 +81,7 @@ def create_app(
         docs_url=None,  # both pages load scripts from outside
         redoc_url=None,
         redirect_slashes=False,
-        dependencies=[Depends(fences.begin_request)],
+        dependencies=[Depends(fences.begin_request, scope="function")],
         responses={"4XX": _PROBLEM, "5XX": _PROBLEM},
         generate_unique_id_function=lambda route: route.name,
     )

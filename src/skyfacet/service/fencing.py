@@ -6,9 +6,9 @@ these keys, and each is read before the check that it stands for:
 
 key                     rewritten by                      what is checked after it is read
 users/NAME              any change to the user            the token and the rights still hold
-fences/NAME             each of the user's commands,      the sender's connection is still open
-                        before it reads anything; each
-                        of the user's reads deletes it
+fences/NAME             each of the user's commands,      the sender is still waiting
+                        before it reads anything. Its
+                        end, or a read, deletes it
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
 
@@ -19,7 +19,8 @@ fence rewrites them all, which commands about other subjects hardly ever do betw
 If one of the first two has changed, the check is made again and the commit is repeated, so a user's
 concurrent commands all succeed. If the sender had gone on, the connection is closed by then.
 
-The news of that may be lost, though. Hence the third, which the sender takes before it sends. Once
+The news of that may be lost, so the sender's machine must acknowledge a byte. A proxy may do that
+for a sender who has gone, though. Hence the third, which the sender takes before it sends. Once
 it has changed, only the sender can say that the command is still wanted, by sending it again with
 the fence that the refusal gives. That changes no fence, so concurrent commands cannot keep on
 refusing each other.
@@ -35,6 +36,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from time import monotonic
 
 from skyfacet.api.schemas import BusyError, FencedError
 from skyfacet.catalog import ABSENT, Catalog, Entry, is_nearly_full
@@ -49,7 +51,11 @@ FULL_SECONDS = 10.0
 YIELD_SECONDS = 0.1
 """A read waits this long for a command that another read has held up, so that none is starved."""
 
-_HELD_UP = b"held up"
+MAX_YIELD_SECONDS = 2.0
+"""It also waits for that command's sender to be probed again, up to this long in all."""
+
+_BEGUN = b"0"
+"""A user's key holds the seconds that a read should wait. While it is empty, no command commits."""
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 _KEYS_PER_SUBJECT = 4
 
@@ -64,6 +70,9 @@ class Sender:
 
     credential: Credential
     has_left: Callable[[], bool]
+    probe: Callable[[], bool] = lambda: True  # whether they are there, in case a close was lost
+    probed_fence: int | None = None  # the `user_fence` after which they last were
+    probe_seconds: float = 0.0  # that this took
     user_fence: int | None = None  # None unless the request is a command that has begun
     subject_fence: int | None = None  # if the command carries one
     subject_keys: list[str] = field(default_factory=list)  # the first should have that version
@@ -77,6 +86,15 @@ class Sender:
     def require_waiting(self) -> None:
         if self.has_left():
             raise SenderLeftError("The connection was closed: send the request again.")
+
+    def require_present(self) -> None:
+        """Raise unless the sender has been there since `user_fence` was read."""
+        if self.probed_fence != self.user_fence:
+            began = monotonic()
+            if not self.probe():
+                raise SenderLeftError("The connection went silent: send the request again.")
+            self.probed_fence, self.probe_seconds = self.user_fence, monotonic() - began
+        self.require_waiting()
 
     @property
     def expected(self) -> dict[str, int]:
@@ -105,7 +123,9 @@ class Sender:
         if self.subject_keys and (fence := now[self.subject_keys[0]]) != self.subject_fence:
             sentence = "Another of your commands has come between: send this one again."
             raise FencedError(sentence, fence=fence)
-        self.user_fence = now.get(_user_fence_key(user))
+        if self.user_fence is not None:
+            entry = entries.get(_user_fence_key(user))
+            self.user_fence = entry.version if entry and entry.value else ABSENT
         return any(now[key] != version for key, version in before.items())
 
     def _refresh_credential(self, entry: Entry | None) -> None:
@@ -167,22 +187,24 @@ class FencedCatalog:
         while True:
             if sender.user_fence == ABSENT:  # which a later read would leave as it is
                 key = _user_fence_key(sender.credential.user)
-                sender.user_fence = self._catalog.commit({}, {key: _HELD_UP})
+                seconds = min(YIELD_SECONDS + 2 * sender.probe_seconds, MAX_YIELD_SECONDS)
+                sender.user_fence = self._catalog.commit({}, {key: b"%.3f" % seconds})
             if sender.user_fence is not None:
-                sender.require_waiting()
+                sender.require_present()
             if any(expect.get(key, version) != version for key, version in sender.expected.items()):
                 return None
             version = self._catalog.commit({**expect, **sender.expected}, put, delete)
             if version is not None or not sender.refresh(self._catalog):
                 return version
 
-    def take_fence(self, path: str) -> int:
+    def take_fence(self, path: str, begins: bool = False) -> int:
         """Fence off the sender's earlier commands, and return the fence for one to this path."""
         sender = current_sender()
         sender.require_waiting()
         user = sender.credential.user
-        keys = _user_fence_key(user), *_subject_fence_keys(user, path)
-        version = self.commit({}, dict.fromkeys(keys, b""))
+        put = {_user_fence_key(user): _BEGUN if begins else b""}
+        put |= dict.fromkeys(_subject_fence_keys(user, path), b"")
+        version = self._commit_fenced(sender, {}, put, [])
         assert version is not None
         return version
 
@@ -193,23 +215,31 @@ class FencedCatalog:
         """
         sender = current_sender()
         if fence is None:
-            sender.user_fence = self.take_fence(path)
+            sender.user_fence = self.take_fence(path, begins=True)
         else:
             user = sender.credential.user
             sender.subject_fence, sender.subject_keys = fence, _subject_fence_keys(user, path)
-            sender.user_fence = self.commit({}, {_user_fence_key(user): b""})
+            sender.user_fence = self._commit_fenced(sender, {}, {_user_fence_key(user): _BEGUN}, [])
+
+    def end_command(self) -> None:
+        """Show that the command can commit no more, so that the user's reads need not write."""
+        sender = current_sender()
+        key, version = _user_fence_key(sender.credential.user), sender.user_fence
+        with suppress(UnavailableError):  # the next read will do it
+            if version:
+                self._catalog.commit({key: version}, {}, [key])
 
     def begin_read(self) -> None:
         """Fence off the commands that the sender has given up, so that what it reads stays true.
 
-        Only the first read after a command writes. A catalog that takes no writes is still read.
+        It writes only if one of the user's commands is under way, and must fail if it cannot.
         """
         key = _user_fence_key(current_sender().credential.user)
-        if entry := self._catalog.get(key):
-            if entry.value == _HELD_UP:
-                time.sleep(YIELD_SECONDS)
-            with suppress(UnavailableError):  # if the version has changed, that is as good
-                self._catalog.commit({key: entry.version}, {}, [key])
+        if (entry := self._catalog.get(key)) and entry.value:
+            with suppress(ValueError):  # an earlier version wrote words
+                if seconds := float(entry.value):
+                    time.sleep(seconds)
+            self._catalog.commit({key: entry.version}, {}, [key])  # a new version is as good
 
     def admit(self, cost: int = 1) -> None:
         """Raise now if a commit of about `cost` bytes would. After this, none lacks room.

@@ -1,5 +1,6 @@
 """Fences, which keep a command from taking effect after its sender has gone on."""
 
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request
@@ -27,14 +28,19 @@ def take_fence(
     return context.catalog.take_fence(path)
 
 
-async def begin_request(context: Shared, request: Request) -> None:
+async def begin_request(context: Shared, request: Request) -> AsyncIterator[None]:
     """Fence off what the sender has given up, and fence a command. Every route depends on this."""
     path = request.scope["path"]
     if request.method == "GET" and "user" in request.scope and path not in _WITHOUT_CATALOG:
         await run_in_threadpool(context.catalog.begin_read)
     if not is_command(request.method, path):
+        yield
         return
     text = request.headers.get(FENCE_HEADER)
     if text is not None and not (text.isdecimal() and len(text) <= _MAX_DIGITS):
         raise BadInputError(f"Put the number from POST {FENCES_PATH} in {FENCE_HEADER}.")
     await run_in_threadpool(context.catalog.begin_command, path, int(text) if text else None)
+    try:
+        yield
+    finally:
+        await run_in_threadpool(context.catalog.end_command)
