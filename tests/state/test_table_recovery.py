@@ -1,5 +1,6 @@
 """Sending chunks again restores the very bytes of a chunk table that the store has harmed."""
 
+import re
 from dataclasses import replace
 
 import pytest
@@ -49,10 +50,11 @@ def send_what_is_asked_for(observations: Observations) -> None:
 @pytest.mark.parametrize("requests", [CONSECUTIVE, BY_SUB_BAND])
 @pytest.mark.parametrize("place", [0, -1, None], ids=["start", "end", "lost"])
 @pytest.mark.parametrize(("seal", "part"), [(False, "0-"), (True, "0-"), (True, "1-"), (True, "")])
-def test_a_table_is_rebuilt_from_its_chunks(requests, place, seal, part):
+@pytest.mark.parametrize("folders", ["table", "spare", "table|spare"])
+def test_a_table_is_rebuilt_from_its_chunks(requests, place, seal, part, folders):
     store, observations = ingested(requests, seal)
     before = dict(store.objects)
-    for key in [key for key in before if f"/table/{part}" in key]:
+    for key in [key for key in before if re.search(f"/({folders})/{part}", key)]:
         data = bytearray(store.objects.pop(key))
         if place is not None:
             data[place] ^= 1
@@ -69,11 +71,22 @@ def test_other_data_are_refused_while_the_page_is_lost():
         observations.accept("obs", 3, chunk(4))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=DamagedError, reason="Nothing else says what the chunks were."
-)
-def test_a_page_that_is_lost_with_some_of_its_chunks_is_mended():
-    store, observations = ingested(CONSECUTIVE)
-    for key in [key for key in store.objects if "/table/0-" in key or "/chunks/0/7-" in key]:
+@pytest.mark.parametrize("requests", [CONSECUTIVE, [[9, 2, 17], [*{*range(COUNT)} - {9, 2, 17}]]])
+@pytest.mark.parametrize("seal", [False, True])
+@pytest.mark.parametrize("lost", ["/table/0-|/chunks/0/[79]-", "/table/|/chunks/"])
+def test_a_page_that_is_lost_with_some_of_its_chunks_is_mended(requests, seal, lost):
+    store, observations = ingested(requests, seal)
+    for key in [key for key in store.objects if re.search(lost, key)]:
         store.delete(key)
     send_what_is_asked_for(observations)
+    assert not list(observations.find_damage("obs", read_all=True))
+
+
+def test_nothing_is_changed_if_nothing_is_left_to_say_what_the_chunks_were():
+    store, observations = ingested(CONSECUTIVE)
+    for key in [key for key in store.objects if re.search("/(table|spare)/0-|/chunks/0/7-", key)]:
+        store.delete(key)
+    before = dict(store.objects)
+    with pytest.raises(DamagedError, match="ingest it again"):
+        send_what_is_asked_for(observations)
+    assert store.objects == before

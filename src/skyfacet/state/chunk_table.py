@@ -8,6 +8,8 @@ list of pages by checksum, and that list names each page. A page has two halves:
 
 A unit takes a few chunks from every dump, and so from hundreds of pages. Reading those pages
 whole would cost a good part of what reading the chunks does.
+
+Each page and the list have a spare copy in another folder, which is read only to mend them.
 """
 
 import threading
@@ -75,6 +77,7 @@ def write_page(store: Store, observation_id: str, number: int, rows: NDArray[np.
     The reference's size and checksum cover only the page's summaries.
     """
     page = page_ref(observation_id, number, data := encode_page(number, rows))
+    write(store, spare_key(page.key), data)
     write(store, page.key, data)
     return page
 
@@ -110,7 +113,15 @@ def write_table(store: Store, observation_id: str, pages: list[Ref]) -> Ref:
     Every page but the last has `PAGE_ROWS` rows.
     """
     data = encode_table(pages)
-    return write(store, f"{folder(observation_id)}table/{checksum(data)}", data)
+    key = f"{folder(observation_id)}table/{checksum(data)}"
+    write(store, spare_key(key), data)
+    return write(store, key, data)
+
+
+def spare_key(key: str) -> str:
+    """Return the key of the spare copy of a page, or of the list of pages."""
+    observation, _, name = key.rpartition("/table/")
+    return f"{observation}/spare/{name}"
 
 
 def encode_table(pages: list[Ref]) -> bytes:
@@ -137,14 +148,14 @@ def read_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
 
 
 def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> list[str]:
-    """Return the keys of the objects that a page of a chunk table lists, and lastly its own.
+    """Return the keys of the objects that a page of a chunk table lists, and lastly its own two.
 
-    If the page is damaged, only its own key is returned.
+    If the page is damaged, only those two are returned.
     """
     keys = []
     with suppress(DamagedError):
         keys = object_keys(observation_id, locations_in_page(store, page, number))
-    return [*keys, page.key]
+    return [*keys, spare_key(page.key), page.key]
 
 
 class ChunkTable:

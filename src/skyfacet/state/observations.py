@@ -57,7 +57,6 @@ from skyfacet.store import (
     Ref,
     Store,
     checksum,
-    damage_to,
     delete_many,
     find_damage,
     find_missing,
@@ -380,6 +379,15 @@ class Observations:
                 chunks = [chunk for chunk in chunks if chunk.key in missing]
             with ThreadPoolExecutor(_CHECKERS, "check") as threads:
                 yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))
+        yield from find_damage(self._store, self._spares(observation), read_all)
+
+    def _spares(self, observation: Observation) -> list[Ref]:
+        if observation.table:
+            return table_recovery.spares(self._store, observation.table)
+        entries = self._catalog.scan(_stored_prefix(observation.id)).values()
+        pages = (decode(StoredPage, entry.value) for entry in entries)
+        wholes = (chunk_table.whole_page(page.ref) for page in pages if page.has_spare)
+        return list(map(table_recovery.spare_of, wholes))
 
     def stored_bytes(self, observation: Observation) -> int:
         """Return the bytes that an observation's metadata and accepted chunks take in the store."""
@@ -526,6 +534,7 @@ class Observations:
                 for number, page in enumerate(ChunkTable(self._store, observation.table).pages()):
                     keys = chunk_table.keys_in_page(self._store, id, page, number)
                     self._delete_with_last_after(keys)
+            self._store.delete(chunk_table.spare_key(observation.table.key))
         for ref in filter(None, (observation.table, observation.contents)):
             self._store.delete(ref.key)
         self._senders.delete(observation)
@@ -663,7 +672,7 @@ class Observations:
         except DamagedError:
             return True
         refs = page and chunk_table.whole_page(page), None if index else observation.table
-        return any(damage_to(self._store, ref) for ref in refs if ref)
+        return any(table_recovery.is_harmed(self._store, ref) for ref in refs if ref)
 
     def _mend_table(self, observation: Observation, index: int) -> None:
         with self._mending:
@@ -703,12 +712,12 @@ class Observations:
         ref = write_page(self._store, observation.id, number, page.rows)
         key, stored = (
             _stored_key(observation.id, number),
-            encode(StoredPage(ref, page.tally, page.chunk_bytes)),
+            encode(StoredPage(ref, page.tally, page.chunk_bytes, has_spare=True)),
         )
         if self._catalog.commit({_key(observation.name): version, key: ABSENT}, {key: stored}):
             delete_all(self._catalog, [_row_key(observation.id, index) for index in page.indices])
         elif self._is_gone(observation):  # its folder may have been emptied already
-            self._store.delete(ref.key)
+            delete_many(self._store, [ref.key, chunk_table.spare_key(ref.key)])
 
     def _pages(self, observation: Observation, version: int) -> Iterator[_Page]:
         """Yield the pages of an open observation's chunk table, as far as they have been accepted.

@@ -177,6 +177,7 @@ class StoredPage:
     ref: Ref
     tally: Tally
     chunk_bytes: int
+    has_spare: bool = False  # an earlier version stored no spare copy
 
 
 @dataclass(frozen=True)

@@ -7,7 +7,8 @@ describes. So listings and guesses can be used freely here: a wrong one never ma
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from itertools import islice
+from dataclasses import replace
+from itertools import chain, islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,37 +18,55 @@ from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import folder, locate, object_digest, objects_between
 from skyfacet.state.chunk_table import ROW
-from skyfacet.store import Ref, Store, checksum, damage_to, write
+from skyfacet.store import Ref, Store, checksum, damage_to, exists, mend, read
 
 _MAX_SUB_BANDS = 4096
 
 
+def spare_of(whole: Ref) -> Ref:
+    return replace(whole, key=chunk_table.spare_key(whole.key))
+
+
+def is_harmed(store: Store, whole: Ref) -> bool:
+    """Tell whether either copy of a page, or of the list of pages, is lost or damaged."""
+    return any(damage_to(store, copy) for copy in (whole, spare_of(whole)))
+
+
+def spares(store: Store, table: Ref) -> list[Ref]:
+    """List the spare copies of a sealed table, or none if an earlier version stored it without."""
+    pages = map(chunk_table.whole_page, chunk_table.ChunkTable(store, table).pages())
+    refs = [spare_of(whole) for whole in (table, *pages)]
+    return refs if any(exists(store, ref.key) for ref in refs) else []
+
+
 def mend_page(store: Store, observation_id: str, page: Ref, number: int) -> None:
-    """Write a lost or damaged page again, from the objects of the chunks that it lists.
+    """Write a lost or damaged page again, from its other copy or from the chunks that it lists.
 
     Raises:
-        DamagedError: if those are harmed too, or if their chunks' indices cannot be told.
+        DamagedError: if all those are harmed too, or if the chunks' indices cannot be told.
     """
-    if not damage_to(store, chunk_table.whole_page(page)):
+    if _mend_from_other_copy(store, whole := chunk_table.whole_page(page)):
         return
     for data in _likely_pages(store, observation_id, number, chunk_table.rows_in(page)):
         if chunk_table.page_ref(observation_id, number, data) == page:
-            write(store, page.key, data)
+            _mend_copies(store, whole, data)
             return
     raise _beyond_repair(page)
 
 
 def mend_list(store: Store, observation_id: str, table: Ref, chunk_count: int) -> None:
     """Write a lost or damaged list of pages again. It raises as `mend_page` does."""
-    if not damage_to(store, table):
+    if _mend_from_other_copy(store, table):
         return
     pages, size = dict[int, Ref](), chunk_table.PAGE_ROWS
     counts = [min(size, chunk_count - first) for first in range(0, chunk_count, size)]
-    for key in store.keys(f"{folder(observation_id)}table/"):
+    prefix = f"{folder(observation_id)}table/"
+    for key in chain(store.keys(prefix), store.keys(chunk_table.spare_key(prefix))):
         if (match := re.search(r"/(\d+)-\w+$", key)) and (number := int(match[1])) < len(counts):
             with suppress(NotFoundError, DamagedError):
                 page = chunk_table.page_ref(observation_id, number, store.get(key))
-                if page.key == key and chunk_table.rows_in(page) == counts[number]:
+                is_sound = key in (page.key, chunk_table.spare_key(page.key))
+                if is_sound and chunk_table.rows_in(page) == counts[number]:
                     pages[number] = page
     for number in set(range(len(counts))) - pages.keys():
         for data in islice(_likely_pages(store, observation_id, number, counts[number]), 1):
@@ -55,7 +74,7 @@ def mend_list(store: Store, observation_id: str, table: Ref, chunk_count: int) -
     data = chunk_table.encode_table([pages[number] for number in sorted(pages)])
     if checksum(data) != table.checksum:
         raise _beyond_repair(table)
-    write(store, table.key, data)
+    _mend_copies(store, table, data)
 
 
 def find_unnamed_list(store: Store, observation_id: str) -> Ref | None:
@@ -68,10 +87,27 @@ def find_unnamed_list(store: Store, observation_id: str) -> Ref | None:
     return None
 
 
+def _mend_from_other_copy(store: Store, whole: Ref) -> bool:
+    """Make both copies sound, and return False if neither was."""
+    for copy in (whole, spare_of(whole)):
+        try:
+            data = bytes(read(store, copy))
+        except DamagedError:
+            continue
+        _mend_copies(store, whole, data)
+        return True
+    return False
+
+
+def _mend_copies(store: Store, whole: Ref, data: bytes) -> None:
+    for copy in (whole, spare_of(whole)):
+        mend(store, copy, data)
+
+
 def _beyond_repair(ref: Ref) -> DamagedError:
     return DamagedError(
-        f"The store has lost or damaged {ref.key}, which cannot be rebuilt from the chunks that "
-        "are there: restore it, or delete the observation and ingest it again."
+        f"The store has lost or damaged {ref.key} and its spare copy, and the chunks that are "
+        "there cannot rebuild it: restore it, or delete the observation and ingest it again."
     )
 
 
