@@ -7,11 +7,18 @@ Scripts: `promises/restore-takes-progress-back`. State: partly fixed.
 **Cause.** A restored catalog is the only record of progress, and cannot know what was reported after its backup.
 
 **Fix.** The store's marks now show when a catalog has gone back, and every run in the queue then says what is not known.
-`skyfacet up` marks the store as it stops, so any backup is known; a site knows one that is over ten seconds older than its last
-leader. **The figure itself still goes back.** Withholding it would need the highest figure that was ever given, and only the lost
-catalog had that.
+A node looks for later marks as it starts. `skyfacet up` marks the store as it stops, so any backup is known there. A site knows one
+that two marks have followed, which takes ten seconds, or two writes to a folder.
 
 **Test.** `tests/state/test_lost_progress.py::test_a_run_says_that_its_catalog_was_restored`. The test after it is expected to
 fail.
 
 **Cost.** None.
+
+**Why it stays open.** The figure itself still goes back, and no answer can avoid that. Take a backup of the catalog and the store at 25%, and two histories. In one the cluster
+stops at once, and in the other the run is shown at 75% first. Both are then restored, so every byte that any process can read is the same. In the first, the contract demands 25%, because it allows null only while
+reported work is being redone. In the second, 25% goes back.
+
+If only the catalog is restored, the store could keep the highest figure, at the cost of a write before every commit. But a run that was shown as complete would still be unfinished in the restored
+catalog. A figure of 1 would overstate, any less goes back, and the contract allows null only for work that the store has lost. Giving null after every restore, until the run ends, would break that term for each run
+that had reported nothing since the backup, and the script itself compares the two figures as numbers. So the run gives the figure that is true, and says why it is lower.

@@ -24,6 +24,7 @@ from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import Pass, PassContext, is_back, retry_until_available
+from skyfacet.coordinator.patrol import CheckpointPatrol
 from skyfacet.coordinator.store_watch import PROBE_SECONDS, STORE_WATCH, StoreWatch
 from skyfacet.errors import (
     DamagedError,
@@ -208,7 +209,8 @@ class Coordinator:
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
-            for chore in (self._keep_standing, *cleanup_loops(self._runs)):
+            patrol = CheckpointPatrol(self._runs, self._store_watch, self._node, self._fence)
+            for chore in (self._keep_standing, patrol.run, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
