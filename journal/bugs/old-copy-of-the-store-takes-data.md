@@ -24,6 +24,9 @@ A copy that is made file by file while data arrive is no snapshot. It passes onl
 that a put makes. See also `test_a_copy_that_was_made_since_the_last_mark_accepts_nothing`, `test_a_whole_copy_does_not_take_the_place_of_a_store_that_is_in_use`,
 `test_a_store_that_is_mounted_anew_is_soon_used`, and `tests/node/test_supervisor.py::test_a_node_whose_store_goes_back_stops_its_workers_until_the_store_returns`.
 
+The change moved the simulation's random numbers, and `test_an_object_that_is_named_without_being_read_back_is_caught` then failed for chunks. Its one episode spoilt three, and its trace shows
+each put a second time, half a second or so later, so the planted bug did no harm that a judge could catch. Seeds 1, 2 and 3 each caught it. The test now plays up to four episodes of the same seed.
+
 **Cost.** One read of the catalog and one of the store for each put by the API or the coordinator. On a folder there is also an empty object, a commit and a deletion, which a process's concurrent writers share.
 So the viewer builds no zoom levels there while the catalog takes no writes. A folder that is new to a machine takes no writes for up to 10 s, or 20 s if no other node runs.
 Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.
