@@ -257,7 +257,7 @@ def test_sealing_goes_on_where_an_outage_stopped_it(tmp_path, monkeypatch, page_
     count, put = len(table_pages(bench.store, indices)), bench.store.put
 
     def put_until_outage(key, *parts):
-        if next(puts) == 2:
+        if next(puts) == 4:  # two objects of the table, each with its spare
             raise UnavailableError("The store is away.")
         put(key, *parts)
 
