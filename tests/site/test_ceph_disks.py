@@ -6,6 +6,7 @@ import psutil
 import pytest
 
 from skyfacet.site.ceph import _make_osd
+from skyfacet.site.ceph_admission import starting_together
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_store
@@ -25,6 +26,10 @@ def let_count(server: Server) -> None:
 
 def has_daemon(server: Server) -> bool:
     return bool(psutil.Process(server.process.pid).children())
+
+
+def is_up(ceph: Ceph, osd: Server) -> bool:
+    return "up" in ceph.osd_states()[ceph.number_of(osd)]
 
 
 def put_objects(ceph: Ceph) -> list[Ref]:
@@ -51,7 +56,10 @@ def test_an_old_osd_cannot_help_a_lagging_one_to_forget(tmp_path):
         old.start()
         lagging.start()
         wait_until(lambda: old.has_logged("The disk is old") or has_daemon(old))
-        wait_until(lambda: "up" in ceph.osd_states()[ceph.number_of(lagging)])
+        wait_until(lambda: lagging.has_logged("waits for those that were up with it"))
+        lagging.kill()
+        lagging.start("--trust-disk")
+        wait_until(lambda: is_up(ceph, lagging) and has_daemon(lagging))
         let_count(lagging)
         assert not has_daemon(old) and not disk_of(old).predecessors()
         informed.start()
@@ -60,6 +68,92 @@ def test_an_old_osd_cannot_help_a_lagging_one_to_forget(tmp_path):
         wait_until(lambda: not disk_of(old).predecessors())
         assert (old.directory / "data/fsid").read_text() != original
         assert len(ceph.osd_states()) == 3
+
+
+@pytest.mark.parametrize("lagging_one", ["kill", "stop"])
+def test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget(
+    tmp_path, lagging_one
+):
+    with Ceph(tmp_path) as ceph:
+        old, lagging, informed = ceph.osds
+        getattr(lagging, lagging_one)()
+        wait_until(lambda: not is_up(ceph, lagging))
+        let_count(old)
+        with old.last_moments_lost():
+            refs = put_objects(ceph)
+            informed.kill()
+        old.start()
+        lagging.start()
+        with informed.started_slowly("ceph-osd"):
+            for _ in range(5):
+                let_count(old)
+        assert_all_kept(ceph, refs)
+        assert old.has_logged(f"were up with it: osd.{ceph.number_of(informed)} on")
+
+
+def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
+    with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
+        with ceph.osds[0].last_moments_lost():
+            refs = put_objects(ceph)
+            ceph.admin.monitor_command("osd set", key="nodown")  # it is back before it is missed
+        ceph.osds[0].start()
+        let_count(ceph.osds[0])
+        assert_all_kept(ceph, refs)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
+)
+def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut(tmp_path):
+    with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
+        with ceph.osds[0].last_moments_lost():
+            refs = put_objects(ceph)
+            ceph.admin.monitor_command("osd set", key="nodown")  # they all end at once
+            for osd in ceph.osds:
+                osd.kill()
+        for osd in ceph.osds:
+            osd.start()
+        ceph.wait_until_whole()
+        assert list(find_damage(open_store(ceph.url), refs)) == []
+
+
+@pytest.mark.parametrize("remedy", ["an empty disk", "the runbook's command"])
+def test_after_a_power_cut_the_osds_wait_for_a_lost_one_until_it_is_given_up(tmp_path, remedy):
+    with Ceph(tmp_path) as ceph:
+        refs, (lost, *others) = put_objects(ceph), ceph.osds
+        number = ceph.number_of(lost)
+        with others[0].paused(), others[1].paused():
+            lost.wipe()
+            for osd in others:
+                osd.kill()
+        for osd in others:
+            osd.start()
+        wait_until(lambda: all(osd.has_logged(f"with it: osd.{number} on") for osd in others))
+        assert not any(is_up(ceph, osd) for osd in others)
+        if remedy == "an empty disk":
+            lost.start()
+        else:
+            ceph.admin.monitor_command("config-key set", key=f"skyfacet/lost/{number}", val="1")
+        wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
+
+
+def test_osds_that_wait_for_each_other_start_together_and_before_a_lagging_one():
+    assert starting_together(0, {0: {1}}) == set()
+    assert starting_together(0, {0: {1}, 1: {0, 2}}) == set()
+    awaited = {0: {1}, 1: {0}, 2: {0, 1}}
+    assert [starting_together(each, awaited) for each in awaited] == [{0, 1}, {0, 1}, set()]
+
+
+def test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        [monitor], osd = ceph.monitors, ceph.osds[0]
+        with monitor.snapshot_restored():
+            let_count(osd)
+        monitor.start()
+        wait_until(lambda: osd.process.poll() is not None)
+        osd.start()
+        wait_until(lambda: osd.process.poll() is not None)
+        assert osd.has_logged("The monitor's disk is older") and not disk_of(osd).record.condemned
 
 
 def test_osds_that_were_all_copied_wait_until_an_operator_vouches_for_them(tmp_path):

@@ -29,6 +29,7 @@ import typer
 from skyfacet.certificates import Keys, write_private
 from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
 from skyfacet.site import ceph_keys, ceph_rotation, ceph_watch, positions
+from skyfacet.site.ceph_admission import Admission, give_up
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
@@ -285,6 +286,8 @@ class OsdLauncher:
     def __init__(self, site: CephSite, host: str, admin: Connection) -> None:
         self._site, self._host, self._admin = site, host, admin
         self._disk = Disk.of_ceph(Path.cwd())
+        self._is_held = not self._disk.record.is_at_rest  # see `ceph_admission`
+        self._witnessed = self._disk.record.witnessed
 
     def prove_or_replace_disk(self, trust_disk: bool) -> None:
         """Return once the disk is known to be current, or is a new one."""
@@ -296,12 +299,14 @@ class OsdLauncher:
             )
             if self._is_known(self._read("fsid")):  # Ceph may not have noticed that it is gone
                 self._admin.monitor_command("osd down", ids=[str(self._number)])
+                give_up(self._admin, self._number)
             while not self._can_be_spared():
                 time.sleep(1)
             self._disk.set_aside()
         if not self._disk.folder.exists():
             _make_osd(self._admin, self._disk.folder, self._site)
             self._disk.adopt(0)
+            self._is_held, self._witnessed = False, UNCOUNTED
         Path("identity.json").unlink(
             missing_ok=True
         )  # or a later, empty disk would claim to be this
@@ -309,19 +314,26 @@ class OsdLauncher:
     def run(self) -> None:
         """Run the OSD until it ends or this process is told to."""
         data, ended = self._disk.folder, threading.Event()
-        self._count()
         grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
         _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
         _take_place(self._admin, self._number, self._host, self._site)
+        admission = Admission(self._site, self._host, self._admin, self._number)
+        admission.begin(self._is_held)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         options = f"--osd-data={data}", f"--keyring={data / 'keyring'}"
-        counter = threading.Thread(target=self._keep_count, args=[ended], daemon=True)
-        counter.start()
-        with suppress(KeyboardInterrupt), _daemon("ceph-osd", self._number, *options) as daemon:
-            while daemon.poll() is None and not self._disk.record.condemned:
-                time.sleep(RETRY_SECONDS / 3)
-        ended.set()
-        counter.join(2 * COUNT_SECONDS)  # the monitors may be stopping too
+        counter = threading.Thread(target=self._keep_count, args=[admission, ended], daemon=True)
+        try:
+            with suppress(KeyboardInterrupt):
+                self._count(is_at_rest=False)
+                counter.start()
+                with _daemon("ceph-osd", self._number, *options) as daemon:
+                    while daemon.poll() is None and counter.is_alive():
+                        time.sleep(RETRY_SECONDS / 3)
+        finally:
+            ended.set()
+            self._disk.count_up(is_at_rest=not self._is_held)
+        if counter.is_alive():
+            counter.join(2 * COUNT_SECONDS)  # the monitors may be stopping too
 
     @property
     def _number(self) -> int:
@@ -334,13 +346,25 @@ class OsdLauncher:
         cluster = self._admin.monitor_command("osd dump")
         if cluster["fsid"] != self._read("ceph_fsid"):
             sys.exit(f"The OSD in {Path.cwd()} belongs to another Ceph cluster than the monitors.")
-        key = _COUNTS + self._read("fsid")
-        heard = int(self._admin.monitor_command("config-key dump", key=key).get(key, UNCOUNTED))
+        if not trust_disk and self._monitor_has_forgotten():
+            sys.exit(
+                "The monitor's disk is older than this OSD's, which therefore does not start: see "
+                "'Old disks' in docs/ceph.md."
+            )
         if not self._is_known(self._read("fsid")):  # it has been replaced and removed
             return Verdict.OLD
         if trust_disk:  # which may be meant for another server, so the monitors' count still holds
             self._disk.adopt(self._disk.record.count)
-        return self._disk.judge([heard], is_complete=True)
+            self._is_held, self._witnessed = False, UNCOUNTED
+        return self._disk.judge([self._heard()], is_complete=True)
+
+    def _heard(self) -> int:
+        key = _COUNTS + self._read("fsid")
+        return int(self._admin.monitor_command("config-key dump", key=key).get(key, UNCOUNTED))
+
+    def _monitor_has_forgotten(self) -> bool:
+        """Whether a lone monitor, which has no other witness, lacks a count that it confirmed."""
+        return len(self._site.monitors) == 1 and UNCOUNTED < self._heard() < self._witnessed
 
     def _is_known(self, identity: str) -> bool:
         osds = self._admin.monitor_command("osd dump")["osds"]
@@ -365,20 +389,28 @@ class OsdLauncher:
             (set(each["state"].split("+")), each["acting"]) for each in found.get("pg_stats", [])
         ]
 
-    def _count(self) -> None:
-        count = str(self._disk.count_up())
-        self._admin.monitor_command("config-key set", key=_COUNTS + self._read("fsid"), val=count)
+    def _count(self, **changes: object) -> None:
+        count, key = self._disk.count_up(**changes), _COUNTS + self._read("fsid")
+        self._admin.monitor_command("config-key set", key=key, val=str(count))
+        self._witnessed = count
 
-    def _keep_count(self, ended: threading.Event) -> None:
-        period = COUNT_SECONDS * max(1.0, len(self._site.osds) / 20)  # the monitors vote on each
-        while True:
-            is_last = ended.wait(period)
+    def _keep_count(self, admission: Admission, ended: threading.Event) -> None:
+        """Count until the OSD has ended, or return as soon as it must be stopped."""
+        epoch, is_last = self._disk.record.epoch, False
+        while not (is_last or self._disk.record.condemned):
+            is_last = ended.wait(self._site.period)
             with suppress(OSError):
-                self._count()
-                if not is_last and self._disk.predecessors() and self._has_caught_up():
+                if self._monitor_has_forgotten():
+                    return
+                if not self._is_held:
+                    epoch = self._admin.monitor_command("osd stat")["epoch"]
+                self._count(epoch=epoch, witnessed=self._witnessed)
+                if is_last:
+                    return
+                if self._is_held:
+                    self._is_held = not admission.review(epoch)
+                elif self._disk.predecessors() and self._has_caught_up():
                     self._disk.delete_predecessors()
-            if is_last:
-                return
 
     def _has_caught_up(self) -> bool:
         """Whether Ceph has removed this OSD's predecessors, and every object has all its copies."""
@@ -485,6 +517,7 @@ def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> No
     for earlier in set(node["children"]) - {number}:
         admin.monitor_command("osd crush reweight", name=f"osd.{earlier}", weight=0.0)
         admin.monitor_command("osd out", ids=[str(earlier)])
+        give_up(admin, earlier)
 
 
 def _admin(site: CephSite, keys: Path) -> Connection:

@@ -77,6 +77,11 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return sum(map(int, self.redundancy.split("+")))
 
     @property
+    def period(self) -> float:
+        """The seconds between the requests that each machine repeats, which the monitors share."""
+        return max(1.0, len(self.osds) / 20)
+
+    @property
     def monitor_addresses(self) -> list[str]:
         return [f"{host}:{self.port}" for host in self.monitors]
 
@@ -152,10 +157,9 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             for osd in cluster["osds"]
             if osd["up"] and osd["in"] and not is_fenced(osd) and hosts.get(osd["osd"]) in buckets
         ]
-        with ThreadPoolExecutor(64, "status") as threads:
+        with ThreadPoolExecutor(len(self.monitors), "status") as threads:
             votes = threads.map(lambda host: _votes(admin, host), self.monitors)
-            asked = threads.map(lambda number: _request_report(admin, number), serving)
-            reports = {osd: report for osd, report in zip(serving, asked, strict=True) if report}
+            reports = request_reports(admin, serving)
         found = []
         if (voting := sum(votes)) < len(self.monitors):
             found.append(f"Only {voting} of Ceph's monitors vote")
@@ -210,29 +214,39 @@ def _votes(admin: Connection, host: str) -> bool:
     return False
 
 
-def _request_report(admin: Connection, number: int) -> int | None:
-    """Have an OSD report on its placement groups now. Return the report's number if it answers."""
-    with suppress(OSError):
-        return admin.osd(number, "flush_pg_stats")
-    return None
+def request_reports(admin: Connection, numbers: Sequence[int]) -> dict[int, int]:
+    """Have OSDs report on their placement groups now. Return the numbers of the reports by OSD."""
+
+    def request(number: int) -> int | None:
+        with suppress(OSError):
+            return admin.osd(number, "flush_pg_stats")
+        return None
+
+    with ThreadPoolExecutor(64, "reports") as threads:
+        asked = threads.map(request, numbers)
+        return {osd: report for osd, report in zip(numbers, asked, strict=True) if report}
 
 
-def _count_lacking_groups(
-    admin: Connection, pools: Sequence[Mapping[str, Any]], reports: Mapping[int, int]
-) -> int:
-    """Count the placement groups that these reports do not show to be whole on their OSDs."""
+def fresh_groups(admin: Connection, reports: Mapping[int, int]) -> list[dict[str, Any]]:
+    """Return the state of each placement group, once the manager has these reports."""
     deadline = time.monotonic() + REPORT_SECONDS
     for number, report in reports.items():
         while admin.monitor_command("osd last-stat-seq", id=number, format="plain") < report:
             if time.monotonic() > deadline:
                 raise TimeoutError
             time.sleep(0.2)
+    return admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
+
+
+def _count_lacking_groups(
+    admin: Connection, pools: Sequence[Mapping[str, Any]], reports: Mapping[int, int]
+) -> int:
+    """Count the placement groups that these reports do not show to be whole on their OSDs."""
     sizes = {str(pool["pool"]): pool["size"] for pool in pools}
-    groups = admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
     whole = sum(
         set(group["state"].split("+")) - _HARMLESS == _CLEAN
         and len(reports.keys() & group["acting"]) == sizes.get(group["pgid"].partition(".")[0])
-        for group in groups
+        for group in fresh_groups(admin, reports)
     )
     return sum(pool["pg_num"] for pool in pools) - whole
 

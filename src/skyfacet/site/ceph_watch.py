@@ -68,7 +68,7 @@ _BUSY = "skyfacet/busy/"
 def run(site: CephSite, host: str, keys: Keys) -> None:
     """Do this machine's duties for ever."""
     admin = site.connect(keys, 10)
-    period = max(1.0, len(site.osds) / 20)  # the maps grow with the cluster
+    period = site.period
     duties: list[tuple[Callable[[], None], float]] = []
     if host in site.osds:
         duties.append((Prober(admin, host, period).round, 1.0))

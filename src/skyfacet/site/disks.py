@@ -46,6 +46,9 @@ class Record(msgspec.Struct, frozen=True):
     heard: dict[int, int] = {}  # the highest count heard from each peer, by its index
     condemned: bool = False  # found to be old or unreadable
     voucher: str = ""  # see `Disk.leave_voucher`
+    is_at_rest: bool = False  # an OSD's: it has acknowledged nothing since this was written
+    epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
+    witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
 
 
 class Disk:
@@ -108,10 +111,10 @@ class Disk:
         """Remember that the disk is old, since its witnesses may not be there next time."""
         self._save(condemned=True)
 
-    def count_up(self) -> int:
-        """Add one to the count, and return it once it is on the disk."""
+    def count_up(self, **changes: object) -> int:
+        """Add one to the count, and return it once it is on the disk with the other changes."""
         with self._lock:
-            self._save(count=self.record.count + 1)
+            self._save(count=self.record.count + 1, **changes)
             return self.record.count
 
     def note(self, heard: Mapping[int, int]) -> None:

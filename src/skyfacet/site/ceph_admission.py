@@ -1,0 +1,160 @@
+"""When an OSD that did not stop in good order may come up again.
+
+Its disk may be a snapshot from its last moments, which no count can show. Every acknowledged write
+is on another OSD too, and is lost only if its placement group becomes active without that one. So
+such an OSD is *held*: its daemon runs, but the flag `noup` on its machine keeps it down. It is let
+in once the others have agreed on every placement group without it, or else once all that were up
+with it are up again. OSDs that wait for each other, as after a power cut, are let in together.
+"""
+
+import json
+import logging
+import math
+import secrets
+import socket
+import time
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from typing import Any
+
+from skyfacet.site.ceph_site import CephSite, bucket_name, fresh_groups, osd_hosts, request_reports
+from skyfacet.store.rados import Connection
+
+log = logging.getLogger("launcher")
+
+_READY = "skyfacet/ready/"
+"""In the monitors' own keys: the last map that each held OSD is sure of, and a sign of life."""
+
+_LOST = "skyfacet/lost/"
+"""Likewise: the OSDs that nobody should wait for."""
+
+
+def give_up(admin: Connection, number: int) -> None:
+    """Say that an OSD will not come back with what it held."""
+    admin.monitor_command("config-key set", key=f"{_LOST}{number}", val="1")
+
+
+def starting_together(me: int, awaited: Mapping[int, Collection[int]]) -> set[int]:
+    """Return the OSDs that may come up now with this one, or none if it must wait.
+
+    `awaited` has, for each OSD that is ready, those that it waits for. One that is awaited, but
+    does not wait for this one in turn, must come up first.
+    """
+
+    def reach(first: int) -> set[int]:
+        found = {first}
+        while more := {other for each in found for other in awaited.get(each, ())} - found:
+            found |= more
+        return found
+
+    group = reach(me)
+    return group if all(each in awaited and me in reach(each) for each in group) else set()
+
+
+class Admission:
+    """Holds one OSD down, and lets it in. Its daemon's socket is in the current folder."""
+
+    def __init__(self, site: CephSite, host: str, admin: Connection, number: int) -> None:
+        self._site, self._bucket, self._admin = site, bucket_name(host), admin
+        self._number = number
+        self._signs: dict[int, tuple[str, float]] = {}  # each OSD's last sign, and when it changed
+        self._last_awaited: set[int] = set()
+
+    def begin(self, is_held: bool) -> None:
+        """Call this before the daemon starts."""
+        self._admin.monitor_command("config-key rm", key=f"{_LOST}{self._number}")
+        if is_held:
+            self._admin.monitor_command("osd set-group", flags="noup", who=[self._bucket])
+            self._admin.monitor_command("osd down", ids=[str(self._number)])
+        elif self._is_held(self._admin.monitor_command("osd dump")):
+            self._let_in({self._number})
+
+    def review(self, epoch: int) -> bool:
+        """Let the OSD in if that is safe, and return whether it has been.
+
+        Args:
+            epoch: A map from before anything that the disk may have forgotten.
+        """
+        cluster = self._admin.monitor_command("osd dump")
+        if not self._is_held(cluster):
+            return True
+        if _newest_map() < cluster["epoch"]:
+            return False  # it could not come up as quickly as the others
+        sign = f"{epoch} {secrets.token_hex(4)}"
+        self._admin.monitor_command("config-key set", key=f"{_READY}{self._number}", val=sign)
+        osds, lost = cluster["osds"], self._read_keys(_LOST)
+        reports = request_reports(self._admin, [each["osd"] for each in osds if each["up"]])
+        absent = [each for each in osds if each["osd"] not in {*reports, *lost}]
+        awaited = {
+            number: {each["osd"] for each in absent if each["up"] or each["down_at"] > since}
+            for number, since in (self._ready() | {self._number: epoch}).items()
+        }
+        group = starting_together(self._number, awaited)
+        # With a code, Ceph trusts the shortest log, unless the others have become active since.
+        if not group or "+" in self._site.redundancy:
+            self._say(awaited[self._number] - awaited.keys())
+            groups = fresh_groups(self._admin, reports)
+            served = [each for each in groups if each["acting_primary"] in reports]
+            if not all(self._has_settled(each) for each in served):
+                return False
+            agreed = [each for each in served if {"active", "peered"} & _states(each)]
+            if len(agreed) == sum(pool["pg_num"] for pool in cluster["pools"]):
+                group = {self._number}
+        if group:
+            self._let_in(group)
+        return bool(group)
+
+    def _has_settled(self, group: Mapping[str, Any]) -> bool:
+        is_busy = _states(group) & {"peering", "activating", "stale", "unknown"}
+        return not is_busy and self._number not in group["acting"]
+
+    def _is_held(self, cluster: Mapping[str, Any]) -> bool:
+        return "noup" in cluster["crush_node_flags"].get(self._bucket, ())
+
+    def _let_in(self, group: set[int]) -> None:
+        hosts = osd_hosts(self._admin)
+        self._admin.monitor_command("osd unset-group", flags="noup", who=[hosts[n] for n in group])
+
+    def _ready(self) -> dict[int, int]:
+        """Return the epoch of each OSD whose sign has just changed. A key outlives its writer."""
+        now = time.monotonic()
+        for number, sign in self._read_keys(_READY).items():
+            if self._signs.setdefault(number, (sign, -math.inf))[0] != sign:
+                self._signs[number] = sign, now
+        return {
+            number: int(sign.split()[0])
+            for number, (sign, changed) in self._signs.items()
+            if now - changed < 2 * self._site.period
+        }
+
+    def _read_keys(self, prefix: str) -> dict[int, str]:
+        found = self._admin.monitor_command("config-key dump", key=prefix)
+        return {int(key.removeprefix(prefix)): value for key, value in found.items()}
+
+    def _say(self, awaited: set[int]) -> None:
+        if awaited and awaited != self._last_awaited:
+            hosts = osd_hosts(self._admin)
+            log.warning(
+                "osd: It did not stop in good order, so it waits for those that were up with it: "
+                "%s. If they cannot be started, even with an empty disk, see `--trust-disk` in "
+                "docs/runbook.md.",
+                ", ".join(f"osd.{number} on {hosts.get(number)}" for number in sorted(awaited)),
+            )
+        self._last_awaited = awaited
+
+
+def _states(group: Mapping[str, Any]) -> set[str]:
+    return set(group["state"].split("+"))
+
+
+def _newest_map() -> int:
+    """Ask the daemon itself, since Ceph passes no command to an OSD that is down."""
+    with suppress(OSError, ValueError, KeyError), socket.socket(socket.AF_UNIX) as daemon:
+        daemon.settimeout(2)
+        daemon.connect("admin.sock")
+        daemon.sendall(b'{"prefix": "status"}\0')
+        with daemon.makefile("rb") as answer:
+            status = json.loads(answer.read(int.from_bytes(answer.read(4), "big")))
+        if status["state"] != "initializing":
+            return status["newest_map"]
+    return 0
