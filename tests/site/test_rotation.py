@@ -1,5 +1,7 @@
 """SECURITY.md's steps for leaked keys leave a store that works, and that the thief cannot use."""
 
+import base64
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -8,16 +10,19 @@ import pytest
 
 from skyfacet.certificates import Keys
 from skyfacet.site import ceph_keys
+from skyfacet.site.ceph_rekeying import _values
+from skyfacet.site.ceph_rotation import is_needed
 from skyfacet.site.ceph_site import _wait_for
 from skyfacet.state.backends import open_store
 from skyfacet.store.ceph import mon_host
 from tests.support.ceph import Ceph
-from tests.support.servers import REPOSITORY, wait_until
+from tests.support.servers import REPOSITORY, Server, wait_until
 
 
-def can_log_in(ceph: Ceph, entity: str, keyring: Path) -> bool:
+def can_log_in(ceph: Ceph, entity: str, keyring: Path, monitor: str = "") -> bool:
     login = f"--name={entity}", f"--keyring={keyring}", "--conf=/dev/null"
-    command = ["ceph", *login, f"--mon-host={mon_host(ceph.site.monitor_addresses)}", "fsid"]
+    monitors = mon_host([monitor] if monitor else ceph.site.monitor_addresses)
+    command = ["ceph", *login, f"--mon-host={monitors}", "fsid"]
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0 or "permission denied" in done.stderr.lower(), done.stderr
     return done.returncode == 0
@@ -46,8 +51,8 @@ def test_no_key_that_a_thief_took_or_made_outlives_the_steps(tmp_path):
         loot.write_text(taken + ceph_keys.monitor_keyring(stolen))
         assert can_log_in(ceph, "client.back-door", loot) and can_log_in(ceph, "mon.", loot)
 
+        lurker = ceph.site.connect(stolen, 5)
         restart_with_new_keys(ceph)
-        lurker = _wait_for(lambda: ceph.site.connect(stolen, 5), "The thief is out too soon")
         ceph.site.prepare(ceph.keys)
         with pytest.raises(OSError):
             lurker.monitor_command("auth add", entity="client.back-door", caps=["mon", "allow *"])
@@ -83,17 +88,41 @@ def test_keys_are_replaced_although_a_monitor_has_lost_its_disk(tmp_path):
         ceph.wait_until_whole()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/rotating-leaked-keys-stops-the-store.md",
-)
 def test_a_thief_who_is_connected_during_the_steps_learns_no_new_key(tmp_path):
-    with Ceph(tmp_path) as ceph:
+    with Ceph(tmp_path, monitors=3) as ceph:
         stolen = Keys(shutil.copytree(ceph.keys.folder, tmp_path / "stolen"))
+        lurker = ceph.site.connect(stolen, 5)
+        ceph.monitors[0].kill()  # it will catch up from the others' logs, with this user
+        _wait_for(lambda: not ceph.admin.monitor_command("config-key set", key="a"), "No quorum")
+        loot = tmp_path / "loot"
+        loot.write_text(ceph_keys.section("client.late", ceph_keys.new_secret(), mon="allow *"))
+        ceph.admin.monitor_command("auth import", loot.read_bytes())
         restart_with_new_keys(ceph)
+        wait_until(lambda: all(each.has_logged("is replaced") for each in ceph.monitors))
+        _wait_for(lambda: is_needed(ceph.site.monitor_addresses, ceph.keys), "No quorum")
+        with pytest.raises(OSError):
+            lurker.monitor_command("auth get", entity="mon.")
+        for monitor in ceph.site.monitor_addresses:
+            assert not can_log_in(ceph, "client.late", loot, monitor)
+            assert not can_log_in(ceph, "client.admin", ceph_keys.admin_keyring(stolen), monitor)
+        ceph.site.prepare(ceph.keys)
+        ceph.wait_until_whole()
 
-        def read_key() -> str:
-            return ceph.site.connect(stolen, 5).monitor_command("auth get", entity="mon.")[0]["key"]
 
-        assert _wait_for(read_key, "The thief is out") not in ceph_keys.monitor_keyring(ceph.keys)
+def secrets_of(monitor: Server) -> set[bytes]:
+    """Stop a monitor, and find all that looks like a key among its users and in its log."""
+    monitor.kill()
+    tool = "ceph-kvstore-tool", "rocksdb", str(monitor.directory / "data/store.db")
+    values = [value for _, value in _values(tool, "auth")]
+    values += [value for _, value in _values(tool, "paxos") if b"\4\0\0\0auth" in value]
+    return {key for each in values for key in re.findall(rb"(?s)\x01\0.{8}\x10\0(.{16})", each)}
+
+
+def test_no_secret_that_signed_a_ticket_outlives_the_steps(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        users = ceph.admin.monitor_command("auth ls")["auth_dump"]
+        before = secrets_of(ceph.monitors[0])
+        assert len(before - {base64.b64decode(each["key"])[12:] for each in users}) >= 15
+        restart_with_new_keys(ceph)
+        _wait_for(lambda: is_needed(ceph.site.monitor_addresses, ceph.keys), "No quorum")
+        assert not before & secrets_of(ceph.monitors[0])

@@ -28,7 +28,7 @@ import typer
 
 from skyfacet.certificates import Keys, write_private
 from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
-from skyfacet.site import ceph_keys, ceph_rotation, ceph_watch, positions
+from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission, give_up
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
@@ -42,9 +42,6 @@ TrustDisk = Annotated[bool, typer.Option(help="Only as the runbook says.")]
 log = logging.getLogger("launcher")
 
 SLACK_GB = 2.0
-
-EVICT_SECONDS = 15.0
-"""Until Ceph accepts new keys, a monitor restarts this often, which ends the old keys' sessions."""
 
 _COUNTS = "skyfacet/count/"
 """In the monitors' own keys: the count on each OSD's disk, by the OSD's UUID."""
@@ -100,6 +97,8 @@ _SETTINGS = {
     "log_to_stderr": "false",
     "err_to_stderr": "true",
     "mon_cluster_log_to_file": "false",
+    # A thief could set these in the monitors, and be sent the new keys in a debugging log.
+    **{f"{kind}_to_graylog": "false" for kind in ("log", "err", "clog", "mon_cluster_log")},
     "clog_to_monitors": "false",  # or the monitors would vote on a note of every question asked
     "admin_socket": "admin.sock",
     "run_dir": ".",
@@ -177,7 +176,6 @@ class MonitorLauncher:
         index = site.monitors.index(host)
         position = positions.of_monitor(self._disk.folder) if self._disk.has_data() else ()
         self.witness = Witness("monitor", index, addresses, keys, self._disk, position)
-        self._has_new_keys = False
 
     def bootstrap(self) -> None:
         """Help to form a new cluster, unless this monitor has run before."""
@@ -230,31 +228,28 @@ class MonitorLauncher:
         self.witness.adopt_new_disk()
 
     def _run(self) -> None:
-        # The site's keys may have been replaced, and `prepare` needs this one to replace the rest.
-        file, keyring = self._disk.folder / "keyring", ceph_keys.monitor_keyring(self._keys)
-        if not file.exists() or file.read_text() != keyring:
-            self._has_new_keys = True
-            write_private(file, keyring.encode())
-        eviction = time.monotonic() + EVICT_SECONDS
+        self._take_keys()
         with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
             while daemon.poll() is None and self.witness.is_proved:
-                if time.monotonic() > eviction and self._awaits_prepare():
-                    break
                 if not self.witness.is_relied_on or self._disk.predecessors():
                     self._note_if_voting()
                 time.sleep(RETRY_SECONDS)
         self.witness.note_end()
         self.witness.say("The daemon has ended.")
 
-    def _awaits_prepare(self) -> bool:
-        """Whether the site's keys have been replaced, and Ceph does not accept the new ones yet."""
-        with suppress(OSError):
-            monitors = self._site.monitor_addresses
-            self._has_new_keys = self._has_new_keys and ceph_rotation.is_needed(
-                monitors, self._keys
-            )
-            return self._has_new_keys
-        return False
+    def _take_keys(self) -> None:
+        """Give the monitor the site's key. If that is new, first make every older one worthless."""
+        file, secret = self._disk.folder / "keyring", ceph_keys.monitor_secret(self._keys)
+        known, keyring = file.read_text() if file.exists() else "", ceph_keys.monitor_keyring(self._keys)
+        if known and secret not in known:
+            self.witness.say("The site's keys are new, so every secret on this disk is replaced.")
+            try:
+                ceph_rekeying.rekey(self._disk.folder, secret.encode())
+            except ValueError as error:
+                sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
+        if known != keyring:
+            write_private(file.with_suffix(".new"), keyring.encode())
+            _publish(file.with_suffix(".new"), file)
 
     def _note_if_voting(self) -> None:
         with suppress(OSError):

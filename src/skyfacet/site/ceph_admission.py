@@ -17,7 +17,14 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any
 
-from skyfacet.site.ceph_site import CephSite, bucket_name, fresh_groups, osd_hosts, request_reports
+from skyfacet.site.ceph_site import (
+    CephSite,
+    bucket_name,
+    fresh_groups,
+    is_fenced,
+    osd_hosts,
+    request_reports,
+)
 from skyfacet.store.rados import Connection
 
 log = logging.getLogger("launcher")
@@ -78,13 +85,16 @@ class Admission:
         cluster = self._admin.monitor_command("osd dump")
         if not self._is_held(cluster):
             return True
-        if _newest_map() < cluster["epoch"]:
+        osds = cluster["osds"]
+        fenced = [each["osd"] for each in osds if is_fenced(each)]
+        if _newest_map() < cluster["epoch"] or self._number in fenced:
             return False  # it could not come up as quickly as the others
         sign = f"{epoch} {secrets.token_hex(4)}"
         self._admin.monitor_command("config-key set", key=f"{_READY}{self._number}", val=sign)
-        osds, lost = cluster["osds"], self._read_keys(_LOST)
+        lost = self._read_keys(_LOST)
+        osds = [each for each in osds if each["osd"] not in lost]
         reports = request_reports(self._admin, [each["osd"] for each in osds if each["up"]])
-        absent = [each for each in osds if each["osd"] not in {*reports, *lost}]
+        absent = [each for each in osds if each["osd"] not in reports]
         awaited = {
             number: {each["osd"] for each in absent if each["up"] or each["down_at"] > since}
             for number, since in (self._ready() | {self._number: epoch}).items()

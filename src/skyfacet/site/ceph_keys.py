@@ -42,6 +42,10 @@ def monitor_keyring(keys: Keys) -> str:
     return own + own.replace("[mon.]", f"[{revoker(keys)}]")
 
 
+def monitor_secret(keys: Keys) -> str:
+    return re.findall(r"key = (\S+)", _section_of(keys, "mon."))[0]
+
+
 def revoker(keys: Keys) -> str:
     """The user that revokes all the others.
 
@@ -62,9 +66,12 @@ def _section_of(keys: Keys, entity: str) -> str:
 
 
 def new_secret() -> str:
+    return base64.b64encode(encode_secret(secrets.token_bytes(16))).decode()
+
+
+def encode_secret(secret: bytes) -> bytes:
     """A key as Ceph encodes one: its type, a time of creation, its length, and its bytes."""
-    header = struct.pack("<HIIH", _AES, 0, 0, 16)
-    return base64.b64encode(header + secrets.token_bytes(16)).decode()
+    return struct.pack("<HIIH", _AES, 0, 0, len(secret)) + secret
 
 
 def section(entity: str, secret: str, **caps: str) -> str:

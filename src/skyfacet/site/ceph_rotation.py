@@ -1,16 +1,15 @@
 """Taking a Ceph cluster back from whoever holds the site's old keys.
 
-Each monitor reads its own key, `mon.`, from the site's folder whenever it starts, so that key is
-replaced by a restart. With it, everything else is revoked: an administrator could read every other
-key, add users and change settings. The daemons' launchers then fetch new keys. This goes through
-the command `ceph`, which can ask each monitor for its sessions.
+Each monitor reads its own key, `mon.`, from the site's folder whenever it starts. If that is new,
+it first replaces every other secret by one that nobody is told (`ceph_rekeying`). With the
+monitors' key, `prepare` then removes the users and the settings, which a thief may have changed,
+and admits the new administrator. The daemons' launchers fetch new keys after that.
 """
 
 import errno
 import json
 import shutil
 import subprocess
-import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -22,8 +21,6 @@ from skyfacet.certificates import Keys
 from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.site import ceph_keys
 from skyfacet.store.ceph import connect, mon_host
-
-PATIENCE_SECONDS = 90
 
 
 def is_needed(monitors: Sequence[str], keys: Keys) -> bool:
@@ -48,29 +45,11 @@ def replace_every_key(monitors: Sequence[str], keys: Keys) -> None:
     def users() -> dict[str, str]:
         return {each["entity"]: each["key"] for each in ask("auth", "ls").get("auth_dump", [])}
 
-    def connected() -> list[str]:
-        voters = ask("quorum_status")["quorum_names"]
-        sessions = (each for name in voters for each in ask("tell", f"mon.{name}", "sessions"))
-        names = (
-            each["entity_name"]
-            for each in sessions
-            if each["authenticated"] and (each["con_type"], each["entity_name"]) != ("mon", "mon.")
-        )
-        return [name for name in names if name not in ("", ceph_keys.revoker(keys))]
-
-    admin, deadline = ceph_keys.client_keyring(keys), time.monotonic() + PATIENCE_SECONDS
-    if (known := users().get("client.admin")) and known in admin:
+    admin, known = ceph_keys.client_keyring(keys), users()
+    if "client.admin" in known and known["client.admin"] in admin:
         return  # the keys are not new, so the administrator was refused for another reason
-    # A session outlives its key, and could add a user again, until its monitor has restarted.
-    while left := [*connected(), *users()]:
-        if time.monotonic() > deadline:
-            raise ConflictError(
-                f"{left[0]} is still using Ceph with an old key: restart `serve` on every machine, "
-                "and run this again."
-            )
-        with ThreadPoolExecutor(8) as threads:
-            list(threads.map(lambda user: ask("auth", "rm", user), users()))
-        time.sleep(1)
+    with ThreadPoolExecutor(8) as threads:
+        list(threads.map(lambda user: ask("auth", "rm", user), known))
     for setting in ask("config", "dump"):  # the launchers keep none there
         who = "/".join(filter(None, (setting["section"], setting["mask"])))
         ask("config", "rm", who, setting["name"])

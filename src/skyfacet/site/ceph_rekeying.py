@@ -1,0 +1,183 @@
+"""Replacing every secret in a stopped monitor's database, so that no old key or ticket works.
+
+Ceph has no command for this, and a running monitor would tell a thief its own new key. So each
+secret is overwritten on the disk: those of the users, and those that sign tickets. Its successor
+follows from its name and the monitors' new key. All monitors therefore get the same history,
+however far each had got in it, and the work can be repeated if it is cut short.
+
+The secrets stand in the values under `auth`, and again in the transactions under `paxos`, from
+which a monitor that is behind catches up. The functions below follow the encodings of Ceph 16.
+"""
+
+import hmac
+import re
+import struct
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from tempfile import NamedTemporaryFile
+
+from skyfacet.site import ceph_keys
+
+_GLOBAL_ID = 0  # a kind of increment of the monitors' `auth` service
+_SET_ROTATING = 3  # a kind of change to its secrets
+
+
+def rekey(folder: Path, seed: bytes) -> None:
+    """Replace the secrets of the monitor in `folder`.
+
+    Raises:
+        ValueError: if a value is not understood. Nothing has then been changed.
+    """
+    tool = "ceph-kvstore-tool", "rocksdb", str(folder / "store.db")
+    changes = [
+        (prefix, key, new)
+        for prefix, walk in (("auth", _auth_value), ("paxos", _paxos_value))
+        for key, old in _values(tool, prefix)
+        if (new := _Copier(old, seed).run(walk, key)) != old
+    ]
+    for prefix, key, value in changes:
+        with NamedTemporaryFile(dir=folder.parent, buffering=0) as file:
+            file.write(value)
+            command = [*tool, "set", prefix, key, "in", file.name]
+            subprocess.run(command, check=True, capture_output=True)
+
+
+class _Copier:
+    """Reads an encoded value field by field, and copies all of it but the secrets."""
+
+    def __init__(self, value: bytes, seed: bytes) -> None:
+        self._value, self._seed, self._at, self._copy = value, seed, 0, bytearray()
+
+    @property
+    def has_more(self) -> bool:
+        return self._at < len(self._value)
+
+    def run(self, walk: Callable[..., None], *arguments: str) -> bytes:
+        """Return the copy. Whatever `walk` does not read is kept as it is."""
+        walk(self, *arguments)
+        return bytes(self._copy) + self._value[self._at :]
+
+    def fixed(self, size: int) -> bytes:
+        self._copy += (field := self._take(size))
+        return field
+
+    def number(self, size: int = 4) -> int:
+        return int.from_bytes(self.fixed(size), "little")
+
+    def string(self) -> bytes:
+        return self.fixed(self.number())
+
+    def version(self, expected: int) -> None:
+        if (found := self.number(1)) != expected:
+            raise ValueError(f"an encoding has version {found}, and not {expected}")
+
+    def nested(self, walk: Callable[..., None], *arguments: str) -> None:
+        """Copy a value that is preceded by its length."""
+        inner = self._take(int.from_bytes(self._take(4), "little"))
+        copy = _Copier(inner, self._seed).run(walk, *arguments)
+        self._copy += struct.pack("<I", len(copy)) + copy
+
+    def framed(self, walk: Callable[..., None]) -> None:
+        """Copy a value that is preceded by its version, its oldest reader's, and its length."""
+        self.version(2)
+        self.fixed(1)
+        self.nested(walk)
+
+    def secret(self, name: bytes) -> None:
+        """Replace a key of any type and length, since a thief may have planted it."""
+        self._take(struct.unpack("<10xH", self._take(12))[0])
+        self._copy += ceph_keys.encode_secret(hmac.digest(self._seed, name, "sha256")[:16])
+
+    def _take(self, size: int) -> bytes:
+        start, self._at = self._at, self._at + size
+        if self._at > len(self._value):
+            raise ValueError("a value ends too soon")
+        return self._value[start : self._at]
+
+
+def _paxos_value(value: _Copier, key: str) -> None:
+    def transaction(value: _Copier) -> None:
+        for _ in range(value.number()):
+            value.framed(operation)
+
+    def operation(value: _Copier) -> None:
+        value.fixed(1)
+        prefix, key = value.string(), value.string()
+        if prefix == b"auth":
+            value.nested(_auth_value, key.decode())
+
+    while key.isdigit() and value.has_more:
+        value.framed(transaction)
+
+
+def _auth_value(value: _Copier, key: str) -> None:
+    if not value.has_more:  # the key is being erased
+        return
+    if re.fullmatch(r"full_\d+", key):
+        value.version(1)
+        value.fixed(8)
+        value.version(1)
+        value.fixed(16)
+        for _ in range(value.number()):
+            _user(value)
+        _ticket_secrets(value)
+    elif key.isdigit():
+        value.version(1)
+        while value.has_more:
+            value.framed(_increment)
+
+
+def _increment(value: _Copier) -> None:
+    if value.number() != _GLOBAL_ID:
+        value.fixed(4)
+        value.nested(_change)
+
+
+def _change(value: _Copier) -> None:
+    def rotating(value: _Copier) -> None:
+        value.version(1)
+        value.fixed(8)
+        _ticket_secrets(value)
+
+    value.version(1)
+    if value.number() == _SET_ROTATING:
+        value.nested(rotating)
+    else:
+        _user(value)
+
+
+def _user(value: _Copier) -> None:
+    name = value.fixed(4) + value.string()
+    value.version(2)
+    value.fixed(8)
+    value.secret(b"user" + name)
+    for _ in range(2 * value.number()):  # its capabilities
+        value.string()
+
+
+def _ticket_secrets(value: _Copier) -> None:
+    for _ in range(value.number()):
+        service = value.fixed(4)
+        value.version(1)
+        for _ in range(value.number()):
+            number = value.fixed(8)
+            value.version(1)
+            value.secret(b"ticket" + service + number)
+            value.fixed(8)  # when it expires
+        value.fixed(8)
+
+
+def _values(tool: tuple[str, ...], prefix: str) -> Iterator[tuple[str, bytes]]:
+    """Yield each key and its value. The tool prints them as `hexdump -C` does."""
+    dump = subprocess.run([*tool, "dump", prefix], check=True, capture_output=True, text=True)
+    for entry in re.split(rf"(?m)^{prefix}\t", dump.stdout)[1:]:
+        key, *lines = entry.splitlines()
+        value = bytearray()
+        for line in filter(lambda line: line not in ("", "*"), lines):
+            offset = int(line[:8], 16)
+            value += value[-16:] * ((offset - len(value)) // 16)  # the rows that * stands for
+            value += bytes.fromhex(line[8:].partition("|")[0])
+            if len(line) == 8 and len(value) != offset:
+                raise ValueError(f"the dump of {key} is not as long as it says")
+        yield key, bytes(value)
