@@ -4,17 +4,25 @@ Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. Stat
 
 **How it showed.** With EIO on one object, a run waited for the store for ever, `scrub` stopped and named nothing, and the chunk could not be sent again.
 
-**Cause.** The directory store turned every `OSError` into `UnavailableError`.
+**Cause.** Every store turned every error into `UnavailableError`. Ceph does not even answer a request for an object whose copies are all bad.
 
-**Fix.** After an error of the medium it writes a small file, reads that from the disk, and tries the object again. If only the object fails, it raises `DamagedError` with the key. Ceph and S3 are unchanged: an object for which they always answer with an error still counts as an outage.
+**Fix.** After an error of the medium it writes a small file, reads that from the disk, and tries the object again. If only the object fails, it raises `DamagedError` with the key.
+
+On Ceph, the watchers publish the stripes that Ceph calls unfound, once it has asked every OSD that could have one. A read that is slow looks there, and raises `DamagedError` if its
+stripe is listed. Nothing is inferred from a timeout. With an erasure code Ceph answers with EIO, which is damage if it comes twice while every OSD is up and every placement group is clean.
+
+On S3, an object that fails for 5 s, and again after a new object has been written and read, raises `SuspectObjectError`. A scrub names it and goes on, sending it again mends it,
+and a run uses a chunk's replacement or a checkpoint's other copy. To everything else it is an outage, so nothing is discarded because of it.
 
 The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong there. Its one object holds all eight chunks, and every read of that file fails. It sends only chunk 0 again, and then expects a clean scrub, although the other seven exist nowhere. A copy of the script that sends all eight passes.
 
-**Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`
+**Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`, and `tests/store/test_unreadable_objects.py`, which spoils the disks of real OSDs, and uses a fake bucket for S3.
 
-**Cost.** None.
+**Cost.** A slow read from Ceph, and each delete, makes one more small request. The index pool has one more object.
 
 **Review.** An independent review agrees that the script's last clause is wrong. Every read of the file fails, so the bytes of seven chunks are nowhere in the store, and a clean scrub would be false. The script's control passes because its six wrong bytes all fall in chunk 0. The unchanged script could pass only if each chunk had an object of its own, or if the service simulated the chunks again, which would not help real data. The copy that sends all eight chunks keeps every other clause, so it is as strict: it prints BUG at 30df955 and OK now.
 
-**Still open.** On S3 and Ceph, an object that always gives an error counts as an outage. Only S3 has a test, which uses a fake bucket.
-`tests/store/test_unreadable_objects.py::test_a_lasting_error_in_one_object_on_s3_is_damage` shows it, and is expected to fail.
+**Why it stays open.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
+serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
+In a Ceph cluster that Skyfacet did not start, it waits until the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
+`tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail.

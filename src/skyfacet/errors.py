@@ -77,6 +77,23 @@ class StoreFullError(UnavailableError):
     """The store has no room, by whichever route it is asked."""
 
 
+class SuspectObjectError(UnavailableError):
+    """One object keeps failing while the store serves others, and the store cannot say why.
+
+    It may be damaged, or its servers may be away. So it is reported and may be written again, but
+    nothing is given up because of it.
+    """
+
+    def __init__(self, key: str) -> None:
+        super().__init__(key, 5.0)
+
+    def __str__(self) -> str:
+        return (
+            f"The store cannot read {self.args[0]}, although it serves other objects: check its "
+            "servers, and if they are all there, restore that object or make it again."
+        )
+
+
 def require_zarr_extra() -> None:
     """Refuse to go on without the optional packages for Zarr files and xarray datasets."""
     if not (find_spec("xarray") and find_spec("zarr")):

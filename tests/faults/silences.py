@@ -30,7 +30,7 @@ FAULT_SECONDS, REST_SECONDS = 21, 19
 WRITERS, OBJECT_BYTES = 3, 2 * 2**20
 
 _CEPH_OPTIONS = (
-    "--log-file=daemon.log --mon-cluster-log-to-file=true --mon-cluster-log-file=cluster.log "
+    "--log-file=daemon.log "
     "--bluestore-avl-alloc-bf-free-pct=100"  # it reuses freed blocks, so the files stay sparse
 )
 

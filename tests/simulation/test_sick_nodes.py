@@ -11,6 +11,7 @@ import pytest
 from skyfacet.coordinator import loop
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes import base
+from skyfacet.errors import SuspectObjectError
 from skyfacet.killable import ChildDiedError
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
@@ -209,6 +210,23 @@ def checkpoints_are_misread(desk: Desk) -> None:
 
 def test_a_node_that_misreads_checkpoints_gets_none_discarded() -> None:
     play(checkpoints_are_misread, 2)
+
+
+def a_checkpoint_is_suspect(desk: Desk) -> None:
+    def fail_first_copies(_: object, incarnation: Any, copy: Any) -> None:
+        if copy and suspects.setdefault(incarnation.facet, copy.key) == copy.key:
+            raise SuspectObjectError(copy.key)
+
+    id, suspects = checkpointed(desk, 4), dict[int, str]()
+    desk._ask(lambda api: api.runs.amend(id, paused=True))
+    desk.wait(lambda: (live := desk.status(id).live) and not live.placement, 100)
+    before(FacetWorker, "restore", fail_first_copies)
+    desk._ask(lambda api: api.runs.amend(id, paused=False))
+    assert not desk.completed(id).warnings and suspects
+
+
+def test_a_checkpoint_that_keeps_failing_is_passed_over_and_not_discarded() -> None:
+    play(a_checkpoint_is_suspect, 2)
 
 
 def a_stale_facet_is_adopted(desk: Desk) -> None:

@@ -1,31 +1,36 @@
 """One object that a remote store can never read is damage, and no outage."""
 
+import os
+from contextlib import suppress
+
 import pytest
 from obstore.exceptions import GenericError
 from obstore.store import MemoryStore
 
-from skyfacet.errors import UnavailableError
-from skyfacet.store import find_damage, read, s3, write
+from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
+from skyfacet.state.backends import open_store
+from skyfacet.state.chunk_objects import Section, StoredChunk
+from skyfacet.state.probes import is_damaged
+from skyfacet.store import find_damage, mend, read, s3, write
+from tests.support.ceph import Ceph
+from tests.support.servers import Server, wait_until
 
 
 class BucketWithALostVolume:
     """It answers every read of the keys in `lost` with an error, and serves all the others."""
 
     def __init__(self):
-        self._bucket, self.lost = MemoryStore(), set()
+        self._bucket, self.lost, self.is_down = MemoryStore(), set(), False
 
     def __getattr__(self, name):
         return getattr(self._bucket, name)
 
     def get(self, key, **options):
-        if key in self.lost:
+        if key in self.lost or self.is_down:
             raise GenericError("500 Internal Server Error: InternalError")
         return self._bucket.get(key, **options)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bugs/bad-sector-hangs-run.md"
-)
 def test_a_lasting_error_in_one_object_on_s3_is_damage(monkeypatch):
     bucket = BucketWithALostVolume()
     monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
@@ -35,3 +40,99 @@ def test_a_lasting_error_in_one_object_on_s3_is_damage(monkeypatch):
     assert read(store, sound) == b"data"
     [problem] = find_damage(store, [lost, sound])
     assert lost.key in problem
+
+
+def test_nothing_is_given_up_for_an_error_on_s3_which_may_be_a_server_that_is_away(monkeypatch):
+    bucket = BucketWithALostVolume()
+    monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
+    store = s3.S3Store("bucket", "", [], timeout=0.1)
+    lost = write(store, "a/lost", b"data")
+    bucket.lost.add(lost.key)
+    with pytest.raises(SuspectObjectError, match=lost.key):
+        read(store, lost)
+    assert is_damaged(store, lost) is None
+    assert len(list(find_damage(store, [lost], read_all=False))) == 1
+    bucket.is_down = True
+    with pytest.raises(UnavailableError, match="out of reach"):
+        list(find_damage(store, [lost]))
+    assert list(store.keys("")) == [lost.key]
+
+
+def test_a_chunk_in_an_object_that_keeps_failing_on_s3_can_be_sent_again(monkeypatch):
+    bucket = BucketWithALostVolume()
+    monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
+    store = s3.S3Store("bucket", "", [], timeout=0.1)
+    lost = write(store, "a/lost", b"data")
+    chunk = StoredChunk(lost.key, 0, lost.checksum, [lost.size], [lost.checksum])
+    bucket.lost.add(lost.key)
+    chunk.repair(store, b"data")
+    assert chunk.read(store, Section.COORDINATES, Section.COORDINATES) == [b"data"]
+    assert not chunk.damage(store)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=SuspectObjectError, reason="journal/bugs/bad-sector-hangs-run.md"
+)
+def test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3(monkeypatch):
+    bucket = BucketWithALostVolume()
+    monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
+    store = s3.S3Store("bucket", "", [], timeout=0.1)
+    lost = write(store, "a/lost", b"data")
+    bucket.lost.add(lost.key)
+    with pytest.raises(DamagedError):
+        read(store, lost)
+
+
+def spoil(osd: Server, marker: bytes) -> None:
+    """Flip a bit wherever a stopped OSD's disk holds these bytes."""
+    with (osd.directory / "data/block").open("r+b", buffering=0) as file, suppress(OSError):
+        at = 0
+        while True:  # until there are no more data
+            at = os.lseek(file.fileno(), at, os.SEEK_DATA)
+            found = os.pread(file.fileno(), 2**24 + len(marker), at).find(marker)
+            if found >= 0:
+                os.pwrite(file.fileno(), bytes([marker[0] ^ 1]), at + found)
+                os.fsync(file.fileno())
+            at += 2**24 if found < 0 else found + 1
+
+
+@pytest.mark.parametrize(("redundancy", "osds"), [("3", 3), ("2+2", 4)])
+def test_an_object_with_no_sound_copy_on_ceph_is_damage(tmp_path, redundancy, osds):
+    with Ceph(tmp_path, osds, redundancy=redundancy) as ceph:
+        store, block = open_store(ceph.url), os.urandom(2**16)
+        data = block + bytes(2**16) + block * 6  # so the code's first parity holds it too
+        lost, sound = write(store, "a/lost", data), write(store, "a/sound", os.urandom(2**19))
+        for osd in ceph.osds:
+            osd.stop()
+            spoil(osd, block[5000:5032])
+        for osd in ceph.osds:
+            osd.start()
+        ceph.wait_until_whole()
+        wait_until(lambda: is_damaged(store, lost))
+        with pytest.raises(DamagedError, match=lost.key):
+            read(store, lost)
+        [problem] = find_damage(store, [lost, sound])
+        assert lost.key in problem
+        mend(store, lost, data)
+        assert read(store, lost) == data
+        store.delete(lost.key)
+        assert list(store.keys("a/")) == [sound.key]
+
+
+def test_an_object_whose_sound_copy_is_on_an_absent_osd_is_no_damage(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        store, data = open_store(ceph.url), os.urandom(2**19)
+        ref, (absent, *others) = write(store, "a/kept", data), ceph.osds
+        for osd in ceph.osds:
+            osd.stop()
+        for osd in others:
+            spoil(osd, data[5000:5032])
+            osd.start()
+
+        def has_been_tried() -> bool:
+            assert is_damaged(store, ref) is None
+            return any(osd.has_logged("bad crc32c") for osd in others)
+
+        wait_until(has_been_tried)
+        absent.start()
+        wait_until(lambda: read(store, ref) == data)

@@ -240,7 +240,10 @@ class MonitorLauncher:
     def _take_keys(self) -> None:
         """Give the monitor the site's key. If that is new, first make every older one worthless."""
         file, secret = self._disk.folder / "keyring", ceph_keys.monitor_secret(self._keys)
-        known, keyring = file.read_text() if file.exists() else "", ceph_keys.monitor_keyring(self._keys)
+        known, keyring = (
+            file.read_text() if file.exists() else "",
+            ceph_keys.monitor_keyring(self._keys),
+        )
         if known and secret not in known:
             self.witness.say("The site's keys are new, so every secret on this disk is replaced.")
             try:

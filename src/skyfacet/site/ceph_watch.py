@@ -5,15 +5,16 @@ client. So each storage machine times a few of the others, and *fences* one that
 the rest: it marks the OSD down, and forbids it to come up. Every client then routes around it.
 
 The monitors' machines lift those fences again, publish the table by which writers place their
-stripes, and remove OSDs whose disks have been replaced. All of them do so, and may repeat each
-other. Nothing here is needed for the safety of data, and nothing reads the wall clock.
+stripes and the list of stripes that are lost, and remove OSDs whose disks have been replaced. All
+of them do so, and may repeat each other. Nothing here is needed for the safety of data, and nothing
+reads the wall clock.
 """
 
 import statistics
 import sys
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
@@ -23,7 +24,7 @@ import psutil
 
 from skyfacet.certificates import Keys
 from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts
-from skyfacet.store.ceph import index_pool
+from skyfacet.store.ceph import LOST_OBJECT, index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection
 
@@ -76,6 +77,7 @@ def run(site: CephSite, host: str, keys: Keys) -> None:
     if host in site.monitors:
         duties.append((Fences(admin).review, 1.0))
         duties.append((Publisher(admin, site.pool).publish, 2 * period))
+        duties.append((LostStripes(admin, site.pool).publish, 2 * period))
         duties.append((HealthLog(admin).report, 2.0))
         duties.append((lambda: remove_replaced(admin), 10 * period))
     threads = [threading.Thread(target=_repeat, args=duty, daemon=True) for duty in duties]
@@ -308,6 +310,37 @@ class Publisher:
         )
         acting = {group["pgid"]: group["acting"] for group in listed}
         return [acting.get(f"{pool['pool']}.{number:x}", []) for number in range(pool["pg_num"])]
+
+
+class LostStripes:
+    """Lists the stripes that have no sound copy, which only an administrator may ask Ceph for."""
+
+    def __init__(self, admin: Connection, pool: str) -> None:
+        self._admin, self._pool = admin, pool
+        self._index: Any = None
+
+    def publish(self) -> None:
+        self._index = self._index or self._admin.pool(index_pool(self._pool))
+        lost, listed = set(self._find()), self._index.entries(LOST_OBJECT, "").keys()
+        if lost != listed:
+            self._index.update(LOST_OBJECT, dict.fromkeys(lost, b"1"), listed - lost)
+        for stripe in lost - listed:
+            _say(f"Every copy of {stripe} is bad")
+
+    def _find(self) -> Iterator[str]:
+        """Leave out any stripe of which an OSD that is away may have a sound copy."""
+        if not self._admin.monitor_command("status")["pgmap"].get("unfound_objects"):
+            return
+        groups = self._admin.manager_command("pg dump", dumpcontents=["pgs_brief"])
+        for group in groups.get("pg_stats", []):
+            states = set(group["state"].split("+"))
+            if states & {"recovery_unfound", "backfill_unfound"} and "undersized" not in states:
+                primary, name = group["acting_primary"], group["pgid"]
+                found = self._admin.osd(primary, "pg", pgid=name, cmd="list_unfound")
+                if found["available_might_have_unfound"] and all(
+                    each["status"] == "already probed" for each in found["might_have_unfound"]
+                ):
+                    yield from (each["oid"]["oid"] for each in found["objects"])
 
 
 class HealthLog:

@@ -15,7 +15,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import DamagedError, MissingObjectError
+from skyfacet.errors import DamagedError, MissingObjectError, SuspectObjectError
 from skyfacet.state.chunk_format import split_sections
 from skyfacet.store import (
     Bytes,
@@ -115,7 +115,7 @@ class StoredChunk:
         start = sum(self.section_sizes[:first])
         try:
             return reader(store, self.key, self.offset + start, ranges)
-        except DamagedError as error:
+        except (DamagedError, SuspectObjectError) as error:
             try:
                 return read_ranges(store, self._replacement_key, start, ranges)
             except MissingObjectError:

@@ -3,7 +3,7 @@
 import secrets
 
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.store import Ref, Store, checksum, find_damage, read, write, write_new
+from skyfacet.store import Ref, Store, certain_damage_to, checksum, read, write, write_new
 
 _CONTENTS = bytes(range(256)) * 1024
 
@@ -29,6 +29,6 @@ def probe_store(store: Store, node: str, size: int = 0) -> str:
 def is_damaged(store: Store, ref: Ref) -> bool | None:
     """Return whether an object is lost or damaged, or None if the store does not answer."""
     try:
-        return any(find_damage(store, [ref]))
+        return bool(certain_damage_to(store, ref))
     except UnavailableError:
         return None

@@ -22,6 +22,7 @@ from skyfacet.errors import (
     MissingObjectError,
     NotFoundError,
     SpoiltWriteError,
+    SuspectObjectError,
     UnavailableError,
 )
 
@@ -75,7 +76,8 @@ class Store(Protocol):
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         """Read an object from byte `start` on, or `length` bytes of that.
 
-        Raises `NotFoundError`, or `DamagedError` if this object alone cannot be read.
+        Raises `NotFoundError`, or `DamagedError` if this object alone cannot be read. A store that
+        cannot tell that from the absence of a few servers raises `SuspectObjectError`.
         """
 
     def keys(self, prefix: str) -> Iterator[str]:
@@ -131,7 +133,7 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
         for _ in range(WRITE_ATTEMPTS):
             with suppress(SpoiltWriteError):
                 store.put(key, *parts)
-                if not damage_to(store, ref):
+                if not certain_damage_to(store, ref):
                     return ref
         advice = "check its disks and the network"
         raise UnavailableError(
@@ -189,10 +191,10 @@ def is_in_memory(store: Store, key: str, offset: int) -> bool:
 
 
 def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
-    """Return those of the keys that have no object. Several are asked for at once."""
+    """Return those of the keys that have no readable object. Several are asked for at once."""
     keys = list(dict.fromkeys(keys))
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
-        found = threads.map(lambda key: exists(store, key), keys)
+        found = threads.map(lambda key: _opens(store, key), keys)
         return [key for key, is_there in zip(keys, found, strict=True) if not is_there]
 
 
@@ -260,6 +262,17 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
 
 
 def damage_to(store: Store, ref: Ref, offset: int = 0) -> str:
+    """Read an object from `offset` on, and return a sentence if it needs mending, or else "".
+
+    That includes a suspect object, so delete nothing on this word.
+    """
+    try:
+        return certain_damage_to(store, ref, offset)
+    except SuspectObjectError as error:
+        return str(error)
+
+
+def certain_damage_to(store: Store, ref: Ref, offset: int = 0) -> str:
     """Read an object from `offset` on, and return a sentence if it is lost or damaged, or else "".
 
     It is read in parts, so that a writer needs only an eighth more memory than the object takes.
@@ -281,12 +294,18 @@ def find_damage(store: Store, refs: Iterable[Ref], read_all: bool = True) -> Ite
     """
 
     def check(ref: Ref) -> str:
-        return damage_to(store, ref) if read_all or not exists(store, ref.key) else ""
+        return damage_to(store, ref) if read_all or not _opens(store, ref.key) else ""
 
     unread = iter(refs)
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
         while batch := list(islice(unread, 8 * _CHECKERS)):
             yield from filter(None, threads.map(check, batch))
+
+
+def _opens(store: Store, key: str) -> bool:
+    with suppress(SuspectObjectError):
+        return exists(store, key)
+    return False
 
 
 def _get(store: Store, key: str, length: int, start: int) -> memoryview:

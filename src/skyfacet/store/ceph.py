@@ -35,7 +35,13 @@ import msgspec
 import numpy as np
 import xxhash
 
-from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError
+from skyfacet.errors import (
+    DamagedError,
+    NotFoundError,
+    StoreFullError,
+    SuspectObjectError,
+    UnavailableError,
+)
 from skyfacet.store import Bytes, Health, check_key, holds
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.rados import Connection
@@ -57,6 +63,10 @@ because a damaged object is mended by putting it again, which changes the entry.
 FRESH_SECONDS = 5.0
 """How long a process relies on the table of placements, and on the monitors' word that the store
 has room. With more than 50 OSDs it is longer, as there are then more processes to ask."""
+
+LOST_OBJECT = "lost"
+"""In the index pool, the site's launcher keeps an entry here for each stripe of which Ceph has
+found every copy to be bad. Ceph never answers a request for one."""
 
 CLIENT_SETTINGS = {
     # Leave a silent monitor quickly, or the news that an OSD is down arrives late.
@@ -99,6 +109,11 @@ class _IndexEntry(msgspec.Struct, frozen=True, array_like=True):
 
     def stripes(self, key: str) -> list[str]:
         return [f"{_stem(key, self.upload)}{number}" for number in self.numbers]
+
+    def stripes_within(self, length: int | None, start: int) -> range:
+        """The places in `stripes` of those that hold these bytes."""
+        stop = self.size if length is None else min(self.size, start + length)
+        return range(start // self.stripe_bytes, -(-stop // self.stripe_bytes))
 
 
 _encode, _decode = msgspec.msgpack.encode, msgspec.msgpack.Decoder(_IndexEntry).decode
@@ -172,6 +187,7 @@ class CephStore:
         self._placement, self._placement_expires = ObjectNameChooser(Table(), local_writes), 0.0
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
         self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
+        self._lost: set[str] = set()  # stripes that have been found under `LOST_OBJECT`
         self._room_expires = 0.0
         self._is_alternative = False
 
@@ -203,12 +219,12 @@ class CephStore:
             entry, expires = self._entries.get(name, (None, 0.0))
             if entry and 0 < start < entry.size and length != 0 and time.monotonic() < expires:
                 with suppress(FileNotFoundError):
-                    return _read(session, name, entry, length, start)
+                    return self._read_unless_lost(session, key, entry, length, start)
             for _ in range(2):  # the object may be deleted and put again meanwhile
                 if value := session.index.entry(_shard(name), name):
                     self._remember(name, entry := _decode(value))
                     with suppress(FileNotFoundError):
-                        return _read(session, name, entry, length, start)
+                        return self._read_unless_lost(session, key, entry, length, start)
         raise NotFoundError(f"The store has no object {key}.")
 
     def keys(self, prefix: str) -> Iterator[str]:
@@ -250,6 +266,39 @@ class CephStore:
             missing_copies=groups.get("degraded_objects", 0) if groups["num_pgs"] else None,
             servers_down=osds["num_osds"] - osds["num_up_osds"],
         )
+
+    def _read_unless_lost(
+        self, session: _Session, key: str, entry: _IndexEntry, length: int | None, start: int
+    ) -> memoryview:
+        """Read an object, and tell damage to it from an outage of the OSDs that hold it."""
+        stripes = entry.stripes(self._prefix + key)
+        read = partial(_read, session, self._prefix + key, entry, length, start)
+
+        def is_lost() -> bool:
+            lost = session.index.entries(LOST_OBJECT, _stem(self._prefix + key, entry.upload))
+            self._lost.difference_update(stripes)
+            self._lost.update(lost)
+            return any(stripes[number] in lost for number in entry.stripes_within(length, start))
+
+        is_in_doubt = self._is_alternative or not self._lost.isdisjoint(stripes)
+        try:
+            if not (stripes and is_in_doubt and is_lost()):
+                return read()
+        except TimeoutError:
+            if not is_lost():
+                raise
+        except OSError as error:
+            if error.errno != errno.EIO:  # which it is if too many parts of a coded stripe are bad
+                raise
+            was_whole = _is_whole(session.connection)
+            try:
+                return read()
+            except OSError as again:
+                if again.errno != errno.EIO:
+                    raise
+            if not (was_whole and _is_whole(session.connection)):
+                raise SuspectObjectError(key) from None
+        raise DamagedError(f"Ceph has no sound copy of {key}: restore it or make it again.")
 
     def _require_room(self, session: _Session) -> None:
         """Raise unless the monitors have lately said that neither pool is full.
@@ -389,10 +438,17 @@ def _read(
         piece = out[low - start : high - start]
         return session.data.read_into(names[number], low - base, piece) == len(piece)
 
-    numbers = range(start // entry.stripe_bytes, -(-stop // entry.stripe_bytes))
-    if not all(_map_concurrently(read, numbers, _STRIPES_AT_ONCE)):
+    if not all(_map_concurrently(read, entry.stripes_within(length, start), _STRIPES_AT_ONCE)):
         raise FileNotFoundError
     return out
+
+
+def _is_whole(connection: Connection) -> bool:
+    """Whether every OSD is up, and every placement group has all its copies."""
+    status = connection.monitor_command("status")
+    groups = (each["state_name"].split("+") for each in status["pgmap"]["pgs_by_state"])
+    all_up = status["osdmap"]["num_up_osds"] == status["osdmap"]["num_osds"]
+    return all_up and all({"active", "clean"} <= set(states) for states in groups)
 
 
 def _set_entry(
@@ -417,7 +473,8 @@ def _delete_superseded_uploads(
 ) -> None:
     """Delete the stripes of an object's superseded uploads, and only then the record of them."""
     if uploads:
-        stripes = [name for upload in uploads.values() for name in upload.stripes(key)]
+        lost = session.index.entries(LOST_OBJECT, f"{key}#")
+        stripes = {name for each in uploads.values() for name in each.stripes(key)} - lost.keys()
         _map_concurrently(session.data.remove, stripes, _STRIPES_AT_ONCE)
         session.index.update(_shard(key), {}, delete=uploads)
 

@@ -3,7 +3,10 @@
 import copy
 import logging
 import os
+import secrets
+import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
@@ -12,7 +15,7 @@ from typing import Any, Self, TypeVar
 from obstore import exceptions
 from obstore.store import S3Store as Bucket
 
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import NotFoundError, SuspectObjectError, UnavailableError
 from skyfacet.failover import Failover
 from skyfacet.store import Bytes, Health, check_key, holds
 
@@ -45,6 +48,7 @@ class S3Store:
             _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
         ]
         self._gateways = Failover(buckets, patience=timeout / 2)
+        self._suspect_seconds = timeout / 4
         self._is_alternative = False
 
     def alternative(self) -> Self:
@@ -74,7 +78,28 @@ class S3Store:
             )
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        return self._request_with_failover(partial(_download, check_key(key), length, start))
+        """Read an object. It is suspect if it fails for some seconds, while a new one does not.
+
+        S3 gives the same error for a bad sector as for a server that will be back.
+        """
+        download, began = partial(_download, check_key(key), length, start), time.monotonic()
+
+        def request(bucket: Bucket) -> memoryview | None:
+            asked = time.monotonic()
+            try:
+                return download(bucket)
+            except exceptions.GenericError:
+                was_prompt = time.monotonic() - asked < self._suspect_seconds
+                if asked - began < self._suspect_seconds or not was_prompt:
+                    raise
+            _require_working(bucket)
+            with suppress(exceptions.GenericError):
+                return download(bucket)
+            return None
+
+        if (data := self._request_with_failover(request)) is None:
+            raise SuspectObjectError(key)
+        return data
 
     def keys(self, prefix: str) -> Iterator[str]:
         folder = check_key(prefix.removesuffix("/")) if prefix else None
@@ -157,6 +182,16 @@ def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memor
         if "InvalidRange" in str(error):  # the object ends before the start
             return memoryview(b"")
         raise
+
+
+def _require_working(bucket: Bucket) -> None:
+    """Raise unless a new object can be written and read. It is too large to be kept as metadata."""
+    key = f"probes/{secrets.token_hex(16)}"
+    bucket.put(key, bytes(2**16), use_multipart=False)
+    try:
+        bucket.get(key).bytes()
+    finally:
+        bucket.delete(key)
 
 
 def _pieces(views: list[memoryview]) -> Iterator[bytes]:

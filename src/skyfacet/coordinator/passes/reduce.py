@@ -18,7 +18,7 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
-from skyfacet.errors import DamagedError, UnavailableError
+from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.operations.base import Dataset, Job, PassResults, Reduce
 from skyfacet.planning import Plan
 from skyfacet.planning.units import UNHURRIED_GRIDDERS
@@ -173,10 +173,14 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        facets, unconfirmed = self.job.layout.facet_count, None
+        facets = self.job.layout.facet_count
+        unconfirmed: Exception | None = None
         for copy in checkpoint.copies if checkpoint else ():
             try:
                 return await self._restore_facet(incarnation, copy)
+            except SuspectObjectError as error:
+                unconfirmed = error
+                continue
             except FacetError as error:
                 if not isinstance(error.__cause__, DamagedError):
                     raise
