@@ -11,14 +11,14 @@ Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. Stat
 On Ceph, the watchers publish the stripes that Ceph calls unfound, once it has asked every OSD that could have one. A read that is slow looks there, and raises `DamagedError` if its
 stripe is listed. Nothing is inferred from a timeout. With an erasure code Ceph answers with EIO, which is damage if it comes twice while every OSD is up and every placement group is clean.
 
-On S3, an object that fails for 5 s, and again after a new object has been written and read, raises `SuspectObjectError`. A scrub names it and goes on, sending it again mends it,
+On S3, an object that twice fails or misses its deadline, while a new one can be written and read, raises `SuspectObjectError`. The deadline counts because SeaweedFS took 13 s to answer for a spoilt object. A scrub names it and goes on, sending it again mends it,
 and a run uses a chunk's replacement or a checkpoint's other copy. To everything else it is an outage, so nothing is discarded because of it.
 
 The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong there. Its one object holds all eight chunks, and every read of that file fails. It sends only chunk 0 again, and then expects a clean scrub, although the other seven exist nowhere. A copy of the script that sends all eight passes.
 
 **Test.** `tests/store/test_directory_store.py::test_only_a_lasting_error_in_one_file_is_damage`, and `tests/store/test_unreadable_objects.py`, which spoils the disks of real OSDs, and uses a fake bucket for S3.
 
-**Cost.** A slow read from Ceph, and each delete, makes one more small request. The index pool has one more object.
+**Cost.** A slow read from Ceph, and each delete, makes one more small request. The index pool has one more object. A read from S3 that fails is followed by a small write.
 
 **Review.** An independent review agrees that the script's last clause is wrong. Every read of the file fails, so the bytes of seven chunks are nowhere in the store, and a clean scrub would be false. The script's control passes because its six wrong bytes all fall in chunk 0. The unchanged script could pass only if each chunk had an object of its own, or if the service simulated the chunks again, which would not help real data. The copy that sends all eight chunks keeps every other clause, so it is as strict: it prints BUG at 30df955 and OK now.
 

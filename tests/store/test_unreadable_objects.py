@@ -1,6 +1,7 @@
 """One object that a remote store can never read is damage, and no outage."""
 
 import os
+import threading
 from contextlib import suppress
 
 import pytest
@@ -11,7 +12,7 @@ from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.probes import is_damaged
-from skyfacet.store import find_damage, mend, read, s3, write
+from skyfacet.store import find_damage, hedged, mend, read, s3, write
 from tests.support.ceph import Ceph
 from tests.support.servers import Server, wait_until
 
@@ -56,6 +57,22 @@ def test_nothing_is_given_up_for_an_error_on_s3_which_may_be_a_server_that_is_aw
     with pytest.raises(UnavailableError, match="out of reach"):
         list(find_damage(store, [lost]))
     assert list(store.keys("")) == [lost.key]
+
+
+def test_an_object_on_s3_is_named_although_its_error_comes_after_the_deadline(monkeypatch):
+    bucket, ended = BucketWithALostVolume(), threading.Event()
+    monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
+    direct = s3.S3Store("bucket", "", [], timeout=0.1)
+    lost = write(direct, "a/lost", b"data")
+    monkeypatch.setattr(s3, "_download", lambda *_: ended.wait())  # as SeaweedFS does for 13 s
+    monkeypatch.setattr(hedged, "MIN_DEADLINE_SECONDS", 0.1)
+    monkeypatch.setattr(hedged, "DEADLINE_FACTOR", 0)
+    monkeypatch.setattr(hedged, "HEALTH_SECONDS", 60)
+    try:
+        [problem] = find_damage(hedged.HedgedStore(direct, direct.alternative()), [lost])
+    finally:
+        ended.set()
+    assert lost.key in problem
 
 
 def test_a_chunk_in_an_object_that_keeps_failing_on_s3_can_be_sent_again(monkeypatch):

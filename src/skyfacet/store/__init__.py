@@ -172,6 +172,20 @@ def holds(store: Store, key: str, *parts: Bytes) -> bool:
     return False
 
 
+def read_or_suspect(
+    key: str, read: Callable[[], memoryview], require_working: Callable[[], None]
+) -> memoryview:
+    """Read an object. It is suspect if it fails twice, and the store works after each failure."""
+    for _ in range(2):
+        try:
+            return read()
+        except SuspectObjectError:
+            raise
+        except UnavailableError:
+            require_working()
+    raise SuspectObjectError(key)
+
+
 def exists(store: Store, key: str) -> bool:
     """Return whether an object's first byte can be read. A listing may omit objects."""
     try:

@@ -14,7 +14,7 @@ from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
 from skyfacet.hedging import HedgedRequest
-from skyfacet.store import Bytes, Health, Store
+from skyfacet.store import Bytes, Health, Store, read_or_suspect
 
 T = TypeVar("T")
 
@@ -101,8 +101,15 @@ class HedgedStore:
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         if length is None or length > MAX_HEDGED_BYTES:
             return self._routes[0].get(key, length, start)
-        with self._reads.timing(length) as expected:
-            return self._race(lambda store: store.get(key, length, start), length, expected)
+
+        def read() -> memoryview:
+            with self._reads.timing(length) as expected:
+                return self._race(lambda store: store.get(key, length, start), length, expected)
+
+        # A server of S3 may try a bad object for longer than the deadline before it says so.
+        if probe := getattr(self._routes[0], "require_working", None):
+            return read_or_suspect(key, read, lambda: self._promptly(lambda _: probe()))
+        return read()
 
     def keys(self, prefix: str) -> Iterator[str]:
         return self._routes[0].keys(prefix)
@@ -114,7 +121,10 @@ class HedgedStore:
         self._routes[0].delete(key)
 
     def health(self) -> Health:
-        race = HedgedRequest[Store, Health](lambda store: store.health())
+        return self._promptly(lambda store: store.health())
+
+    def _promptly(self, request: Callable[[Store], T]) -> T:
+        race = HedgedRequest(request)
         race.start(self._routes[0])
         if not race.wait(time.monotonic() + HEALTH_SECONDS):
             raise UnavailableError(_TOO_SLOW)

@@ -4,9 +4,7 @@ import copy
 import logging
 import os
 import secrets
-import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import suppress
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
@@ -15,9 +13,9 @@ from typing import Any, Self, TypeVar
 from obstore import exceptions
 from obstore.store import S3Store as Bucket
 
-from skyfacet.errors import NotFoundError, SuspectObjectError, UnavailableError
+from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.failover import Failover
-from skyfacet.store import Bytes, Health, check_key, holds
+from skyfacet.store import Bytes, Health, check_key, holds, read_or_suspect
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -48,7 +46,6 @@ class S3Store:
             _connect(bucket, prefix, endpoint, timeout, ca) for endpoint in endpoints or [""]
         ]
         self._gateways = Failover(buckets, patience=timeout / 2)
-        self._suspect_seconds = timeout / 4
         self._is_alternative = False
 
     def alternative(self) -> Self:
@@ -78,28 +75,13 @@ class S3Store:
             )
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
-        """Read an object. It is suspect if it fails for some seconds, while a new one does not.
+        request = partial(_download, check_key(key), length, start)
+        read = partial(self._request_with_failover, request)
+        return read_or_suspect(key, read, self.require_working)
 
-        S3 gives the same error for a bad sector as for a server that will be back.
-        """
-        download, began = partial(_download, check_key(key), length, start), time.monotonic()
-
-        def request(bucket: Bucket) -> memoryview | None:
-            asked = time.monotonic()
-            try:
-                return download(bucket)
-            except exceptions.GenericError:
-                was_prompt = time.monotonic() - asked < self._suspect_seconds
-                if asked - began < self._suspect_seconds or not was_prompt:
-                    raise
-            _require_working(bucket)
-            with suppress(exceptions.GenericError):
-                return download(bucket)
-            return None
-
-        if (data := self._request_with_failover(request)) is None:
-            raise SuspectObjectError(key)
-        return data
+    def require_working(self) -> None:
+        """Raise `UnavailableError` unless a new object can be written and read at the first try."""
+        self._gateways.once(partial(self._attempt, _probe))
 
     def keys(self, prefix: str) -> Iterator[str]:
         folder = check_key(prefix.removesuffix("/")) if prefix else None
@@ -120,20 +102,19 @@ class S3Store:
 
         Every request may be repeated, because a key only ever gets the same bytes.
         """
-
-        def attempt(bucket: Bucket) -> T:
-            try:
-                return request(bucket)
-            except (exceptions.BaseError, OSError) as error:
-                log.info("%s failed: %s", self._name, str(error).partition("\n")[0])
-                raise UnavailableError(
-                    f"The store {self._name} is full or out of reach: check its servers, "
-                    "the bucket and the AWS_* credentials."
-                ) from error
-
         if self._is_alternative:
             self._gateways.leave_slow_server()
-        return self._gateways.repeat(attempt)
+        return self._gateways.repeat(partial(self._attempt, request))
+
+    def _attempt(self, request: Callable[[Bucket], T], bucket: Bucket) -> T:
+        try:
+            return request(bucket)
+        except (exceptions.BaseError, OSError) as error:
+            log.info("%s failed: %s", self._name, str(error).partition("\n")[0])
+            raise UnavailableError(
+                f"The store {self._name} is full or out of reach: check its servers, "
+                "the bucket and the AWS_* credentials."
+            ) from error
 
 
 def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path | None) -> Bucket:
@@ -184,8 +165,8 @@ def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memor
         raise
 
 
-def _require_working(bucket: Bucket) -> None:
-    """Raise unless a new object can be written and read. It is too large to be kept as metadata."""
+def _probe(bucket: Bucket) -> None:
+    """Write, read and delete an object that is too large to be kept as metadata."""
     key = f"probes/{secrets.token_hex(16)}"
     bucket.put(key, bytes(2**16), use_multipart=False)
     try:
