@@ -29,6 +29,7 @@ Every figure is against the quickest job of its series that had no fault, or onl
 **A silent storage machine twice stopped the store**, at two sites of three at the same point of the timetable. Two minutes before, the machine that led the monitors had come back from a partition. The other OSDs missed the silent one's heartbeats, and stopped
 reporting that after 7 s, so Ceph seems to have marked it down. Yet requests went unanswered until the machine was back. The third site fenced its OSD after 4 s and lost little. A site with no faults showed no pause of the network. We did not find the cause. The next step is to repeat
 that pair of faults with the monitors' log kept, and to look at the states of the placement groups. One guess, which we have not tested, is that the first machine's OSD had not yet caught up, which would leave some groups with only one usable copy.
+[The pair has since been repeated](bugs/forgotten-fence-is-never-lifted.md) on one machine.
 
 **A slow disk cost an ingest 19 and 13 s in two trials of four.** We did not find out why. A busy machine is allowed 30 slow probes unless one takes 3 s, which is the first suspect.
 

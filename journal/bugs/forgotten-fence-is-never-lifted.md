@@ -8,9 +8,13 @@ Scripts: `site/forgotten-fence-is-never-lifted`. State: fixed.
 
 **Fix.** The flag `noup` is the fence. Without a record it lasts as long as a first one.
 
-This is the likeliest cause of [the two stops of the store](../last-recovery-trials.md) in the last trials, but that is not proved. We repeated their pair of faults
-nine times after the fix, in network namespaces, with the processors saturated but little traffic. No writer waited longer than 7.4 s of a fault's 21.
-The stop had not shown in such trials before the fix either, so it was only not seen again.
+This is the likeliest cause of [the two stops of the store](../last-recovery-trials.md) in the last trials, but that is not proved: **the stop has only not been seen again.**
+After the fix, their pair of faults was repeated 20 times with `python -m tests.faults.silences`, in network namespaces, with the monitors' logs kept. Two sites shared three
+cores, which were saturated, and each wrote and read back 32 to 64 MB/s. The store never stopped. The longest wait of any writer was 4.7 to 7.9 s of a fault's 21, and the watchers
+set 24 fences between them. Nine earlier trials with little traffic had given at most 7.4 s.
+
+Those trials also guessed that the first machine's OSD had not caught up. So the pair was repeated ten more times with 4 s between the faults, and no writer waited longer than 8.4 s.
+These sites held little data, and were far slower than the real ones, so their OSDs had less to catch up on. The trial has not been run on the code that showed the stop.
 
 **Test.** `tests/site/test_fences.py::test_a_fence_whose_length_was_forgotten_lasts_as_long_as_a_first_one`
 
