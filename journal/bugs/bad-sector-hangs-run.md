@@ -11,7 +11,7 @@ Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. Stat
 On Ceph, the watchers publish the stripes that Ceph calls unfound, once it has asked every OSD that could have one. A read that is slow looks there, and raises `DamagedError` if its
 stripe is listed. Nothing is inferred from a timeout. With an erasure code Ceph answers with EIO, which is damage if it comes twice while every OSD is up and every placement group is clean.
 
-On S3, an object that twice fails or misses its deadline, while a new one can be written and read, raises `SuspectObjectError`. The deadline counts because SeaweedFS took 13 s to answer for a spoilt object. A scrub names it and goes on, sending it again mends it,
+On S3, an object that twice fails or misses its deadline, while a new one can be written and read, raises `SuspectObjectError`. The deadline counts because SeaweedFS took 13 s to answer for a spoilt object. If it holds chunks or results, a scrub names it and goes on. Sending the chunks again mends it,
 and a run uses a chunk's replacement or a checkpoint's other copy. To everything else it is an outage, so nothing is discarded because of it.
 
 The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong there. Its one object holds all eight chunks, and every read of that file fails. It sends only chunk 0 again, and then expects a clean scrub, although the other seven exist nowhere. A copy of the script that sends all eight passes.
@@ -24,5 +24,6 @@ The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong 
 
 **Why it stays open.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
 serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
+A suspect page of a chunk table is not yet mended from its spare copy, so it must be deleted first.
 In a Ceph cluster that Skyfacet did not start, it waits until the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
 `tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail.
