@@ -1,24 +1,28 @@
 """Results that are far smaller than their inputs, for which the kernel's error is too large."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
-from skyfacet import reference
-from skyfacet.data.sky import SPEED_OF_LIGHT
-from tests.support.samples import Samples, geometry
-
-IMAGE, BAND = geometry(64, 2), np.array([SPEED_OF_LIGHT])
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="No step bounds its own error.")
+from skyfacet import imaging, reference
+from skyfacet.data.amplitudes import Amplitudes
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.operations.base import Precision
+from skyfacet.science.amplitudes import amplitudes_of
+from skyfacet.store import Ref
+from skyfacet.workflows import Image
+from skyfacet.workflows.image import Band
+from tests.support.cancelling import BAND, IMAGE, beside_a_source
+from tests.support.samples import Samples, band, geometry, noise
+from tests.support.workflows import WHOLE, Stepped
 
 
 def error_beside_a_source(widths: float, **settings: object) -> float:
     """Of the image of an empty field, with filled and tapered coverage, beside a source."""
-    steps = np.arange(-60, 61) / 61 * 0.49 / IMAGE.pixel
-    uvw = np.stack([*np.meshgrid(steps, steps), np.zeros((121, 121))], -1).reshape(-1, 3)
-    weights = np.exp(-((np.hypot(*uvw.T[:2]) * IMAGE.pixel / 0.2) ** 2)).astype("f4")[:, None]
-    values = np.exp(2j * np.pi * uvw[:, :1] * widths * IMAGE.size * IMAGE.pixel)
+    samples, values, weights = beside_a_source(widths)
     pixels = tuple(np.indices((64, 64))[:, ::3, ::3].reshape(2, -1))
-    return Samples(IMAGE, uvw, BAND).invert_error(values, weights, pixels, **settings)
+    return samples.invert_error(values, weights, pixels, **settings)
 
 
 def error_of_a_smooth_model(shortest: float, **settings: object) -> float:
@@ -32,7 +36,7 @@ def error_of_a_smooth_model(shortest: float, **settings: object) -> float:
     return reference.error(found, samples.visibilities_of((y, x), model))
 
 
-@pytest.mark.parametrize("widths", [0.3, pytest.param(1.1, marks=OPEN)])
+@pytest.mark.parametrize("widths", [0.3, 1.1])
 def test_an_image_beside_a_bright_source(widths):
     assert error_beside_a_source(widths) <= 1e-6
 
@@ -40,3 +44,89 @@ def test_an_image_beside_a_bright_source(widths):
 @pytest.mark.parametrize("shortest", [0, 0.125])
 def test_a_model_that_the_baselines_resolve_out(shortest):
     assert error_of_a_smooth_model(shortest) <= 1e-6
+
+
+@pytest.mark.parametrize("channels", [1, 64])
+def test_the_difference_of_neighbouring_pixels_on_short_baselines(channels):
+    samples = Samples.scattered(geometry(128, 1), 200, band(channels), reach=0.01, w_depth=0.01)
+    model, pixels = np.zeros((128, 128)), (np.full(3, 9), np.array([4, 5, 6]))
+    model[pixels] = 1, -2, 1
+    true = samples.visibilities_of(pixels, model[pixels])
+    assert reference.error(samples.predict(model), true) <= 1e-6
+
+
+def test_ordinary_images_and_predicts_are_planned_once_and_as_ever(monkeypatch):
+    asked, make_plan = [], imaging.make_plan
+
+    def spy(image, footprints, resources, options):
+        asked.append(options.kernel_accuracy)
+        return make_plan(image, footprints, resources, options)
+
+    monkeypatch.setattr(imaging, "make_plan", spy)
+    samples = Samples.scattered(IMAGE, 3000, band(64))
+    samples.invert(noise(*samples.shape))
+    samples.invert(samples.visibilities_of(([0], [0]), [1.0]))
+    samples.predict(noise(64, 64).real)
+    samples.predict(np.eye(64)[0] * np.eye(64)[0][:, None])
+    assert asked == [1e-6] * 4
+
+
+def brightest(values: np.ndarray, weights: np.ndarray, rows: int) -> float:
+    samples = Samples.scattered(IMAGE, len(values), band(values.shape[1]))
+    sampling = Sampling(samples.uvw, samples.frequencies, np.arange(len(values)))
+    whole = Chunk(sampling, values.astype("c8"), weights.astype("f4"))
+    chunks = (whole.take(slice(first, first + rows)) for first in range(0, len(values), rows))
+    found = (amplitudes_of(each, IMAGE.pixel, values.size) for each in chunks)
+    return sum(filter(None, found), Amplitudes()).brightest
+
+
+@pytest.mark.parametrize("rows", [16, 20_000])
+@pytest.mark.parametrize("channels", [1, 4, 16, 50])
+def test_a_source_is_told_from_noise_of_any_kind(channels, rows):
+    dice, white = np.random.default_rng(1), noise(20_000, channels + 2)
+    smoothed, white = white[:, 2:] + 2 * white[:, 1:-1] + white[:, :-2], white[:, 2:]
+    even, uneven = np.ones(white.shape), 10 ** dice.uniform(-2, 0, white.shape)
+    for values, weights in (white, even), (smoothed, even), (white.real, even):
+        assert brightest(values, weights, rows) == 0
+    assert brightest(white / np.sqrt(uneven), uneven, rows) == 0
+
+    turns = dice.random((20_000, 1)) * (1 + np.arange(channels))
+    flagged = dice.random(white.shape) < 0.2
+    values = np.where(flagged, np.nan, 5 * np.exp(2j * np.pi * turns) + white)
+    assert brightest(values, uneven * ~flagged, rows) == pytest.approx(5, rel=0.2)
+
+
+def stepped(finer: bool) -> Stepped:
+    data = replace(WHOLE, precision=Precision(1e-6, 1e-6))
+    fine = replace(WHOLE, plan=Ref("finer", 0, ""), precision=Precision(1e-6, 2e-10))
+    data = replace(data, finer=fine if finer else None)
+    return Stepped(Image(bands=(Band({"image": data}, data),)))
+
+
+@pytest.mark.parametrize("reported", [0, 0.4])
+def test_a_dropped_image_adds_nothing_to_the_progress_that_was_reported(reported):
+    begun = stepped(finer=True)
+    step = replace(begun.run.step, manifest=Ref("first", 0, ""), statistics={"accuracy": 1e-5})
+    dropped, again = begun.workflow.agenda([step], reported).steps
+    assert (dropped.share, again.share, again.plan.key) == (reported, 1 - reported, "finer")
+
+
+def test_a_run_warns_if_it_had_no_room_for_a_finer_kernel():
+    done = stepped(finer=False).end(accuracy=3e-5)
+    assert done.over and "3e-05" in done.run.warnings[0]
+
+
+def test_a_step_that_an_earlier_version_finished_is_not_repeated():
+    done = stepped(finer=True).end()
+    assert done.over and not done.run.warnings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Double precision is not enough.")
+@pytest.mark.filterwarnings("ignore:The result all but cancels")
+def test_a_model_of_which_the_baselines_see_a_billionth():
+    samples = Samples.scattered(IMAGE, 300, BAND, w_depth=0.01)
+    samples = replace(samples, uvw=samples.uvw[np.hypot(*samples.uvw.T[:2]) * IMAGE.pixel > 0.27])
+    y, x = np.indices((64, 64)).reshape(2, -1)
+    model = np.exp(-((y - 31.6) ** 2 + (x - 32.3) ** 2) / 32)
+    found = samples.predict(model.reshape(64, 64))
+    assert reference.error(found, samples.visibilities_of((y, x), model)) <= 1e-6

@@ -1,6 +1,7 @@
 """Invert and predict in one process: the cluster's steps, with function calls for its messages."""
 
 import math
+import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -8,12 +9,15 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data import chunks, ordering
+from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.cancelling import KernelChoice, Probes
+from skyfacet.planning.faceting import accuracy_on_offer
 from skyfacet.planning.strays import trim_outlier_rows
+from skyfacet.science.amplitudes import amplitudes_of, image_error
 from skyfacet.transform import (
     FacetAccumulator,
     FacetModel,
@@ -37,6 +41,7 @@ def invert(
     image: ImageGeometry,
     options: PlanOptions = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
+    bounded: bool = True,
 ) -> NDArray[np.float32]:
     """Make a dirty image from visibilities, in this process.
 
@@ -45,6 +50,9 @@ def invert(
     uvw is [row, 3] in metres, frequencies [channel] in Hz, visibilities [row, channel] in Jy, and
     weights [row, channel], [row, 1] or None. Samples off the grid are left out. `memory` bounds
     the bytes used, beside the arguments and the result.
+
+    An image that is far fainter than its data is made again with a finer kernel, unless it need not
+    be `bounded`. There is a warning if even the finest may miss the accuracy.
     """
     whole = _sampling(uvw, frequencies)
     weights = np.ones((whole.shape[0], 1)) if weights is None else weights
@@ -52,7 +60,30 @@ def invert(
     data.check()
     whole = replace(whole, weighted_rows=data.weighted_rows)
     pieces, footprints = _cut(whole, image, data)
-    plan = _plan(footprints, image, options, memory, options.accuracy)
+    kernel = accuracy_on_offer(options.kernel_accuracy)
+    out, weight = _invert(data, whole, pieces, _plan(footprints, image, options, memory, kernel))
+    if not bounded:
+        return out
+    found = (
+        amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
+    )
+    amplitudes, seen = sum(filter(None, found), Amplitudes()), out[image.window]
+    error = image_error(amplitudes, weight, float(max(seen.max(), -seen.min())), kernel)
+    if error <= options.accuracy:
+        return out
+    del out, seen
+    choice = KernelChoice.of(options.accuracy, error / kernel)
+    _warn_if_missed(choice, options)
+    return _invert(data, whole, pieces, _plan(footprints, image, options, memory, choice.planned))[
+        0
+    ]
+
+
+def _invert(
+    data: Chunk, whole: Sampling, pieces: list["_ChunkSlices"], plan: Plan
+) -> tuple[NDArray[np.float32], float]:
+    """Return the image by one plan, and its sum of weights."""
+    image = plan.layout.image
     layout, everyone = plan.layout, range(plan.layout.facet_count)
     facets = [FacetAccumulator(layout, facet, plan.slots) for facet in everyone]
     workspace = Workspace()
@@ -73,7 +104,13 @@ def invert(
     out = np.empty((image.size, image.size), np.float32)
     for facet in reversed(everyone):
         out[layout.facet_region(facet)] = facets.pop().finish(weight)
-    return out
+    return out, weight
+
+
+def _warn_if_missed(choice: KernelChoice, options: PlanOptions) -> None:
+    if choice.reached and choice.reached > options.accuracy:
+        message = f"The result all but cancels, so its relative error may be {choice.reached:.0e}."
+        warnings.warn(message, RuntimeWarning, stacklevel=3)
 
 
 def predict(
@@ -104,6 +141,7 @@ def predict(
         lambda own: (pieces[i].sampling(whole) for i in own),
     )
     kernel = KernelChoice.of(options.accuracy, probes.excess(probes.block_sums(model, 0, 0)))
+    _warn_if_missed(kernel, options)
     plan = _plan(footprints, image, options, memory, kernel.planned)
     layout = plan.layout
     facets = [

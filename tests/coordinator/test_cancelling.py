@@ -1,18 +1,24 @@
 """Runs on a real cluster whose results are far smaller than their inputs."""
 
+import time
+
 import numpy as np
 import pytest
 
 from skyfacet import reference
 from skyfacet.api.schemas import NewObservation
-from skyfacet.client import Client
+from skyfacet.cli.outputs import write_image
+from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.data.sky import Pointing
+from skyfacet.data.contents import Contents, Window
+from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
+from tests.support.cancelling import beside_a_source
 from tests.support.clusters import local_cluster
-from tests.support.samples import Samples, band, geometry
+from tests.support.samples import Samples, band, geometry, noise
 
 IMAGE = geometry(128, 2)
 
@@ -34,8 +40,12 @@ def runs_of(cluster) -> Runs:
 
 
 def push(client, name, samples, values, weights, chunks=8):
-    new = NewObservation(owner=client.owner, pointing=Pointing(1, 0, 1.2e9, 4e8), fingerprint=name)
-    sampling = Sampling(samples.uvw, samples.frequencies, np.arange(len(samples.uvw)))
+    hertz, rows = tuple(samples.frequencies.tolist()), len(samples.uvw)
+    contents = Contents((Window(0, hertz, (1.0,) * len(hertz)),), (1, 1), (1,), ("a", "b"))
+    pointing = Pointing(1, 0, np.mean(hertz), np.ptp(hertz) + 1)
+    new = NewObservation(owner=client.owner, pointing=pointing, fingerprint=name, contents=contents)
+    labels = {"times": np.ones(rows), "antennas": np.tile([0, 1], (rows, 1))}
+    sampling = Sampling(samples.uvw, samples.frequencies, np.arange(rows), **labels)
     whole = Chunk(sampling, values.astype(np.complex64), weights.astype(np.float32))
     pieces = map(whole.take, np.array_split(sampling.rows, chunks))
     client.put_chunks(observation := client.open(name, new), dict(enumerate(pieces)))
@@ -62,3 +72,66 @@ def test_a_predict_takes_the_kernel_that_its_model_needs(cluster, client, width,
     assert runs.plan(runs.get(run.id)).layout.fine == fine
     assert error <= stated
     assert (stated == 1e-6, not run.warnings) == (reachable, reachable)
+
+
+def true_image(samples, values, weights):
+    data = samples.uvw, samples.frequencies, values.astype(np.complex64), weights
+    y, x = np.indices((64, 64))[:, ::3, ::3].reshape(2, -1)
+    return (y, x), reference.direct_invert(*data, 64, samples.image.pixel, y, x)
+
+
+@pytest.mark.parametrize(("widths", "steps"), [(0.3, []), (None, []), (1.1, ["coarse-image"])])
+def test_only_an_image_that_misses_is_repeated(client, tmp_path, widths, steps):
+    samples, values, weights = beside_a_source(widths or 0)
+    values = values if widths else noise(*samples.shape)
+    push(client, name := f"beside-{widths}", samples, values, weights)
+
+    run = client.wait(client.invert(name, samples.image).id)
+
+    assert [step.name for step in run.steps] == [*steps, "image"]
+    assert (run.products, run.warnings, client.verify(run.id)) == (["image"], [], [])
+    write_image(client, run.id, tmp_path / "out.fits")
+    assert [each.name for each in tmp_path.iterdir()] == ["out.fits"]
+    pixels, true = true_image(samples, values, weights)
+    assert (
+        reference.error(client.image(run.id)[pixels], true)
+        <= client.manifest(run.id).accuracy
+        == 1e-6
+    )
+
+
+def test_a_repeat_outlives_its_coordinator_and_progress_never_falls(cluster, client):
+    samples, values, weights = beside_a_source(1.1)
+    push(client, "faults", samples, values, weights, chunks=40)
+    runs, options = runs_of(cluster), RunOptions(checkpoint_seconds=0.05)
+    victim = cluster.process(cluster.leader().node, "coordinator")
+    id, seen = client.invert("faults", samples.image, options=options).id, []
+    while (run := runs.get(id)).state in ("queued", "running"):
+        seen.append(run.reported_progress)
+        if run.steps_done and victim:
+            victim = victim.kill()
+        time.sleep(0.002)
+    assert (run.state, victim, seen) == ("complete", None, sorted(seen))
+    pixels, true = true_image(samples, values, weights)
+    assert reference.error(client.image(id)[pixels], true) <= 1e-6
+
+
+def test_only_the_rectangle_that_the_user_sees_sets_the_peak(client):
+    samples, values, weights = beside_a_source(0.45)
+    push(client, "rectangle", samples, values, weights)
+    narrow = ImageGeometry.rectangle(16, 64, samples.image.pixel)
+    run = client.wait(client.invert("rectangle", narrow).id)
+    assert [step.name for step in run.steps] == ["coarse-image", "image"]
+
+
+def test_cleaning_keeps_the_finer_kernel_once_its_dirty_image_has_needed_it(cluster, client):
+    samples, values, weights = beside_a_source(1.1)
+    push(client, "cleaned", samples, values + 1e-3, weights)
+    cleaning = Cleaning(niter=20, nmiter=1)
+    id = client.wait(client.invert("cleaned", samples.image, cleaning=cleaning).id).id
+
+    steps = {step.name: step for step in runs_of(cluster).get(id).steps}
+    assert steps["coarse-dirty"].plan != steps["dirty"].plan == steps["residual-1"].plan
+    pixels, true = true_image(samples, values + 1e-3, weights)
+    assert reference.error(client.image(id, "dirty")[pixels], true) <= 1e-6
+    assert not any(cycle.diverged for cycle in client.status(id).cycles)

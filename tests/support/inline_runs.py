@@ -65,7 +65,7 @@ class InlineService(InlineWorkers):
             pages = source.footprint_pages()
             return plan_with_parts(image, pages, _RESOURCES, options, source.sampling), _RESOURCES
 
-        builder = WorkflowBuilder(self._context, "run", planner)
+        builder = WorkflowBuilder(self._context, "run", planner, finer_planner=planner)
         return builder.build(new), builder.documents
 
     def _finish(self, new: NewInvert | NewSelfcal) -> Finished:

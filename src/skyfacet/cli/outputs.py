@@ -61,7 +61,7 @@ def check_ms_output(
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
     """Write a run's image to a file. Several get WSClean's names, such as OUT-0000-image.fits."""
-    steps = client.status(run).steps
+    steps = [step for step in client.status(run).steps if not step.expired]
     cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
     names = [step.name for step in steps if step.kind == product and not cleaned]
     if cleaned and product == "psf":  # self-calibration may have made it again

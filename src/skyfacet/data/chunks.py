@@ -10,6 +10,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.noise import NoiseSums
 from skyfacet.data.sky import SPEED_OF_LIGHT
@@ -178,8 +179,10 @@ class Tally:
     """For each sub-band of an image, or each piece of its only band: sums over on-grid samples of
     W (f / middle - 1)^k, for k below `spectra.MOMENTS`. Like `noise`, they are not exact."""
     noise: NoiseSums | None = None  # if the pass measures it
+    amplitudes: Amplitudes | None = None  # if it bounds its own error
 
     def __add__(self, other: Self) -> "Tally":
+        both = self.amplitudes + other.amplitudes if self.amplitudes and other.amplitudes else None
         noise = self.noise + other.noise if self.noise and other.noise else None
         return Tally(
             self.chunks + other.chunks,
@@ -189,6 +192,7 @@ class Tally:
             self.gridded_weight + other.gridded_weight,
             tuple(a + b for a, b in zip_longest(self.band_sums, other.band_sums, fillvalue=0.0)),
             noise or self.noise or other.noise,
+            both or self.amplitudes or other.amplitudes,
         )
 
 

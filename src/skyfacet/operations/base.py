@@ -55,6 +55,15 @@ class Input:
 
 
 @dataclass(frozen=True)
+class Precision:
+    """The relative error that is wanted of an image, and that for which its pass was planned."""
+
+    wanted: float
+    kernel: float
+    spare: Ref | None = None  # the plan of a repeat, named here so that it is checked and deleted
+
+
+@dataclass(frozen=True)
 class Dataset:
     """The visibilities that a step works on, with the plan that cuts them into units and facets."""
 
@@ -63,6 +72,8 @@ class Dataset:
     seconds: float  # the plan's estimate of the core-seconds of one invert
     pixels: int  # in the whole image
     thin: bool = False  # it is a sample of the run's visibilities
+    precision: Precision | None = None  # if its images are to bound their errors
+    finer: "Dataset | None" = None  # the same with a finer kernel, for an image that misses
 
 
 @dataclass(frozen=True)
@@ -99,7 +110,9 @@ class PassResults:
 
     def manifest(self, **artifacts: Any) -> Manifest:
         """Return a manifest of these artifacts, with the counts of this pass."""
-        counted = tuple(replace(each, band_sums=(), noise=None) for each in self.counted)
+        counted = tuple(
+            replace(each, band_sums=(), noise=None, amplitudes=None) for each in self.counted
+        )
         return Manifest(self.job.observation.accepted, counted, **artifacts)
 
     def manifest_like(self, source: Input, **artifacts: Any) -> Manifest:

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from typing import Any, ClassVar
+from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,11 +20,14 @@ from skyfacet.operations.base import (
     Input,
     Job,
     PassResults,
+    Pixels,
+    Precision,
     Reduce,
     Result,
     Unit,
 )
 from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_table, open_weighting_factors
+from skyfacet.science.amplitudes import amplitudes_of, image_error
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
@@ -37,6 +40,13 @@ from skyfacet.transform.sub_bands import band_sums_of
 
 Tiles = tuple[Ref | None, ...]
 """One facet's tile of each plane of an image."""
+
+
+class ImagePart(NamedTuple):
+    """One facet's part of an image that bounds its error."""
+
+    tiles: Tiles
+    peak: float  # the largest absolute value that the user sees of the whole band
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -57,6 +67,7 @@ class Invert(Reduce):
     outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
+    precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
 
     @property
     def sub_band_count(self) -> int:
@@ -96,15 +107,36 @@ class Invert(Reduce):
             if not self.band_edges:
                 sums = band_sums_of(chunk, edges, job.layout.image.pixel)
                 tally = replace(tally, band_sums=tuple(sums.ravel().tolist()))
+            if self.precision:
+                total = job.observation.accepted.visibilities
+                tally = replace(
+                    tally, amplitudes=amplitudes_of(chunk, job.layout.image.pixel, total)
+                )
             return replace(chunk, whole=tally)
 
         return weigh
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        return ImageSums(facet, sums, self)
+        return (_SumsWithPeak if self.precision else ImageSums)(facet, sums, self)
 
     def result(self, gathered: PassResults) -> Result:
-        return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
+        if not self.precision:
+            return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
+        tiles, peaks = zip(*gathered.parts, strict=True)
+        image, accuracy = self.image_of(gathered, tiles), self._accuracy(gathered, max(peaks))
+        manifest = gathered.manifest(image=image, accuracy=accuracy)
+        return Result(manifest, {"accuracy": accuracy} if accuracy else {})
+
+    def _accuracy(self, gathered: PassResults, peak: float) -> float | None:
+        """Return the wanted accuracy if the image is within it, and otherwise its own error."""
+        tally = gathered.counted[0]
+        if not (self.precision and tally.amplitudes and tally.gridded_weight):
+            return None
+        is_shifted = gathered.job.observation.selection.centre is not None
+        rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
+        weight, kernel = float(tally.gridded_weight), self.precision.kernel
+        error = image_error(tally.amplitudes, weight, peak, kernel, rounded)
+        return max(error, self.precision.wanted)
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""
@@ -164,7 +196,11 @@ class ImageSums:
     def snapshot(self) -> NDArray[np.float64]:
         return np.concatenate([band.current_pixels() for band in self._bands])
 
-    def finish(self, tally: Tally) -> Tiles:
+    def finish(self, tally: Tally) -> Any:
+        return self._write(tally)[0]
+
+    def _write(self, tally: Tally) -> tuple[Tiles, Pixels]:
+        """Write each plane's tile, and return them with the whole band's pixels."""
         if not (tally.gridded_weight or self._invert.may_be_empty):
             raise BadInputError(NOTHING_TO_IMAGE)
         is_tiny = 0 < tally.gridded_weight < SMALLEST_MEAN * tally.visibilities
@@ -175,7 +211,8 @@ class ImageSums:
             )
         write = self._facet.write_tile
         if not self._invert.band_edges:
-            return (write(self._bands[0].finish(float(tally.gridded_weight or 1))),)
+            pixels = self._bands[0].finish(float(tally.gridded_weight or 1))
+            return (write(pixels),), pixels
         bands = imaged_bands(self._invert.band_edges, tally.band_sums)
         whole, tiles = np.zeros(self._bands[0].shape), list[Ref | None]()
         for sums, band, share in zip(self._bands, bands, weight_shares(bands), strict=True):
@@ -186,7 +223,17 @@ class ImageSums:
             tiles.append(write(pixels, 1 + len(tiles)))
             for total, row in zip(whole, pixels, strict=True):
                 total += share * row
-        return write(whole), *tiles
+        return (write(whole), *tiles), whole
+
+
+class _SumsWithPeak(ImageSums):
+    def finish(self, tally: Tally) -> ImagePart:
+        (tiles, pixels), layout = self._write(tally), self._facet.job.layout
+        sides = zip(layout.image.window, layout.facet_region(self._facet.index), strict=True)
+        y, x = (slice(max(a.start - b.start, 0), max(a.stop - b.start, 0)) for a, b in sides)
+        return ImagePart(
+            tiles, float(max(pixels[y, x].max(initial=0), -pixels[y, x].min(initial=0)))
+        )
 
 
 def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:

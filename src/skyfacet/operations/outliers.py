@@ -42,7 +42,7 @@ class MeasureOutliers(Residual):
 
 
 class _MeasuredSums(ImageSums):
-    def finish(self, tally: Tally) -> tuple[float, float]:  # type: ignore[override]
+    def finish(self, tally: Tally) -> tuple[float, float]:
         """Return the peak and the noise of the whole band's image, in Jy/beam."""
         pixels = np.zeros(self._bands[0].shape, np.float32)
         for band in self._bands:

@@ -401,4 +401,6 @@ def _coarse_image(
     """Make a rough dirty image of samples whose uvw are in wavelengths."""
     weights, options = (weights / weights.max())[:, None], PlanOptions(accuracy=1e-2)
     memory = 2 * (PROCESS_BYTES + IO_BYTES + SEARCH_BYTES)  # it plans for two idle processes too
-    return invert(uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory)
+    return invert(
+        uvw, [SPEED_OF_LIGHT], values[:, None], weights, image, options, memory, bounded=False
+    )

@@ -38,7 +38,8 @@ class Residual(Invert):
         return unit.invert(residuals())
 
     def result(self, gathered: PassResults) -> Result:
-        return Result(super().result(gathered).manifest, thermal_noise_of(gathered))
+        manifest, statistics = super().result(gathered)
+        return Result(manifest, statistics | thermal_noise_of(gathered))
 
 
 def thermal_noise_of(gathered: PassResults) -> dict[str, float]:

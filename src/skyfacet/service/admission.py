@@ -85,7 +85,9 @@ def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
             builder.warnings.append(_CUT_CHUNKS)
         return plan, resources
 
-    builder = WorkflowBuilder(context, id, planner)
+    builder = WorkflowBuilder(
+        context, id, planner, finer_planner=partial(_plan, context, new.options)
+    )
     workflow: Workflow
     if isinstance(new, NewRegroup):
         observation, resources = (

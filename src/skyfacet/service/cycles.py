@@ -4,6 +4,7 @@ from itertools import groupby, takewhile
 
 from skyfacet.api.schemas import CycleInfo
 from skyfacet.state.records import Forecast, Run, Step
+from skyfacet.workflows.base import COARSE
 
 
 def cycle_infos(run: Run) -> list[CycleInfo]:
@@ -44,7 +45,7 @@ def _cycle_info(run: Run, name: str, steps: list[Step | Forecast]) -> CycleInfo:
             "data_read": reads[True],
             "weights_read": reads[False],
             "ended": len(done) == len(steps),
-            "diverged": len(kept) < len(done),
+            "diverged": len(kept) < sum(not step.name.startswith(COARSE) for step in done),
             "residual": residuals[-1].name if residuals else None,
         }
     )

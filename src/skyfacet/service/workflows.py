@@ -12,10 +12,11 @@ from skyfacet.data.selection import Selection
 from skyfacet.data.sky import NEARLY_CENTRED, Direction, ImageGeometry, direction_text, same_centre
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
-from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Precision
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.cleaning import for_cleaning
+from skyfacet.planning.faceting import FINE_KERNELS, FINEST_ACCURACY
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
@@ -52,6 +53,8 @@ _VERY_WIDE_FIELD = 0.35
 """Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
 early mistakes stay in the model unless the middle cycles make it afresh."""
 
+_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
+
 _NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
     "sources may be ringed: add nodes, or try --spectral-terms 2."
@@ -84,8 +87,19 @@ class WorkflowBuilder:
     observation: Observation
     """The observation, or the view of several, that the run reads. It is set by `build`."""
 
-    def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
-        """`longer` is only for forecasts: it leaves room for so many times the dumps."""
+    def __init__(
+        self,
+        context: Context,
+        run: str,
+        planner: Planner,
+        longer: float = 1.0,
+        finer_planner: Planner | None = None,
+    ) -> None:
+        """`longer` is only for forecasts: it leaves room for so many times the dumps.
+
+        `finer_planner` makes the plans by which an image is repeated if it misses its accuracy.
+        """
+        self._finer_planner = finer_planner
         self._longer = longer
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
@@ -180,6 +194,9 @@ class WorkflowBuilder:
         gains: Input | None,
     ) -> Image:
         selections, duties = inputs.sub_bands(), replace(duties, terms=term_count(model))
+        if model:
+            kernel = kernel_for(self._context.store, model, inputs.whole, new.options.accuracy)
+            duties = replace(duties, finer_accuracy=kernel.planned)
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
         bands, plans = [], dict[str, list[Plan]]()
         for number, selection in enumerate(selections):
@@ -193,12 +210,14 @@ class WorkflowBuilder:
             images = {}
             for name, portion in zip(names, portions, strict=True):
                 plan = self._planner(portion.source, new.image, duties, None)[0]
-                images[name] = self.documents.dataset(portion.observation, plan, portion.picks)
+                images[name] = self._imaged(new, portion, plan, duties)
                 plans.setdefault(name, []).append(plan)
             weights = images[names[0]]
             if model and (new.psf or new.weighting.needs_density):
                 weights = self._dataset(
-                    portions[0], new.image, replace(duties, subtracting=False, terms=1)
+                    portions[0],
+                    new.image,
+                    replace(duties, subtracting=False, terms=1, finer_accuracy=1.0),
                 )
             bands.append(Band(images, weights))
         means = {}
@@ -235,7 +254,7 @@ class WorkflowBuilder:
         With it come its passes' plan, and all the work which that has room for. With
         `extended`, that includes multiscale cleaning if there are sub-bands.
         """
-        observation, source, picks = inputs.whole
+        source = inputs.whole.source
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
         tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
@@ -257,7 +276,7 @@ class WorkflowBuilder:
             duties, plan, on_facets = plans_for(edges := ())
             self.warnings.append(_NO_ROOM_FOR_SPECTRA)
         workflow = Clean(
-            data=self.documents.dataset(observation, plan, picks),
+            data=self._imaged(new, inputs.whole, plan, duties),
             cleaning_plan=self.documents.add("plan", on_facets.encode()),
             cleaning=cleanings[0],
             weighting=new.weighting,
@@ -308,7 +327,7 @@ class WorkflowBuilder:
         if sample:
             if self._longer == 1:  # a short observation's sample says nothing of a long one's
                 plan = self._plan_like(plan, sample, duties)
-            thinned = self.documents.dataset(sample.observation, plan, sample.picks, thin=True)
+            thinned = self._imaged(new, sample, plan, duties, thin=True)
             channels = {c for each in self._contents() for c in new.selection.channels_of(each)}
             max_reads = new.strategy.reads_for(len(channels))
             if stages[-1].cycle.thin:  # so it is repeated on all the data
@@ -472,6 +491,36 @@ class WorkflowBuilder:
     ) -> Dataset:
         plan = self._planner(portion.source, image, duties, None)[0]
         return self.documents.dataset(portion.observation, plan, portion.picks)
+
+    def _imaged(
+        self,
+        new: NewInvert | NewSelfcal,
+        portion: ImageData,
+        plan: Plan,
+        duties: ExtraPassWork,
+        thin: bool = False,
+    ) -> Dataset:
+        """Register data whose image bounds its error, with the finest plan that there is room for.
+
+        Only a request can plan, so that plan is made now, though few runs will use it.
+        """
+        wanted = new.options.accuracy
+
+        def dataset(plan: Plan, kernel: float) -> Dataset:
+            data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
+            return replace(data, precision=Precision(wanted, kernel))
+
+        data = dataset(plan, first := min(wanted, duties.finer_accuracy))
+        for kernel in (each for each in _FINER_ACCURACIES if each < first):
+            if self._finer_planner:
+                with suppress(BadInputError, MemoryError):
+                    work = replace(duties, finer_accuracy=kernel)
+                    finer = self._finer_planner(portion.source, new.image, work, None)[0]
+                    spare = dataset(finer, kernel)
+                    return replace(
+                        data, precision=Precision(wanted, first, spare.plan), finer=spare
+                    )
+        return data
 
     def _refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
         return self.documents.image(name, image) if image else None

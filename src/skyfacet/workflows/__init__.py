@@ -64,4 +64,4 @@ def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]
     """
     finished = fenced.finished_step(manifest, statistics)
     workflow = workflow_of(fenced.store, fenced.run)
-    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished)))
+    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress))

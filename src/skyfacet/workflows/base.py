@@ -14,13 +14,16 @@ from itertools import count
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
-from skyfacet.operations import describe
+from skyfacet.operations import Invert, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
 from skyfacet.state.runs import document_ref, folders_of
 from skyfacet.store import Ref
+
+COARSE = "coarse-"
+"""What is put before the name of an image that has to be made again with a finer kernel."""
 
 _NOT_YET = Ref("", 0, "")
 
@@ -43,6 +46,11 @@ class StepOutcome:
     @property
     def finished(self) -> bool:
         return self.record is not None
+
+    @property
+    def is_coarse(self) -> bool:
+        """Whether its image missed the wanted accuracy, so that the next step makes it again."""
+        return self.name.startswith(COARSE)
 
     @property
     def statistics(self) -> dict[str, float]:
@@ -85,7 +93,8 @@ class StepHistory:
     ) -> StepOutcome:
         """Add a step to the run, and return its outcome, which has results if it has finished.
 
-        Its name must be unique, and is how users ask for its result.
+        Its name must be unique, and is how users ask for its result. An image that finds that it
+        has missed its `precision` is dropped, and the outcome is that of a step which repeats it.
         """
         place = len(self.outcomes)
         record = self._records[place] if place < len(self._records) else None
@@ -94,8 +103,17 @@ class StepHistory:
             series,
         ):
             raise ConflictError("Another version of Skyfacet began this run: submit it again.")
-        self.outcomes.append(StepOutcome(name, operation, data, series, chance, record))
-        return self.outcomes[-1]
+        self.outcomes.append(outcome := StepOutcome(name, operation, data, series, chance, record))
+        if not (record and isinstance(operation, Invert) and operation.precision):
+            return outcome
+        if (reached := record.statistics.get("accuracy", 0)) <= operation.precision.wanted:
+            return outcome
+        if not data.finer:
+            self.warn_of_accuracy(f"The product {name}", reached)
+            return outcome
+        outcome.name, outcome.discarded, outcome.expired = COARSE + name, True, True
+        again = replace(operation, precision=data.finer.precision)
+        return self.run(name, again, data.finer, series, chance)
 
     def warn_of_accuracy(self, result: str, reached: float) -> None:
         """Tell the user that a result misses the accuracy that was asked for."""
@@ -152,16 +170,20 @@ class Workflow(ABC):
         self.steps(history)
         return history
 
-    def agenda(self, finished: Sequence[Step]) -> Agenda:
+    def agenda(self, finished: Sequence[Step], progress: float = 1.0) -> Agenda:
         """Return a run's steps once these have finished: they and the next, unless the run is over.
 
         The rest of the run's progress is shared among the steps to come by their expected effort.
+        A step that must be repeated counts for no more than the `progress` that has been reported.
         """
         history = self.replay(finished)
         done, ahead = history.outcomes[: len(finished)], history.forecast
         steps = [replace(step, name=each.name) for step, each in zip(finished, done, strict=True)]
+        if done and done[-1].is_coarse:
+            reported = max(progress - sum(step.share for step in steps[:-1]), 0.0)
+            steps[-1] = replace(steps[-1], share=min(steps[-1].share, reported))
         efforts = [each.effort * _probability_of_later_step(ahead[0], each) for each in ahead]
-        left = max(1 - sum(step.share for step in finished), 0.0)
+        left = max(1 - sum(step.share for step in steps), 0.0)
         forecast = [
             Forecast(
                 each.name, each.kind, left * effort / sum(efforts), each.series, each.data.thin

@@ -70,7 +70,7 @@ class Cleaner:
             density = Density(weighting=settings.weighting, gains=self.gains)
             self.density = self.run("density", density, data).result
         self.make_psf("psf", data, self.gains)
-        self.run("dirty", self.imaging(data), data)
+        self.run("dirty", replace(self.imaging(data), precision=data.precision), data)
 
     def major_cycles(self, series: str, chance: float = 1.0, data: Dataset | None = None) -> None:
         """Clean these data, or all, with fixed gains until the residual converges or diverges."""
@@ -144,6 +144,9 @@ class Cleaner:
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
     ) -> StepOutcome:
+        """Add a step. If the dirty image needed a finer kernel, so does every later image."""
+        if isinstance(operation, Invert) and any(e.is_coarse for e in self.history.outcomes):
+            data = data.finer or data
         return self.history.run(name, operation, data, series, chance)
 
     def make_psf(self, name: str, data: Dataset, gains: Input | None, series: str = "") -> None:

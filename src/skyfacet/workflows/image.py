@@ -58,9 +58,8 @@ class Image(Workflow):
             made["psf"] = history.run(f"{prefix}psf", Psf(**vars(invert)), band.weights).result
             invert = replace(invert, psf=made["psf"])
         for name, data in band.images.items():
-            made[name] = history.run(
-                prefix + name, invert_or_residual(self.model, invert), data
-            ).result
+            operation = invert_or_residual(self.model, replace(invert, precision=data.precision))
+            made[name] = history.run(prefix + name, operation, data).result
         return made
 
 

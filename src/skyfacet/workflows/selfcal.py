@@ -204,7 +204,8 @@ class SelfCalibrator(Cleaner):
             density = Density(weighting=settings.weighting)
             self.density = self.run("density", density, settings.data).result
         self._require_psf(data, "")
-        self.run("dirty", self.imaging(data, subtracts=False), data)
+        dirty = replace(self.imaging(data, subtracts=False), precision=data.precision)
+        self.run("dirty", dirty, data)
         data = self._data_for(self.stages[0]) if self.stages else settings.data
         if series := settings.branch:
             copies = settings.copies
@@ -774,7 +775,7 @@ class SelfCalibrator(Cleaner):
 
     def _may_read(self, more: float) -> bool:
         passes = (each for each in self.history.outcomes if each.reads_visibilities)
-        reads = sum(self._share(each.data) for each in passes)
+        reads = sum(self._share(each.data) for each in passes if not each.is_coarse)
         return reads + more <= self.max_reads
 
     def _needs_more(self, data: Dataset) -> bool:

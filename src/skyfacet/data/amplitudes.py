@@ -1,0 +1,66 @@
+"""The sums by which an invert bounds its own error. `science.amplitudes` makes them."""
+
+import math
+from dataclasses import dataclass, field
+from typing import Self
+
+_SIGNIFICANT = 6.0  # standard deviations
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """Sums over groups of samples, each with a size and a score.
+
+    A score is 0 on average for noise, and 1 for a lone source. It grows as the fourth power of
+    the source's share of the amplitude.
+    """
+
+    sizes: float = 0.0
+    scores: float = 0.0  # each times its size
+    squares: float = 0.0  # of those
+
+    def __add__(self, other: Self) -> "Evidence":
+        return Evidence(
+            self.sizes + other.sizes, self.scores + other.scores, self.squares + other.squares
+        )
+
+    @property
+    def share(self) -> float:
+        """The share of the amplitude that is surely a source's."""
+        if self.scores <= _SIGNIFICANT * math.sqrt(self.squares):
+            return 0.0
+        return float(min(self.scores / self.sizes, 1) ** 0.25)
+
+
+@dataclass(frozen=True)
+class Amplitudes:
+    """Estimates of sums over on-grid samples with imaging weights W. They add up over chunks."""
+
+    weight: float = 0.0  # sum W
+    power: float = 0.0  # sum |W V|^2
+    source: float = 0.0  # sum W times the source's amplitude, in chunks that show one by themselves
+    rest: float = 0.0  # sum W |V| in the other chunks, whose evidence is pooled
+    fringes: Evidence = field(
+        default_factory=Evidence
+    )  # or of neighbouring rows, if they are short
+    pairs: Evidence = field(default_factory=Evidence)
+
+    def __add__(self, other: Self) -> "Amplitudes":
+        return Amplitudes(
+            self.weight + other.weight,
+            self.power + other.power,
+            self.source + other.source,
+            self.rest + other.rest,
+            self.fringes + other.fringes,
+            self.pairs + other.pairs,
+        )
+
+    @property
+    def brightest(self) -> float:
+        """About the peak, in Jy/beam, of an image that was centred on the brightest source."""
+        pooled = self.rest * max(self.fringes.share, self.pairs.share)
+        return (self.source + pooled) / (self.weight or 1)
+
+    def scatter(self, gridded_weight: float) -> float:
+        """Return the rms, in Jy/beam, of the image of the same samples with random phases."""
+        return math.sqrt(self.power / (self.weight or 1) / gridded_weight / 2)

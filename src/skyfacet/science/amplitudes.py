@@ -1,0 +1,142 @@
+"""How bright the sky in some visibilities is, wherever it lies. That bounds an image's error.
+
+A kernel lets a small share of every source into the image, even of one far outside it. The size of
+the visibilities cannot stand for the brightest source, since they are mostly noise, which averages
+away. But a source makes a steady fringe along a row's channels, and has the same amplitude in
+neighbouring samples. Noise does neither, whatever its size and its weights.
+"""
+
+import math
+import zlib
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.amplitudes import Amplitudes, Evidence
+from skyfacet.data.chunks import Chunk
+from skyfacet.data.sky import SPEED_OF_LIGHT
+
+_CHUNKS = 128  # that a pass measures, however many it has
+_SAMPLES = 4096  # for each of them
+_MOST_SAMPLES = 2**16  # of a chunk that stands for several
+_FRINGE_CHANNELS = 5, 63  # the fewest and the most in which one fringe is looked for
+_CHANNEL_STEP = 3  # smoothing makes the noise of nearer channels alike
+_ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the most that was seen
+_ROUNDED = 3e-8  # the rms error of a product in single precision
+_HIGHEST_NOISE = 4  # times its rms
+
+
+def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes | None:
+    """Measure a sample of a chunk, or return None if other chunks stand for it.
+
+    Args:
+        chunk: The samples that are gridded, with their imaging weights.
+        pixel: The image's scale in radians, which says what is on the grid.
+        visibilities: Of the whole pass.
+    """
+    where, size = chunk.sampling, chunk.visibilities.size
+    chance = _CHUNKS * size / visibilities
+    seed = zlib.crc32(
+        b"".join(a[-1:].tobytes() for a in (where.uvw, where.frequencies, where.rows))
+    )
+    if not size or seed * 0x9E3779B1 % 2**32 >= chance * 2**32:
+        return None
+    wanted = int(min(_SAMPLES * max(chance, 1), _MOST_SAMPLES))
+    values, weights = _sample(chunk, pixel, wanted, np.random.default_rng(seed))
+    stands_for = size / values.size / min(chance, 1)
+    sizes = weights * np.abs(values)
+    sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))
+    sizes, weights = stands_for * sizes, stands_for * weights
+    if values.shape[1] >= _FRINGE_CHANNELS[0]:
+        fringes = _fringes(values, sizes.sum(axis=1))
+    else:  # too few channels for a fringe, and perhaps too far apart to be alike
+        fringes = _pairs(values.T.ravel(), weights.T.ravel())
+    pairs, total = _pairs(values.ravel(), weights.ravel()), float(sizes.sum())
+    if share := max(fringes.share, pairs.share):
+        return Amplitudes(*sums, source=share * total)
+    return Amplitudes(*sums, rest=total, fringes=fringes, pairs=pairs)
+
+
+def image_error(
+    amplitudes: Amplitudes,
+    weight: float,
+    peak: float,
+    kernel_accuracy: float,
+    rounded: bool = False,
+) -> float:
+    """Estimate the relative error that an image gets from the size of its input, up to 1.
+
+    Args:
+        amplitudes: Of all that was gridded.
+        weight: The sum of its imaging weights.
+        peak: The image's largest absolute value, in Jy/beam.
+        kernel_accuracy: That for which the pass was planned.
+        rounded: Whether the values or the weights were worked out in single precision.
+    """
+    noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
+    error = _ALIASED * kernel_accuracy * (amplitudes.brightest + noise) + rounded * _ROUNDED * noise
+    return error and error / max(peak, error)
+
+
+def _sample(
+    chunk: Chunk, pixel: float, wanted: int, dice: np.random.Generator
+) -> tuple[NDArray[np.complex128], NDArray[np.float64]]:
+    """Pick about so many samples of a chunk, such that consecutive ones are neighbours.
+
+    Returns:
+        Their values and weights as [piece of a row, channel]. Both are 0 for what is not gridded.
+    """
+    where, (count, width) = chunk.sampling, chunk.sampling.shape
+    (fewest, most), channels = _FRINGE_CHANNELS, np.arange(0, width, _CHANNEL_STEP)
+    if len(channels) < fewest:  # so rows are paired with their neighbours in the uv plane too
+        channels += dice.integers(width - channels[-1])
+        length, wanted = len(channels), wanted // len(channels)
+        u, v = where.uvw[:, :2].T * np.where(where.uvw[:, 1] < 0, -1, 1)
+        strips = np.argsort(v, kind="stable").argsort() // math.isqrt(2 * count)
+        rows = np.lexsort((u, strips))
+        if count > wanted:
+            firsts = dice.choice(count // 2, wanted // 2, replace=False)
+            rows = rows[np.add.outer(2 * firsts, [0, 1]).ravel()]
+    else:
+        length = len(channels) // math.ceil(len(channels) / most)
+        # Over an even number of channels, noise that is purely real would score above 0.
+        length -= length % 2 == 0
+        channels = channels[: len(channels) // length * length]
+        rows = dice.choice(count, min(count, math.ceil(wanted / len(channels))), replace=False)
+    place = np.ix_(rows, channels)
+    reach = np.abs(where.uvw[rows, :2]).max(axis=1) * (pixel / SPEED_OF_LIGHT)
+    weights = np.broadcast_to(chunk.weights, where.shape)[place].astype(float)
+    weights *= np.outer(reach, where.frequencies[channels]) < 0.5
+    values = np.where(weights > 0, chunk.visibilities[place], 0).astype(complex)
+    if chunk.factors is not None:
+        values *= np.where(weights.any(axis=1), chunk.factors[rows], 0)[:, None]
+    return values.reshape(-1, length), weights.reshape(-1, length)
+
+
+def _fringes(values: NDArray[np.complex128], sizes: NDArray[np.float64]) -> Evidence:
+    """Score [piece, channel] by how much of their power is in few rates of fringe."""
+    length, powers = values.shape[1], _powers(values)
+    totals = powers.sum(axis=1, keepdims=True)
+    used = totals[:, 0] > 0
+    shares = _powers(np.fft.fft(values[used])) / (length * totals[used])
+    of_noise = 2 - np.sum((powers[used] / totals[used]) ** 2, axis=1)
+    scores = (length * np.sum(shares**2, axis=1) - of_noise) / (2 * length / 3 - 1)
+    return _evidence(sizes[used], scores)
+
+
+def _pairs(values: NDArray[np.complex128], weights: NDArray[np.float64]) -> Evidence:
+    """Score pairs of consecutive samples by how nearly their amplitudes are the same."""
+    used = np.flatnonzero(values)
+    first, second = used[:-1:2], used[1::2]
+    one, other = _powers(values[first]), _powers(values[second])
+    sizes = np.minimum(weights[first], weights[second]) * np.sqrt(one + other)
+    return _evidence(sizes, 1 - 3 * ((one - other) / (one + other)) ** 2)
+
+
+def _evidence(sizes: NDArray[np.float64], scores: NDArray[np.float64]) -> Evidence:
+    sized = sizes * scores
+    return Evidence(float(sizes.sum()), float(sized.sum()), float(np.sum(sized**2)))
+
+
+def _powers(values: NDArray[np.complex128]) -> NDArray[np.float64]:
+    return values.real**2 + values.imag**2
