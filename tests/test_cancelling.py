@@ -9,6 +9,7 @@ from skyfacet import imaging, reference
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.operations.base import Precision
+from skyfacet.planning import PlanOptions
 from skyfacet.science.amplitudes import amplitudes_of
 from skyfacet.store import Ref
 from skyfacet.workflows import Image
@@ -130,3 +131,20 @@ def test_a_model_of_which_the_baselines_see_a_billionth():
     model = np.exp(-((y - 31.6) ** 2 + (x - 32.3) ** 2) / 32)
     found = samples.predict(model.reshape(64, 64))
     assert reference.error(found, samples.visibilities_of((y, x), model)) <= 1e-6
+
+
+def error_beside_a_source_in_noise(**settings: object) -> float:
+    """Of a source of 1 Jy where a coarse kernel aliases most, with 3.5 Jy of noise in a sample."""
+    samples = Samples.scattered(IMAGE, 120_000, band(16), w_depth=0.01)
+    waves = np.outer(samples.uvw[:, 0], samples.frequencies / BAND)
+    values = np.exp(2j * np.pi * waves * 1.05 * IMAGE.size * IMAGE.pixel)
+    return samples.invert_error(values + 2.5 * noise(*samples.shape), **settings)
+
+
+def test_a_source_that_noise_hides_does_not_alias_into_the_image():
+    assert error_beside_a_source_in_noise() <= 1e-6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a source is not noticed.")
+def test_nor_does_it_if_there_is_room_only_for_the_coarse_kernel():
+    assert error_beside_a_source_in_noise(options=PlanOptions(supports=(10, 9))) <= 1e-6

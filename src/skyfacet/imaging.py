@@ -60,6 +60,7 @@ def invert(
     data.check()
     whole = replace(whole, weighted_rows=data.weighted_rows)
     pieces, footprints = _cut(whole, image, data)
+    options = replace(options, duties=replace(options.duties, antialiasing=bounded))
     kernel = accuracy_on_offer(options.kernel_accuracy)
     out, weight = _invert(data, whole, pieces, _plan(footprints, image, options, memory, kernel))
     if not bounded:

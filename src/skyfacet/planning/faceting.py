@@ -17,7 +17,7 @@ FINEST_ACCURACY = 3e-7
 COARSEST_ACCURACY = 1e-2
 LARGEST_FACET = 8192
 MAX_FACETS_PER_AXIS = 32
-SUPPORTS = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
+SUPPORTS: tuple[tuple[int, int], ...] = ((GROUP, GROUP), (WIDEST, GROUP), (WIDEST, GROUP + 1))
 """The kernels on offer, as their taps along u and v and their taps along w."""
 
 FINE_KERNELS = {1e-8: 2.5, 2.5e-9: 3.0, 2e-10: 4.0}
@@ -27,7 +27,8 @@ Each accuracy is eight times its kernel's worst error, about as for an ordinary 
 """
 
 _FINE_WINDOW_BINS = 19  # a wider window leaks less, but magnifies rounding by more
-
+_UNNOTICED = 6.0  # an image's peak of noise in rms, over the faintest source noticed in a sample's
+_LONG_PASS = 10**9  # visibilities, beyond which a fifth more time is too much
 _TINY_FACET = 32  # pixels
 
 # Half the accuracy is kept as a margin. These are shares of what is left after rounding the result
@@ -76,6 +77,27 @@ def with_support(faceting: Faceting, supports: tuple[int, int], accuracy: float)
         w_oversampling=_oversampling(up, _W_KERNEL_SHARE * _error_budget(accuracy)),
         window_bins=faceting.window_bins + more_bins,
     )
+
+
+def oversampling_against_aliases(visibilities: int, accuracy: float) -> float:
+    """Return the oversampling along u and v, with the widest kernel, that so much noise calls for.
+
+    A source that is fainter than one sample's noise goes unnoticed, and the image is not repeated
+    for it. Its alias must still be negligible beside the image's noise, which falls with the root
+    of the number of samples. It is 0 if any kernel will do.
+    """
+    allowed = _UNNOTICED * accuracy / math.sqrt(max(visibilities, 1))
+    if accuracy < FINEST_ACCURACY or allowed >= _KERNEL_SHARE * _error_budget(accuracy):
+        return 0.0
+    most = 2.0 if visibilities <= _LONG_PASS else 1.75
+    enough = (each for each in (1.5, 1.75) if Kernel(WIDEST, each).worst_relative_error <= allowed)
+    return next(enough, most)
+
+
+def with_oversampling(faceting: Faceting, least: float) -> Faceting:
+    """Return the same facets and kernels, on a grid that is at least so fine along u and v."""
+    period = int(fast_size(least * FACET_QUANTA * faceting.facets_per_axis))
+    return replace(faceting, period=max(period, faceting.period))
 
 
 def accuracy_on_offer(wanted: float) -> float:

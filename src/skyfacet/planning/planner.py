@@ -15,7 +15,14 @@ from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
 from skyfacet.planning.boxes import AXES, SLAB, Floats, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
-from skyfacet.planning.faceting import FINEST_ACCURACY, SUPPORTS, candidate_facetings, with_support
+from skyfacet.planning.faceting import (
+    FINEST_ACCURACY,
+    SUPPORTS,
+    candidate_facetings,
+    oversampling_against_aliases,
+    with_oversampling,
+    with_support,
+)
 from skyfacet.planning.groups import ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
@@ -129,7 +136,14 @@ def _nearest_fit(
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
+    oversampling = 0.0
+    if options.duties.antialiasing and options.supports is None:
+        oversampling = oversampling_against_aliases(groups.visibilities, options.kernel_accuracy)
     for faceting in _with_room_for_planes(image, resources, options):
+        if oversampling:  # which is no reason to refuse a run
+            plan = _plan_on(faceting, groups, options, resources, oversampling)
+            if _memory_overrun(plan, resources) <= 1:
+                return plan
         plan = _plan_on(faceting, groups, options, resources)
         if _memory_overrun(plan, resources) <= 1:
             return plan
@@ -160,23 +174,28 @@ def _with_room_for_planes(
 
 
 def _plan_on(
-    faceting: Faceting, groups: ChunkGroups, options: PlanOptions, resources: WorkerResources
+    faceting: Faceting,
+    groups: ChunkGroups,
+    options: PlanOptions,
+    resources: WorkerResources,
+    oversampling: float = 0.0,
 ) -> Plan:
     """Plan with one choice of facets, by choosing the layout and the units in turn until they
     agree.
 
-    The plan's `chunks` are the numbers of groups.
+    The plan's `chunks` are the numbers of groups. With an `oversampling`, the kernel is the widest.
     """
 
     @cache
     def search(support: tuple[int, int]) -> _LayoutSearch:
-        return _LayoutSearch(
-            with_support(faceting, support, options.kernel_accuracy), groups, resources, options
-        )
+        widened = with_support(faceting, support, options.kernel_accuracy)
+        return _LayoutSearch(with_oversampling(widened, oversampling), groups, resources, options)
 
     supports = SUPPORTS if options.supports is None else (options.supports,)
     if options.kernel_accuracy < FINEST_ACCURACY:
         supports = SUPPORTS[-1:]
+    elif oversampling:
+        supports = SUPPORTS[1:]
     layout = search(supports[-1]).initial_layout()
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < _MAX_CUTS:

@@ -78,6 +78,7 @@ class ExtraPassWork:
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
     sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
+    antialiasing: bool = False  # outside sources that are too faint for it to notice
     finer_accuracy: float = 1.0  # for which to choose its kernel, if its result all but cancels
 
     def with_spectrum(self, terms: int, edges: Sequence[float]) -> Self:

@@ -74,6 +74,7 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
         weighting=new.weighting != NATURAL,
         subtracting=new.subtract is not None,
         correcting=new.gains is not None,
+        antialiasing=True,
     )
 
 
