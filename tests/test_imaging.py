@@ -301,8 +301,8 @@ def test_predict_is_the_adjoint_of_invert(problem):
     samples, options = problem
     model = noise(samples.image.size, samples.image.size).real
     visibilities = noise(*samples.shape, seed=1).astype(np.complex64)
-    predicted = samples.predict(model, options=options).astype(np.complex128)
-    image = samples.invert(visibilities, options=options).astype(float)
+    predicted = samples.predict(model, options=options, bounded=False).astype(np.complex128)
+    image = samples.invert(visibilities, options=options, bounded=False).astype(float)
     image *= np.count_nonzero(predicted)
     scale = np.linalg.norm(predicted * visibilities) + np.linalg.norm(image * model)
     assert_adjoint(np.vdot(predicted, visibilities).real, np.vdot(model, image), scale, 2e-7)

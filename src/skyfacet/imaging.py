@@ -121,13 +121,15 @@ def predict(
     pixel: float,
     options: PlanOptions = _DEFAULTS,
     memory: int = DEFAULT_MEMORY,
+    bounded: bool = True,
 ) -> NDArray[np.complex64]:
     """Predict visibilities from a model image, in this process.
 
     V[row, channel] = sum I exp(2 pi i (u l + v m + w (n - 1))), for the model I[y, x] in Jy/pixel.
     uvw is [row, 3] in metres, frequencies are [channel] in Hz, and `pixel` is in radians.
 
-    The adjoint of `invert`. Samples off the grid are 0.
+    Samples off the grid are 0. A model that the baselines resolve out takes a finer kernel, unless
+    it need not be `bounded`. If neither is, this is the adjoint of `invert` to within rounding.
     """
     if model.ndim != 2 or model.shape[0] != model.shape[1] or not np.isfinite(model).all():
         raise BadInputError("Give the model as a square array of finite pixels.")
@@ -141,7 +143,8 @@ def predict(
         math.prod(whole.shape),
         lambda own: (pieces[i].sampling(whole) for i in own),
     )
-    kernel = KernelChoice.of(options.accuracy, probes.excess(probes.block_sums(model, 0, 0)))
+    excess = probes.excess(probes.block_sums(model, 0, 0)) if bounded else 0.0
+    kernel = KernelChoice.of(options.accuracy, excess)
     _warn_if_missed(kernel, options)
     plan = _plan(footprints, image, options, memory, kernel.planned)
     layout = plan.layout

@@ -195,7 +195,7 @@ def _plan_on(
     if options.kernel_accuracy < FINEST_ACCURACY:
         supports = SUPPORTS[-1:]
     elif oversampling:
-        supports = SUPPORTS[1:]
+        supports = tuple(each for each in supports if each[0] == supports[-1][0])
     layout = search(supports[-1]).initial_layout()
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < _MAX_CUTS:
