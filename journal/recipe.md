@@ -52,13 +52,16 @@ whole reads. Counted the old way, a run on 16,000 channels with Briggs weights t
 
 ## Tests that were loosened
 
-The new defaults fit more terms than the old skies need, and cost a little there. With constant errors on 20 antennas the
-residual is 1.24 times the noise, so that test's limit went from 1.2 to 1.3. In a field of 30 degrees the worst flux was 1.6%
-off, so that limit went from 1.3% to 2%. It later rose to 2.5%, and a fresh model in the middle cycle brought it back to 1.2%
-(a lower `mgain` did nothing, and plain solves as well gave 0.8%). The errors in the test of rolling back went from 0.08 to 0.055 degrees, since gains now
-improve the former by 3%. A thinned run's dirty image is no longer of all the data. A catalogue's positions are checked to 0.2
-pixels, since one of a close pair was 0.10 off. The short test of `stations` has half of that preset's ionosphere: with all of
-it and 16 dumps, each source is truly displaced by 0.04 beams, which leaves 64 sigma.
+Six tests were loosened when these defaults came in. Four have their old limits back.
+
+| test | old limit | loosened to | now |
+|---|---|---|---|
+| residual with constant errors on 20 antennas | 1.2 times the noise | 1.3 | **restored**, and gives 1.15. The remnants of sources in the corners had been [taken for sources outside](bugs/edge-source-moves-the-sky.md) |
+| worst flux in a field of 30 degrees | 1.3% | 2% | **restored**, and gives about 1.1% |
+| a catalogue's positions | 0.1 pixels | 0.2 | **restored** by `7c7e78d` |
+| the short test of `stations` | its whole ionosphere | half of it | **restored**. The worst artefact is about 45 sigma, against a limit of 50, where it was 60 |
+| errors whose gains are rolled back | 0.08 degrees | 0.055 | The old case was wrong: its gains bring the image from 1.7e-5 to 0.9e-5 Jy/beam of one with the same noise and no errors. A test now wants them kept |
+| a thinned run's dirty image | of all the data | of the sample | An expected failure. It would take one more read of all the data, which `--max-reads` must otherwise take from the solves: a run on 16,000 channels makes 3.8 of its 4.3 |
 
 ## The peer
 

@@ -20,10 +20,8 @@ def client(tmp_path_factory):
 
 @pytest.mark.parametrize("preset", ["dishes", "stations", "faint"])
 def test_the_image_is_the_true_sky_and_its_noise(client, preset):
-    # Over so few dumps, a stronger ionosphere leaves each source truly displaced by its own amount.
-    options = SMALL | ({"ionosphere": 3} if preset == "stations" else {})
-    simulation = Simulation(preset, 11, **options)
-    client.simulate(preset, preset, seed=11, options=options)
+    simulation = Simulation(preset, 11, **SMALL)
+    client.simulate(preset, preset, seed=11, options=SMALL)
     run = client.wait(client.selfcal(preset, simulation.image, weighting=BRIGGS).id)
     beam = client.manifest(run.id).image.beam
     verdict = TrueSky(simulation, BRIGGS).judge(client.image(run.id), beam)

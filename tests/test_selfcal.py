@@ -33,6 +33,8 @@ SKIES = {
     "faint": PERFECT | {"noise": 10, "dumps": 64},
     "amplitudes": PERFECT | {"gain_amplitude": 0.1},
     "slight": PERFECT | {"gain_phase": 0.055, "gain_seconds": 1e9},
+    "small": PERFECT | {"gain_phase": 0.08, "gain_seconds": 1e9},
+    "perfect": PERFECT,
     "empty": PERFECT | {"sources": 0},
 }
 SIMULATIONS = {name: Simulation("standin", 5, **options) for name, options in SKIES.items()}
@@ -94,7 +96,7 @@ def test_the_defaults_reach_the_noise_with_true_fluxes_on_seams_and_corners(clie
 def test_steady_errors_on_few_antennas_do_not_leave_the_sky_displaced(client):
     simulation, run = SIMULATIONS["steady"], finished(client, "steady")
     after, found = quality(client, run.id, simulation), client.gains(run.id).gain.to_numpy()[:, 0]
-    assert after.rms < 1.3 * after.thermal
+    assert after.rms < 1.2 * after.thermal and after.flux_error < 0.01
     assert np.angle(found / referred(simulation.gains()[:, 0])).std() < 0.002
 
 
@@ -116,7 +118,7 @@ def test_hard_cases_converge(client, preset, options, multiscale):
     chosen = cycles(None, final, {})
     run = client.wait(client.selfcal(preset, simulation.image, cycles=chosen, cleaning=final).id)
     after = quality(client, run.id, simulation)
-    assert not run.warnings and after.rms < 1.5 * after.thermal and after.flux_error < 0.02
+    assert not run.warnings and after.rms < 1.5 * after.thermal and after.flux_error < 0.013
 
 
 def test_the_image_is_the_same_when_workers_and_the_leader_die(cluster, client, default):
@@ -151,6 +153,17 @@ def test_gains_that_do_not_improve_the_image_are_rolled_back(client):
     assert not client.verify(run.id)
     plain = client.wait(client.invert("slight", IMAGE, cleaning=flat).id)
     assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
+
+
+def test_gains_for_errors_half_as_large_again_are_kept_and_bring_the_image_nearer_the_truth(client):
+    flat = replace(FINAL_CLEANING, spectral_terms=1)
+    chosen = cycles(3, flat, {"seconds": "24h", "refined": False})
+    run = client.wait(client.selfcal("small", IMAGE, cycles=chosen, cleaning=flat).id)
+    plain, true = (  # the same noise, without the errors
+        client.image(client.wait(client.invert(name, IMAGE, cleaning=flat).id).id)
+        for name in ("small", "perfect")
+    )
+    assert run.chief_gains and np.std(client.image(run.id) - true) < 0.7 * np.std(plain - true)
 
 
 def test_a_solve_that_flags_everything_stops_and_keeps_the_cycle_before(client):

@@ -17,16 +17,22 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.centring import shift_in_phases
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.calibration.refinement import refine_fast_terms
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.simulate import Simulation
 from skyfacet.store import read
+from tests.support.inline_runs import InlineService
 from tests.support.random_skies import PIXEL, Case, Source, harms
+from tests.support.true_sky import TrueSky
 
 FAINT = Source(-41, -26, 0.2), Source(30, 8, 0.137), Source(-41, -7, 0.094), Source(-2, -34, 0.064)
 BRIGHT = Source(-21, 13, 2), Source(30, 8, 0.9), Source(-40, -27, 0.4), Source(-2, -34, 0.2)
 FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size": 256}
 THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
+NO_MODEL_FITS = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
+)
 
 
 def beside_cleaning(case: Case):
@@ -45,8 +51,8 @@ def beside_cleaning(case: Case):
         Case(4, (*FAINT, Source(20, 10, 0.5, channel=9)), channels=32, degrees=20),
         Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
         Case.random(3051),
-        pytest.param(Case.random(1052), marks=pytest.mark.xfail(reason="gains absorb some of it")),
-        pytest.param(Case.random(1006), marks=pytest.mark.xfail(reason="it moves 0.18 beams")),
+        *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026]),
+        pytest.param(Case.random(9114), marks=NO_MODEL_FITS),
     ],
     ids=[
         "beyond the edge",
@@ -57,6 +63,14 @@ def beside_cleaning(case: Case):
         "five antennas",
         "flare with errors",
         "edge with a long beam",
+        "far shift of middling phases",
+        "slight errors and doubtful delays",
+        "grating lobes beyond the edge",
+        "flare that outshines the sky",
+        "flare that leaves a misfit",
+        "flare that slight amplitudes do not excuse",
+        "edge that the first gains follow",
+        "line and flare",
     ],
 )
 def test_it_is_no_worse_than_cleaning_alone(case):
@@ -87,18 +101,46 @@ def test_large_errors_of_phase_are_corrected_without_a_model(case):
     assert run.has_gains and errors.flux < 0.03 and errors.position < 0.1
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the gains move it onto the model's brightest")
-def test_a_starting_model_does_not_draw_a_far_source_into_the_image(monkeypatch):
-    sky = Case(13, BRIGHT, antennas=24)
-    case = replace(sky, sources=(*BRIGHT, Source(300, 170, 40)))
-    cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+def from_model(monkeypatch, case: Case, sources: tuple[Source, ...]):
+    """Self-calibrate from a model of these sources."""
+    sky = replace(case, sources=sources, degrees=0)
     true = sky.service.clean(**sky.request, cleaning=FINAL_CLEANING).history.latest("model")
     model = true.result.image(sky.service.store)
     for tile in filter(None, model.tiles):
         case.service.store.put(tile.key, read(sky.service.store, tile))
     monkeypatch.setattr(WorkflowBuilder, "_find_model", lambda *_: model)
-    run = case.service.selfcal(**case.request, model="model")
-    assert not harms(case.errors(run), case.errors(cleaned))
+    return case.service.selfcal(**case.request, model="model")
+
+
+@pytest.mark.parametrize(
+    ("flux", "degrees", "known"),
+    [(40, 0, 4), (15, 0, 1), (40, 150, 4)],
+    ids=["whole model", "one point", "random phases"],
+)
+def test_a_starting_model_does_not_draw_a_far_source_into_the_image(
+    monkeypatch, flux, degrees, known
+):
+    case = Case(13, (*BRIGHT, Source(300, 170, flux)), antennas=24, degrees=degrees)
+    cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    run = from_model(monkeypatch, case, BRIGHT[:known])
+    assert not run.has_gains
+    assert degrees or not harms(case.errors(run), case.errors(cleaned))  # or it shows only noise
+
+
+@pytest.mark.parametrize(("scale", "known"), [(0.1, 4), (10, 4), (1, 1), (10, 1)])
+def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
+    monkeypatch, scale, known
+):
+    case = Case(14, BRIGHT, antennas=24, degrees=150, channels=4, band=(1.4499e9, 1.45e9))
+    given = tuple(each._replace(flux=scale * each.flux) for each in BRIGHT[:known])
+    run = from_model(monkeypatch, case, given)
+    assert run.has_gains and case.errors(run).flux < 0.03
+
+
+def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image():
+    case = Case(15, (*FAINT, Source(20, 10, 0.15, dump=9)), antennas=12, dumps=80, degrees=20)
+    run, cleaned = beside_cleaning(case)
+    assert run.has_gains and run.image[74, 84] == pytest.approx(cleaned.image[74, 84], rel=0.15)
 
 
 def test_interference_is_still_rejected_from_calibrated_data():
@@ -125,10 +167,21 @@ def test_sidelobes_are_not_taken_for_diffuse_emission():
     assert run.model.sum() == pytest.approx(3.5, rel=0.01) and case.errors(run).image < 1.05
 
 
-@pytest.mark.xfail(reason="the clean without gains fits a halo to the errors, which stays")
 def test_slow_errors_on_few_antennas_leave_no_halo_in_the_model():
     case = Case(6, BRIGHT, antennas=8, degrees=4, amplitude=0.04, steady=0.9, **FEW)
     assert case.service.selfcal(**case.request).model.sum() == pytest.approx(3.5, rel=0.05)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md")
+def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux():
+    options = {"size": 512, "sources": 60, "dynamic_range": 20_000}
+    simulation = Simulation("dishes", 405, antennas=40, dumps=8, channels=2048, **options)
+    chunks, briggs = map(simulation.chunk, range(simulation.chunk_count)), Weighting("briggs", 0)
+    service = InlineService(simulation.pointing, simulation.contents, chunks)
+    run = service.selfcal(
+        image=simulation.image, weighting=briggs, strategy=Strategy(max_reads=4.3)
+    )
+    assert "diffuse_flux" not in TrueSky(simulation, briggs).judge(run.image, run.beam).misses
 
 
 @pytest.mark.parametrize("radians", [0.1, 1, 4])

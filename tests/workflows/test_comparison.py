@@ -96,6 +96,28 @@ def test_outliers_stay_in_the_image_if_they_add_up_to_a_source(kind, peak, rejec
     assert "gains" in state.run.agenda.aliases
 
 
+@pytest.mark.parametrize(("rms", "phases", "kept"), [(1.5, 3, 0), (9, 3, 1), (1.5, 30, 1)])
+def test_beside_a_line_or_a_flare_a_slightly_lower_residual_proves_nothing(rms, phases, kept):
+    found = {"rejected_fraction": 0.01, "outliers_peak": 20, "outliers_noise": 1}
+    state = finished("thinned", {"rms": rms}, phase_rms=phases, **found)
+    assert is_cleaning_alone(state) != kept
+
+
+@pytest.mark.parametrize(
+    ("found", "kept"),
+    [
+        ({"model_proportion": 0.6, "model_misfit": 9}, True),
+        ({"model_proportion": 0.1, "model_misfit": 0.8}, False),
+        ({"model_misfit": 0.8}, True),
+        ({"model_misfit": 1.2}, False),
+    ],
+    ids=["another scale", "sources vanish", "one source, nearer", "one source, further"],
+)
+def test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out(found, kept):
+    state = finished("starting model", {"rms": 100}, phase_rms=80, rival_misfit=1, **found)
+    assert is_cleaning_alone(state) != kept
+
+
 FINDINGS = {
     "rms": [0.3, 0.9, 1, 3],
     "noise": [1] * 20 + [0.5, 9],

@@ -66,6 +66,9 @@ DOMINANT_SHARE = 0.7
 MIN_SOURCE_SNR = 5.0
 """A direction is dropped if all the data together see it less well: it was an artefact."""
 
+_EDGE_REACH = 8  # pixels, which are two or three beams
+_MAX_REMNANT = 0.25  # of a source's model: what the first round of cleaning leaves, by its `mgain`
+
 ONE_FIT = threading.Lock()
 """The lock that lets a worker make one fit at a time, which is all that it has memory for."""
 
@@ -175,10 +178,12 @@ class ChainRefinement:
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         amplitudes = self.amplitudes or self._had_amplitudes
         antennas = total.good / len(self.solving.intervals.times) or 1
+        least_shift, possible_shift = total.possible_shifts(antennas)
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
             "change": total.change,
             "shift": total.shift,
-            "possible_shift": total.possible_shift(antennas),
+            "least_shift": least_shift,
+            "possible_shift": possible_shift,
             "antennas": antennas,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
@@ -321,9 +326,12 @@ class _FacetSums:
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
         freedoms = self._refinement.amplitudes, self._refinement.imaging
-        step = self._refinement.settings.step
+        settings, intervals = self._refinement.settings, self._refinement.solving.intervals
+        holds_sky = settings.holds_sky and len(block) == len(intervals.times)
         with self._turn_to_fit():
-            return refine_fast_terms(sums, old, table.band, inside, *freedoms, step)
+            return refine_fast_terms(
+                sums, old, table.band, inside, *freedoms, settings.step, holds_sky
+            )
 
     def _bandpasses(self) -> list[NDArray[np.complex64]]:
         """Return the old bandpass, and then the new one if it is being solved."""
@@ -344,10 +352,22 @@ class _FacetSums:
         if refinement.searches:
             image, band = self._facet.job.layout.image, self._table.band
             wanted = known, refinement.chain.solved, refinement.new_regions
-            sources += outside.find_outside_sources(
-                self._sample(), image, band, *wanted, _coarse_image
-            )
+            new = outside.find_outside_sources(self._sample(), image, band, *wanted, _coarse_image)
+            sources += [each for each in new if not self._is_remnant(each)]
         return tuple(sources)
+
+    def _is_remnant(self, source: Direction) -> bool:
+        """Return whether a new source may only be what cleaning has left of one on the edge.
+
+        It would take flux from that one, since the data can hardly tell the two apart.
+        """
+        image, band = self._facet.job.layout.image, self._table.band
+        y, x = (round(image.size // 2 + each / image.pixel) for each in (source.m, -source.l))
+        is_near = all(-_EDGE_REACH <= each < image.size + _EDGE_REACH for each in (y, x))
+        if not (is_near and source.name.startswith(OUTSIDE_PREFIX)):
+            return False
+        beside = self._read_model((y, x), _EDGE_REACH)[0].sum()
+        return bool(source.flux(band, np.array(band)).mean() < _MAX_REMNANT * beside)
 
     def _patches(self) -> tuple[list[Patch], list[Patch]]:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""

@@ -15,7 +15,7 @@ from skyfacet.operations.survey import (
     box_statistics,
     residual_statistics,
 )
-from skyfacet.science.calibration.safeguards import SourceSums
+from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
@@ -40,6 +40,8 @@ class Restore(ResidualOperation):
     """The model of an image without gains, whose sources this one is compared with."""
     rival_residual: Input | None = None  # of that model, if it is to be restored too
     rival_rms: float = 0.0  # Jy/beam, which a source of that image must stand clear of
+    given_model: Input | None = None
+    """The user's model, with whose peaks both images are compared."""
 
     @property
     def planes(self) -> int:
@@ -52,22 +54,25 @@ class Restore(ResidualOperation):
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
-        if not self.rival_model:
+        if not (self.rival_model or self.given_model):
             return own, found
         images = (
             each.image(facet.store) if each else None
-            for each in (self.rival_model, self.rival_residual)
+            for each in (self.rival_model, self.rival_residual, self.given_model)
         )
-        model, residual = map(own.read_with_margin, images)
+        model, residual, given = map(own.read_with_margin, images)
 
-        def compare(scene: BoxImages) -> SourceSums:
-            place, inner = own.place_of(scene), scene.box.inner
+        def compare(scene: BoxImages) -> tuple[SourceSums, list[ModelPeak]]:
+            place, inner, peaks = own.place_of(scene), scene.box.inner, []
             rival = BoxImages(scene.box, residual[place], model[place], None, scene.beam)
-            return SourceSums.of(
-                own.restored(rival)[inner], own.restored(scene)[inner], self.rival_rms
-            )
+            ours, theirs = own.restored(scene), own.restored(rival)
+            if self.given_model:
+                users = BoxImages(scene.box, np.zeros_like(ours), given[place], None, scene.beam)
+                peaks = ModelPeak.brightest(own.restored(users), ours, theirs, inner)
+            return SourceSums.of(theirs[inner], ours[inner], self.rival_rms), peaks
 
-        return own, found._replace(compared=tuple(sums for _, sums in own.map_boxes(compare)))
+        sums, peaks = zip(*(each for _, each in own.map_boxes(compare)), strict=True)
+        return own, found._replace(compared=sums, model_peaks=tuple(chain(*peaks)))
 
     def decide(self, job: Job, materials: CleaningInputs, reports: list[FacetStatistics]) -> float:
         return median_noise(box_statistics(reports))
@@ -112,6 +117,9 @@ class Restore(ResidualOperation):
         if self.rival_model:
             sums = (sums for each in gathered.reports for sums in each.compared)
             statistics |= SourceSums.shares(sums)
+        if self.given_model:
+            peaks = (peak for each in gathered.reports for peak in each.model_peaks)
+            statistics |= ModelPeak.figures(peaks, statistics["rms"])
         return Result(replace(manifest, sources=sources, sources_have_indices=True), statistics)
 
 

@@ -11,7 +11,7 @@ from skyfacet.data.sky import Beam
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
-from skyfacet.science.calibration.safeguards import SourceSums
+from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import Cleaning, ResidualStatistics, median_noise
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
@@ -52,6 +52,7 @@ class FacetStatistics(NamedTuple):
     boxes: list[ResidualStatistics]
     tiles_read: int  # of the residual and model, because no worker had kept them
     compared: tuple[SourceSums, ...] = ()  # with another image, if there is one
+    model_peaks: tuple[ModelPeak, ...] = ()  # of the user's model, if there is one
 
 
 class FacetBoxes:

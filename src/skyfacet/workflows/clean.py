@@ -131,13 +131,15 @@ class Cleaner:
         """Discard a round if the step that next measured the residual found a far higher peak."""
         if round.statistics.get("converted"):  # the peak is what the model's new form leaves out
             return False
-        diverged = after.statistics["peak"] > DIVERGED * round.statistics["peak"]
-        if diverged:
+        if diverged := self.has_diverged(round, after):
             self.history.discard_from(round)
             self.history.warnings.append(
                 f"Cleaning diverged at {round.name}, which is left out: try a lower --mgain."
             )
         return diverged
+
+    def has_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
+        return after.statistics["peak"] > DIVERGED * round.statistics["peak"]
 
     # Single steps
 
@@ -177,6 +179,7 @@ class Cleaner:
         # A model that is made afresh is shallow, so its noise settles at a level of its own.
         afresh = bool(cleaning.afresh)
         alike = [e for e in self.rounds if bool(minor_cycle_settings_of(e).afresh) == afresh]
+        alike = alike if self.model else []  # the noise is then all sidelobes again
         own, back = (each for each in self.rounds if each.series == series), max(lag, 1)
         operation = MinorCycle(
             **self._survey_of_residual(),

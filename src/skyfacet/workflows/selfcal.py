@@ -59,12 +59,14 @@ NOISY = 1.2
 """A small observation is read beyond its limit while its residual is this far above the noise."""
 
 _UNREJECTED = "residual-unrejected"
+_CORRECTED_DIRTY = f"residual-{FINAL}-0"
 _SKY_AMONG_OUTLIERS = (
     "No outliers are left out of the image, because they add up to a source, as a spectral line or "
     "a flare does. Flag any interference first."
 )
 
 _MAX_FIRST_REFINEMENTS = 4
+_NO_STEP = 1e-6
 _SHALLOW_GAIN, _DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
 _SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
 _SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
@@ -135,6 +137,7 @@ class SelfCalibrate(Clean):
                 run.keep_the_better_image(is_last=False)
         run.screen_outliers()
         if not run.without_gains:
+            run.drop_uncalibrated_model()
             run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
         run.keep_the_better_image(is_last=True)
 
@@ -330,11 +333,19 @@ class SelfCalibrator(Cleaner):
         elif not (usable or can_lengthen):
             self._end_without_gains(describe_flagging(found))
         else:
-            if usable:
+            if usable and found.get("outside_sources") and self._doubt_of_positions(found):
+                self._keep_only_sources(major_cycle, solver)
+            elif usable:
                 self._apply_gains(solve)
             self.starts_afresh = usable and safeguards.errors_are_large(found)
             if not self.starts_afresh:  # so the deep model will do
                 self.stages = self.stages[-1:]
+
+    def _keep_only_sources(self, major_cycle: MajorCycle, solver: Solver) -> None:
+        """Find the sources outside the image again, without the gains that have followed them."""
+        assert solver.refinement
+        still = replace(solver, refinement=replace(solver.refinement, step=_NO_STEP))
+        self.gains = self._add_solve_step(major_cycle, still, f"gains-{UNCALIBRATED}-2").result
 
     def screen_outliers(self) -> None:
         """Stop rejecting outliers if a source is among them, as a spectral line or a flare is.
@@ -352,6 +363,20 @@ class SelfCalibrator(Cleaner):
             return
         self.outliers = 0.0
         self.make_residual(_UNREJECTED, self.residual.data, self._latest_series)
+
+    def drop_uncalibrated_model(self) -> None:
+        """Have the final clean begin from the dirty image, if the model grew from cleaning alone.
+
+        That clean fitted Gaussians to the errors. They lie mostly where no baseline does, so no
+        later round can see or remove them. The final clean must have the rounds to do without it.
+        """
+        alone = [each for each in self.rounds if each.series == UNCALIBRATED]
+        cleaning, is_known = self.settings.cleaning, self.history.outcomes[-1].finished
+        if is_known and self.gains and cleaning.multiscale and 0 < len(alone) < cleaning.nmiter:
+            data = self.settings.data
+            if self._may_read(len(alone) + 1):
+                self._require_psf(data, FINAL)
+                self.run(_CORRECTED_DIRTY, self.imaging(data, subtracts=False), data, FINAL)
 
     def keep_the_better_image(self, is_last: bool) -> None:
         """Restore. If the gains do not improve on cleaning alone, go back to its image.
@@ -441,22 +466,30 @@ class SelfCalibrator(Cleaner):
         return left
 
     def _restore_beside_rival(self) -> StepOutcome:
-        """Restore, and compare the sources with those of cleaning alone, or of its first round."""
+        """Restore, and compare the sources with those of cleaning alone, or of its first round.
+
+        They are also compared with those of any model that the user gave.
+        """
         models, residuals = ([e for e in self.alone if e.kind == k] for k in ("model", "image"))
         first, measure = self._first_round, self._measure_of_alone
-        if self.settings.anchored:
-            return self.restore()
+        rival: dict[str, Any] = {}
         if measure and models and residuals:
             rival = {"rival_model": models[-1].result, "rival_residual": residuals[-1].result}
-            return self.restore(**rival, rival_rms=measure.statistics["rms"])
-        if first and not self._has_cleaned_alone:
-            return self.restore(rival_model=first.result, rival_rms=0.0)
-        return self.restore()
+            rival["rival_rms"] = measure.statistics["rms"]
+        elif first and not (self._has_cleaned_alone or self.settings.anchored):
+            rival = {"rival_model": first.result}
+        return self.restore(**rival, given_model=self.settings.model)
 
     def _is_plainly_better(self, image: StepOutcome) -> bool:
         """Return whether the gains have corrected errors that cleaning alone could not bear."""
         solve = self._figures_of_gains
-        if not solve or self.outliers != self.settings.outliers or self._doubt_of_positions(solve):
+        if not solve or self.outliers != self.settings.outliers:
+            return False
+        if self.settings.anchored:
+            return safeguards.errors_are_clear(solve) and safeguards.model_confirms(
+                image.statistics
+            )
+        if self._doubt_of_positions(solve):
             return False
         keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
         return keeps_sources and safeguards.errors_are_clear(solve)
@@ -467,15 +500,21 @@ class SelfCalibrator(Cleaner):
             return None
         if not (gains_of(self.residual) and measure):
             return "its last cycle had no gains worth applying"
-        return self._doubt_of_positions(solve) or safeguards.reason_to_roll_back(
-            measure.statistics, image.statistics, self._with_sidelobe(solve)
-        )
+        found, doubt = image.statistics, self._doubt_of_positions(solve)
+        if doubt and not self.settings.anchored:
+            return doubt
+        if doubt and not safeguards.model_vouches(found):
+            return f"{doubt}, and the given model does not bear them out"
+        if doubt:  # the sources have moved to where the model has them, and are not lost
+            found = found | {"flux_lost": 0, "flux_invented": 0}
+        varies = _SKY_AMONG_OUTLIERS in self.history.warnings
+        solve = self._with_sidelobe(solve)
+        return safeguards.reason_to_roll_back(measure.statistics, found, solve, varies)
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
-        if self.settings.anchored or not solve:
+        if not solve:
             return None
-        centred = any(each.statistics.get("moved_sky") for each in self._finished_solves)
-        return safeguards.reason_to_doubt_positions(self._with_sidelobe(solve), centred)
+        return safeguards.reason_to_doubt_positions(self._with_sidelobe(solve), self._is_centred)
 
     def _with_sidelobe(self, solve: dict[str, float]) -> dict[str, float]:
         last = self.rounds[-1].statistics if self.rounds else {}
@@ -492,6 +531,13 @@ class SelfCalibrator(Cleaner):
         own_data = round.series == UNCALIBRATED or not round.data.thin
         return own_data and round is not self._round_measuring_uncalibrated()
 
+    def has_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
+        """New gains may rightly raise the peak, which is no divergence if the noise has fallen."""
+        names = {each.operation.inputs["residual"] for each in (round, after)}
+        gains = {gains_of(each) for each in self.history.outcomes if each.name in names}
+        is_quieter = len(gains) > 1 and after.statistics["noise"] < round.statistics["noise"]
+        return not is_quieter and super().has_diverged(round, after)
+
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
         """Return the evidence for skipping the next round of cleaning, or None if there is none.
 
@@ -500,7 +546,7 @@ class SelfCalibrator(Cleaner):
         residual, rounds = self.residual, self.rounds
         if not (rounds and residual.finished and gains_of(residual)) or residual.data.thin:
             return None
-        if residual.name == _UNREJECTED:  # it holds a source that no round has seen
+        if residual.name in (_UNREJECTED, _CORRECTED_DIRTY):  # it holds sources anew
             return None
         applied = {each.series for each in self._finished_solves if each is not residual}
         wanted = [series] if solves else [each.series for each in self._finished_solves[-1:]]
@@ -557,6 +603,7 @@ class SelfCalibrator(Cleaner):
         refinement = replace(
             refinement,
             model_moves=stage.series != UNCALIBRATED,
+            holds_sky=not (self.settings.anchored or self.settings.branch or self._is_centred),
             directions=refinement.directions * mature,
             regions=refinement.regions if mature else (),
             search=refinement.search and searches and (mature or len(rounds) > 1),
@@ -758,8 +805,10 @@ class SelfCalibrator(Cleaner):
     @property
     def model(self) -> Input | None:
         """The present model. Cleaning alone does not begin from the user's."""
-        given = not self.history.latest("model")
-        return None if given and self._has_cleaned_alone else super().model
+        kept = (e for e in self.history.outcomes[::-1] if not e.discarded)
+        latest = next((e for e in kept if e.kind == "model" or e.name == _CORRECTED_DIRTY), None)
+        is_made = bool(latest and latest.kind == "model")
+        return super().model if is_made or not self._has_cleaned_alone else None
 
     @property
     def _has_cleaned_alone(self) -> bool:
@@ -804,6 +853,11 @@ class SelfCalibrator(Cleaner):
     def _amplitudes_in_use(self) -> bool:
         applied = (each for each in self._finished_solves if each.result == self.gains)
         return any(each.statistics["amplitudes_applied"] for each in applied)
+
+    @property
+    def _is_centred(self) -> bool:
+        """Whether the antennas' delays have shown where the sky lies."""
+        return any(each.statistics.get("moved_sky") for each in self._finished_solves)
 
     @property
     def _latest_series(self) -> str:
@@ -855,7 +909,8 @@ class SelfCalibrator(Cleaner):
     def _round_measuring_uncalibrated(self) -> StepOutcome | None:
         """Return the round that followed the clean without gains, and so measured its residual."""
         for before, after in pairwise(self.history.outcomes):
-            if before.name == f"gains-{UNCALIBRATED}" and after.kind == "model" and after.finished:
+            is_solve = before.name.startswith(f"gains-{UNCALIBRATED}")
+            if is_solve and after.kind == "model" and after.finished:
                 return after
         return None
 

@@ -97,6 +97,7 @@ class Refinement:
     search: bool = False  # for bright sources outside the image
     model_moves: bool = False  # a shift of the sky is left to the model, as when the pass images
     step: float = 1.0  # the share of its change that is made
+    holds_sky: bool = False  # where the uncalibrated data put it, so the gains keep no small shift
 
     def __post_init__(self) -> None:
         if not 0 < self.step <= 1:

@@ -53,6 +53,7 @@ DELAY_BINS = 16
 
 # The columns that follow those of all the parts, in which no row is weighted down: the real and
 # imaginary parts of those sums, and then sums over rows of W |M|^2, 1, u, v, W and log |M|^2.
+# A row of nothing but outliers counts in that of W alone.
 SHARED_COLUMNS = 2 * DELAY_BINS + 6
 BINNED_REAL, BINNED_IMAGINARY = slice(-SHARED_COLUMNS, -DELAY_BINS - 6), slice(-DELAY_BINS - 6, -6)
 BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
@@ -152,6 +153,7 @@ class _OpenRows:
     parts: NDArray[np.float32]  # [part, row, column], without the squares
     shared: Floats  # [row, (W, W |M|^2)]
     binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
+    heard: NDArray[np.float32]  # [row], the weight in its first chunk, with that of the outliers
 
 
 class UnitAntennaSums:
@@ -182,7 +184,7 @@ class UnitAntennaSums:
 
         Those of a halved chunk do not, so that it makes no difference where a plan cuts that.
         """
-        number, sampling, residuals, weights, model, corrected = rows
+        number, sampling, residuals, weights, model, corrected, heard = rows
         block = -1 if number is None else number
         earlier = self._open.get(block)
         if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
@@ -200,7 +202,7 @@ class UnitAntennaSums:
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = corrected.good, parts, shared.astype(float), binned
-            self._open[block] = _OpenRows(sampling, *own)
+            self._open[block] = _OpenRows(sampling, *own, heard @ basis[0])
         bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
         runs = _loops.sum_in_bins(residuals, weights, whole, starts)
@@ -281,7 +283,8 @@ class UnitAntennaSums:
         sampling, (weight, power) = each.sampling, each.shared.T
         assert sampling.antennas is not None
         times = self._locator.times(sampling)
-        wanted = (times >= 0) & (weight > 0) & np.not_equal(*sampling.antennas.T)
+        heard = (times >= 0) & (weight + each.heard > 0) & np.not_equal(*sampling.antennas.T)
+        wanted = heard & (weight > 0)
         sums = np.zeros((len(times), columns_for(len(self._table.directions))))
         parts = parts_of(sums)
         parts[..., :SCATTER] = each.parts.swapaxes(0, 1)
@@ -293,9 +296,11 @@ class UnitAntennaSums:
         sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start]
         sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
+        sums[~wanted] = 0
+        sums[~wanted, WEIGHT] = each.heard[~wanted]
         for side, antennas in enumerate(sampling.antennas.T):
             # A flagged antenna learns from the others, but they do not learn from it.
-            used = wanted & (each.good[:, 1 - side] | ~each.good[:, side])
+            used = heard & (each.good[:, 1 - side] | ~each.good[:, side])
             solutions, adding = _summing_matrix(
                 times.clip(0) * np.int64(self._antennas) + antennas, used.astype(float)
             )

@@ -27,6 +27,9 @@ FARTHEST = 1.0
 """The largest believable shift of the sky, as the rms phase that it gives a baseline, in
 radians."""
 
+MAX_SHIFT = 0.235
+"""A shift of a tenth of a beam, in the same measure."""
+
 _TRIAL_SHIFTS = np.linspace(-10, 10, 41)  # as an antenna's rms phase in radians: some four beams
 _RIDGE = 1e-9  # only differences between antennas are measured
 

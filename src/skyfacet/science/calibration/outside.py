@@ -46,6 +46,7 @@ _MIN_SIGMAS_IN_REGION = 5.0
 _MAX_SIDELOBE = 0.1  # a peak below this fraction of the brightest that remains may be its sidelobe
 _MAX_ARTEFACT = 0.03  # of a source that was subtracted without gains of its own
 _KEEP_AWAY = 8  # pixels of the search, around a source that is known
+_MAX_RIVALS = 16  # the brighter peaks whose sidelobes are taken from a new one
 _ROUNDS = 3
 _STEPS = 4  # of a fit, with the baselines up to one length
 _LONGER = 3.0  # from one length to the next
@@ -174,6 +175,7 @@ def _search(
         pixels = invert(uvw, samples["value"][short].astype(np.complex64), weights, search)
         noise, before = 1.4826 * float(np.median(np.abs(pixels))), len(found)
         floor, brightest = _MAX_ARTEFACT * unsolved, float(pixels.max())
+        brighter, others = list[tuple[float, float]](), np.zeros(len(short), np.complex64)
         for l, m, height in _peaks(pixels, search, _MIN_SIGMAS_IN_REGION * noise):
             count = sum(not each.inside for each in found)
             named = (
@@ -183,12 +185,19 @@ def _search(
             nearest = min((math.hypot(l - d.l, m - d.m) for d in found), default=math.inf)
             if not is_outside(image, l, m) or nearest < _KEEP_AWAY * search.pixel:
                 floor = max(floor, _MAX_SIDELOBE * height)
+                brighter.append((l, m))
                 continue
             least = _MIN_SIGMAS_IN_REGION * noise if name else max(_MIN_SIGMAS * noise, floor)
             if height < least or (count >= MAX_OUTSIDE and not name):
                 continue
-            # It may have been a sidelobe of a source that has just been subtracted.
-            there = samples["value"][short] * _phasors(-uvw @ towards(l, m))
+            # It may be a sidelobe of a source that has just been subtracted, or of one that the
+            # model still lacks. Those of a regular array or a snapshot can be nearly as high.
+            for place in brighter[:_MAX_RIVALS]:
+                wave = _phasors(uvw @ towards(*place))
+                left = (samples["value"][short] - others) * wave.conj()
+                others += wave * np.average(left.real, weights=weights)
+            brighter.clear()
+            there = (samples["value"][short] - others) * _phasors(-uvw @ towards(l, m))
             if np.average(there.real, weights=weights) < max(least, height / 2):
                 continue
             point = _fit_and_subtract(samples, l, m, image, search, band)

@@ -18,7 +18,12 @@ from skyfacet.data.linear import lstsq, pinv
 from skyfacet.science.calibration import Flag, GainSummary, Span
 from skyfacet.science.calibration import antenna_sums as columns
 from skyfacet.science.calibration.antenna_sums import SlowSums, parts_of
-from skyfacet.science.calibration.centring import FARTHEST, MIN_EXPLAINED, shift_in_phases
+from skyfacet.science.calibration.centring import (
+    FARTHEST,
+    MAX_SHIFT,
+    MIN_EXPLAINED,
+    shift_in_phases,
+)
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -49,8 +54,16 @@ _MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
+_UNUSUAL_MISFIT = 2.0  # times that of all intervals: the sky of this one is not the model's
+_ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
+_FLARING = 1.2  # times the brightness of most intervals
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
+_DISPLACING_PHASE = (
+    0.1  # rms radians: less moves the sky by less than delays can be trusted to show
+)
+_HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
+_UNWRAPPED_PHASE = 0.7  # rms radians, of which half a turn is 4.5 times
 _LEAST_WEIGHT = 1e-12  # of the delays: one channel says nothing of a shift
 _WIDE_BAND = 1.1  # top over bottom: in a narrower one, the least delay would be a large shift
 
@@ -104,8 +117,8 @@ class RefinementStatistics(NamedTuple):
         """How far the gains move the sky, as the rms phase that it gives a baseline, in radians."""
         return math.sqrt(2 * self.shift_squares / (self.good or 1))
 
-    def possible_shift(self, antennas: float) -> float:
-        """Return the largest `shift` that the delays allow, however often the phases have wrapped.
+    def possible_shifts(self, antennas: float) -> tuple[float, float]:
+        """Return the least and largest `shift` that the delays allow, however the phases wrap.
 
         Delays that no shift explains may be clocks, and count once for each of the `antennas`.
         """
@@ -113,8 +126,10 @@ class RefinementStatistics(NamedTuple):
         pull, weight = products[:2, 2], max(products[3, 3], _LEAST_WEIGHT)
         explained = max(pull @ lstsq(products[:2, :2], pull, rcond=1e-6), 0)
         clocks = max(products[2, 2] - explained - self.good, 0) / antennas
-        most = math.sqrt(explained) + _SIGNIFICANT_SIGMAS * math.sqrt(1 + clocks)
-        return most * math.sqrt(2 / weight)
+        found, doubt = math.sqrt(explained), _SIGNIFICANT_SIGMAS * math.sqrt(1 + clocks)
+        return max(found - doubt, 0) * math.sqrt(2 / weight), (found + doubt) * math.sqrt(
+            2 / weight
+        )
 
     @property
     def spoils_bandpass(self) -> bool:
@@ -155,6 +170,7 @@ def refine_fast_terms(
     amplitudes: bool,
     model_moves: bool,
     share: float = 1.0,
+    holds_sky: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -167,6 +183,8 @@ def refine_fast_terms(
         share: How much of the change is made.
         model_moves: Whether the same residuals will be cleaned. A shift of the sky is then left to
             the model, since if both took it the result would swing to and fro.
+        holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
+            show that to be wrong. The block must then hold all the intervals.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -180,7 +198,10 @@ def refine_fast_terms(
     flags = _flags(whole, logarithms[0, ..., 0].real)
     jumps, delays, strong = _large_delays(sums, whole)
     flags[strong] = Flag.GOOD  # its delay only made it look weak
-    good = flags == Flag.GOOD
+    drowned = _drowned_by_outliers(sums, flags)
+    drowned |= _following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
+    flags[drowned] = Flag.GOOD
+    good = (flags == Flag.GOOD) & ~drowned  # the others take the gains of their neighbours
     precisions = [step.precisions * good[..., None, None] for step in steps]
     basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
     shifts = _shift_patterns(sums, band)
@@ -209,15 +230,19 @@ def refine_fast_terms(
     hidden = np.zeros(estimate.shape)
     if model_moves and band[1] > _WIDE_BAND * band[0]:
         hidden = _hidden_shift(estimate.imag, combined, shifts)
+        hidden *= _mean_square(new[0].imag, good) > _DISPLACING_PHASE**2
     new[0] = new[0] - 1j * hidden
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
-    fitted = np.where(good[..., None], new + held_back, 0)
+    fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
+    if holds_sky and not hidden.any():
+        fitted[0] -= 1j * _pulled_shift(fitted[0].imag, combined, shifts, good)
 
     solutions = np.zeros(old.shape, chain_dtype(len(inside)))
     solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
     solutions["snr"], solutions["flag"] = np.sqrt(combined[..., 0, 0]), flags
     if inside:
         solutions["directions"] = np.moveaxis(fitted[1:], 0, 2)
+    fitted[:, drowned] = 0
     moved = [
         _centred(now - was, own, static_amplitude=False)
         for now, was, own in zip(fitted, [before, *logarithms[1:]], precisions, strict=True)
@@ -225,7 +250,7 @@ def refine_fast_terms(
     about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
     moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
     return solutions, RefinementStatistics(
-        solutions=float((flags != Flag.NO_DATA).sum()),
+        solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
         amplitudes=fitted.real.sum(axis=(1, 2)),
         precisions=np.array([each[..., 0, 0].sum() / 2 for each in precisions]),
@@ -253,6 +278,9 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
 
     So weights need only be relative, and sky that the model lacks counts as noise. A model that is
     too faint would make every step too long, so steps are relative to the data's own brightness.
+
+    An interval in which gains would leave far more misfit than in the rest, as one with a flare,
+    is judged by its own noise. It then takes its gains from its neighbours.
     """
     cross = sums[..., columns.REAL] + 1j * sums[..., columns.IMAGINARY]
     power, (rows, others) = sums[..., columns.POWER.start], columns.PAIRS
@@ -264,18 +292,31 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
 
     used = present & trusted if (present & trusted).any() else present
     shares = sums[used, columns.POWER_SQUARES] / power[used] ** 2  # 1 / the number of baselines
-    explained, scatter = shares @ np.abs(cross[used, 0]) ** 2, sums[used, columns.SCATTER].sum()
-    freedom = 2 * power[used] @ (1 - shares)
-    # An exact model leaves the rounding of single precision.
-    left = max(
-        scatter - explained,
-        _MIN_UNEXPLAINED * scatter,
-        1e-14 * sums[used, columns.POWER_SQUARES].sum(),
+    terms = np.zeros((4, *power.shape))
+    terms[:, used] = (
+        shares * np.abs(cross[used, 0]) ** 2,
+        sums[used, columns.SCATTER],
+        power[used] * (1 - shares),
+        power[used],
     )
-    noise = left / freedom if freedom > 1e-3 * power[used].sum() else math.inf
+    explained = terms[0].sum()
+    # An exact model leaves the rounding of single precision.
+    rounding = 1e-14 * sums[used, columns.POWER_SQUARES].sum()
+    noise = float(_unexplained(terms.sum(axis=(1, 2)), rounding))
+    own = _unexplained(terms.sum(axis=2), 0)
+    noises = np.where(np.isfinite(own) & (own > _UNUSUAL_MISFIT * noise), own, noise)
     scale = max(1 + cross[used, 0].real.sum() / (power[used].sum() or 1), _MIN_SCALE)
     linear[present] = (linear[present] + np.eye(FAST_TERMS)[0] * (1 - scale)) / scale
-    return _Step(linear, normal * (scale**2 / noise), noise, float(explained), float(scale))
+    precisions = normal * (scale**2 / noises)[:, None, None, None]
+    return _Step(linear, precisions, noise, float(explained), float(scale))
+
+
+def _unexplained(terms: Floats, least: float) -> Floats:
+    """Return the noise that gains would leave, which is infinite if they can fit anything."""
+    explained, scatter, freedom, power = terms
+    left = np.maximum(scatter - explained, np.maximum(_MIN_UNEXPLAINED * scatter, least))
+    judged = 2 * freedom > 1e-3 * power
+    return np.divide(left, 2 * freedom, out=np.full_like(left, math.inf), where=judged)
 
 
 def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
@@ -299,6 +340,38 @@ def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
     always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
     flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
     return flags
+
+
+def _drowned_by_outliers(sums: Floats, flags: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    """Return the solutions that have no data only because most of their interval is outliers.
+
+    That may be a flare, which a flag would take out of every image, even that of the outliers.
+    """
+    rows, weights = sums[..., columns.ROWS].sum(axis=1), sums[..., columns.WEIGHT].sum(axis=1)
+    is_drowned = 2 * rows * weights.sum() < weights * rows.sum()
+    lost = (flags == Flag.NO_DATA) & (sums[..., columns.WEIGHT] > 0)
+    return lost & is_drowned[:, None] & (flags == Flag.GOOD).any(axis=0)
+
+
+def _following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return the solutions whose phases have moved a flare onto the model's brightest source.
+
+    They look random, unlike those of most intervals, and they make the data brighter than in most.
+
+    Args:
+        sums: [interval, antenna, column], for the whole sky.
+        old: [interval, antenna], the logarithms of the gains that left them.
+        good: [interval, antenna].
+    """
+    counts, present = good.sum(axis=1).clip(1), good.any(axis=1)
+    if not present.any():
+        return good
+    cross, power = ((sums[..., x.start] * good).sum(axis=1) for x in (columns.REAL, columns.POWER))
+    scales = (1 + cross / power.clip(1e-300)) * np.exp(2 * (old.real * good).sum(axis=1) / counts)
+    coherences = np.abs((np.exp(1j * old.imag) * good).sum(axis=1) / counts) ** 2
+    scale, coherence = np.median([scales[present], coherences[present]], axis=1)
+    is_random = (2 * coherences < coherence) & (coherence > _ORDERLY)
+    return good & (is_random & (scales > _FLARING * scale))[:, None]
 
 
 def _as_logarithm(step: _Step, basis: Floats) -> Complex:
@@ -393,6 +466,25 @@ def _hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Float
     is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
     hidden = np.tensordot(shift * is_real, patterns, 1)
     return hidden * (np.std(hidden[..., 0]) < FARTHEST)
+
+
+def _pulled_shift(
+    phases: Floats, precisions: Floats, patterns: Floats, used: NDArray[np.bool_]
+) -> Floats:
+    """Return the part of the phases that moves the sky, if an incomplete model has pulled them so.
+
+    Later models would follow it. A large shift is left for `safeguards` to see, since the gains are
+    then of another source. So is a harmless one among large errors, which make such by chance.
+    """
+    shift = _fitted_patterns(phases, precisions, patterns) * used[..., None]
+    size, errors = math.sqrt(2 * _mean_square(shift, used)), math.sqrt(_mean_square(phases, used))
+    least = _HARMLESS_SHIFT * (errors > _DISPLACING_PHASE)
+    return shift * (least < size < MAX_SHIFT and errors < _UNWRAPPED_PHASE)
+
+
+def _mean_square(phases: Floats, used: NDArray[np.bool_]) -> float:
+    """Return that of [interval, antenna, term] phases in the middle of the band."""
+    return float((phases[used, 0] ** 2).sum() / (used.sum() or 1))
 
 
 def _delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:

@@ -9,10 +9,12 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple, Self
 
+import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import GainSummary
-from skyfacet.science.calibration.centring import FARTHEST
+from skyfacet.science.calibration.centring import FARTHEST, MAX_SHIFT
 from skyfacet.science.deconvolution import SIDELOBE_MARGIN
 from skyfacet.science.deconvolution.finishing import chance_peak
 
@@ -44,9 +46,6 @@ DECISIVE_NOISE = 0.5
 """The fractions of the uncalibrated image's noise and flux that `reason_to_roll_back` compares
 with."""
 
-MAX_SHIFT = 0.235
-"""A shift of a tenth of a beam, as the rms phase in radians that it gives a baseline."""
-
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
@@ -60,6 +59,9 @@ _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
 _MUCH_INTERFERENCE = 0.02
+_MODEL_PEAKS = 16
+_ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
+_TRUE_PROPORTION, _ROUGH_PROPORTION = 0.9, 0.5
 
 Figures = Mapping[str, float]
 """The statistics of a step, by name."""
@@ -150,7 +152,8 @@ def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
             gains may then undo as much of a shift as errors of their size make by chance.
     """
     variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)
-    if phases_look_random(solve) and solve.get("possible_shift", math.inf) > _NEAR_SHIFT:
+    may_be_far = phases_look_random(solve) and solve.get("possible_shift", math.inf) > _NEAR_SHIFT
+    if may_be_far or (_coherence(solve) < _COHERENT and solve.get("least_shift", 0) > _NEAR_SHIFT):
         return "its gains may have moved a source from outside the image into it"
     by_chance = _SHIFT_SIGMAS * math.sqrt(
         max(variance - shift**2 / 2, 0) / solve.get("antennas", 1)
@@ -190,13 +193,70 @@ class SourceSums(NamedTuple):
         return {"flux_lost": lost / (before or 1), "flux_invented": invented / (after or 1)}
 
 
-def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figures) -> str | None:
+class ModelPeak(NamedTuple):
+    """One peak of the user's model as the beam restores it, and the same pixel of two images."""
+
+    given: float  # Jy/beam
+    calibrated: float
+    uncalibrated: float
+
+    @classmethod
+    def brightest(
+        cls, given: NDArray, calibrated: NDArray, uncalibrated: NDArray, inner: tuple[slice, slice]
+    ) -> list[Self]:
+        """Return the highest peaks in the `inner` part of three images of one box."""
+        peaks = ((given > 0) & (given == scipy.ndimage.maximum_filter(given, 3)))[inner]
+        rows = np.transpose([each[inner][peaks] for each in (given, calibrated, uncalibrated)])
+        return [*map(cls._make, rows[np.argsort(-rows[:, 0])[:_MODEL_PEAKS]].tolist())]
+
+    @classmethod
+    def figures(cls, peaks: Iterable["ModelPeak"], rms: float) -> dict[str, float]:
+        """Return how far each image is from the model, and how well the first has its proportions.
+
+        Gains can put any one bright source on a model's peak, but cannot give it the model's other
+        sources too. `model_proportion` is 1 if those are on the same scale as the brightest, and 0
+        if they are absent. It is left out if they are too faint to tell beside the image's `rms`.
+        """
+        rows = np.array(sorted(peaks, reverse=True)[:_MODEL_PEAKS] or [ModelPeak(0, 0, 0)], float)
+        given, calibrated, uncalibrated = rows.T
+        chief = np.arange(len(rows)) == calibrated.argmax()
+        expected = given[~chief] * (calibrated.max() / (given[chief].sum() or 1))
+        found = {
+            "model_misfit": math.dist(calibrated, given),
+            "rival_misfit": math.dist(uncalibrated, given),
+        }
+        if math.hypot(*expected) > max(_SOURCE_SIGMAS * rms, _ARTEFACTS * calibrated.max()):
+            ratio = max(float(calibrated[~chief] @ expected / (expected @ expected)), 0.0)
+            found["model_proportion"] = ratio if ratio < 1 else 1 / ratio
+        return found
+
+
+def model_confirms(image: Figures) -> bool:
+    """Return whether an image has the sources of any model that the user gave, in proportion."""
+    return "model_misfit" not in image or image.get("model_proportion", 0) > _TRUE_PROPORTION
+
+
+def model_vouches(image: Figures) -> bool:
+    """Return whether the user's model speaks for gains that move the sky, or that may.
+
+    The image must have the model's sources in rough proportion, on any scale. Failing that, it must
+    be nearer to the model than the image without gains is, and twice as near if it is seen to lack
+    those sources. See `ModelPeak`.
+    """
+    if model_confirms(image) or image.get("model_proportion", 0) > _ROUGH_PROPORTION:
+        return True
+    return image["model_misfit"] * (1 + ("model_proportion" in image)) < image["rival_misfit"]
+
+
+def reason_to_roll_back(
+    uncalibrated: Figures, calibrated: Figures, solve: Figures, varies: bool = False
+) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
     It must have a clearly lower residual, or a lower one with half the deepest negative. Its
     sources must keep their restored brightness, which the data measure. They hardly measure a
     model's total flux. If the sources stand twice as far above the residual, then errors of
-    amplitude may have brightened them a little. Errors of phase scatter a share of each source into
+    amplitude may have brightened them by as much. Errors of phase scatter a share of each source into
     false peaks, half of which are positive. Sources outside the image explain any loss, unless the
     gains may be following one of them. If the residual has not fallen so far, the errors were too
     slight to have hidden half of any source.
@@ -205,6 +265,8 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figur
         uncalibrated: The statistics of the residual without gains.
         calibrated: Those of the image with gains, and of its `SourceSums`.
         solve: Those of the gains, and the PSF's highest `sidelobe`.
+        varies: Whether the sky has a line or a flare. No model holds that, so even false gains
+            lower the residual. It must then halve, unless the errors are clear.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     fewer_rings = calibrated["deepest_negative"] > uncalibrated["deepest_negative"] / 2
@@ -212,10 +274,13 @@ def reason_to_roll_back(uncalibrated: Figures, calibrated: Figures, solve: Figur
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     most = MAX_FLUX_LOST
     if calibrated["rms"] < DECISIVE_NOISE * rms * (1 - lost):
-        most = max(_MAX_FLUX_LOST_TO_AMPLITUDES, (1 - _coherence(solve)) / 2)
+        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
+        most = max(most, brightened, (1 - _coherence(solve)) / 2)
         most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
     elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
         return "with gains it had sources that the data without them do not show"
+    elif varies and not errors_are_clear(solve):
+        return "its gains may only have absorbed part of a spectral line or a flare"
     if lost > most:
         return f"with gains the sources lost {lost:.0%} of their brightness"
     return None

@@ -30,6 +30,7 @@ class ResidualRows(NamedTuple):
     weights: NDArray[np.float32]  # 0 off the grid and for outliers, but not for flagged gains
     model: Visibilities
     corrected: CorrectedRows
+    heard: NDArray[np.float32]  # the weights with those of the outliers
 
 
 class Residuals(NamedTuple):
@@ -85,13 +86,14 @@ class Subtraction:
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
             if not np.isfinite(residuals.view(np.float32)).all():
                 residuals[weights == 0] = 0
-            found = None
+            found, heard = None, weights
             if outliers is not None:
                 uvw, labels = block.sampling.uvw, (block.sampling.times, block.sampling.antennas)
                 found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
-                observe(ResidualRows(number, block.sampling, residuals, weights, sky, corrected))
+                own = residuals, weights, sky, corrected, heard
+                observe(ResidualRows(number, block.sampling, *own))
             if found:
                 residuals[(found.samples | found.rows[:, None]) != self.only_outliers] = 0
                 counts = found.samples.sum(axis=1)
