@@ -83,6 +83,13 @@ def test_whatever_is_found_a_run_keeps_what_it_needs_and_ends_on_all_the_data(da
     assert not state.latest("image").data.thin and not state.run.step.thin
 
 
+def test_the_psf_of_all_the_data_stays_without_the_images_of_its_major_cycle():
+    state = begun().until("residual-1-2").end(snr=3).until("model-2-2").until("image", noise=3)
+    assert "psf" in state.run.products
+    steps = [each.name for each in state.history.outcomes]
+    assert steps[steps.index("psf") + 1] not in state.run.products
+
+
 def test_going_back_finds_the_quietest_residual_however_long_ago_it_was():
     state = begun(12).until("model-1-3", noise=9)
     state = state.end(noise=1)

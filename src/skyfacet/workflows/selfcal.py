@@ -787,7 +787,9 @@ class SelfCalibrator(Cleaner):
             return
         models = [each for each in sound if each.kind == "model"]
         ends = {(each.series, each.kind): each for each in sound}.values()
+        psfs = {each for each in ends if each.kind == "psf"}  # which stay without their major cycle
         needed = {*ends, *models[-2:], *models[: models.index(self._lowest_noise_round())][-1:]}
+        needed -= psfs
         needed |= set(models[:1] if self.compares else ())  # the rival of `_restore_beside_rival`
         starts = [*map(sound.index, models), len(sound)]
         held = [sound[start:stop] for start, stop in pairwise(starts) if not sound[start].expired]
@@ -797,7 +799,7 @@ class SelfCalibrator(Cleaner):
         spare = [major_cycle for major_cycle in held if needed.isdisjoint(major_cycle)]
         for major_cycle in spare[: max(len(held) - kept, 0)]:
             for each in major_cycle:
-                is_needed = each.name == "psf" or each in self.psfs.values()
+                is_needed = each.name == "psf" or each in (*psfs, *self.psfs.values())
                 each.expired = "image" in each.operation.makes and not is_needed
 
     # What has been found so far

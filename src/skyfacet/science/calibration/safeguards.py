@@ -256,10 +256,10 @@ def reason_to_roll_back(
     It must have a clearly lower residual, or a lower one with half the deepest negative. Its
     sources must keep their restored brightness, which the data measure. They hardly measure a
     model's total flux. If the sources stand twice as far above the residual, then errors of
-    amplitude may have brightened them by as much. Errors of phase scatter a share of each source into
-    false peaks, half of which are positive. Sources outside the image explain any loss, unless the
-    gains may be following one of them. If the residual has not fallen so far, the errors were too
-    slight to have hidden half of any source.
+    amplitude may have brightened them by as much. Errors of phase scatter a share of each source
+    into false peaks, half of which are positive. Sources outside the image explain any loss, unless
+    the gains may be following one of them. If the residual has not fallen so far, the errors were
+    too slight to have hidden half of any source.
 
     Args:
         uncalibrated: The statistics of the residual without gains.
