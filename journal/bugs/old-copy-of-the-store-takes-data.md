@@ -27,6 +27,10 @@ that a put makes. See also `test_a_copy_that_was_made_since_the_last_mark_accept
 The change moved the simulation's random numbers, and `test_an_object_that_is_named_without_being_read_back_is_caught` then failed for chunks. Its one episode spoilt three, and its trace shows
 each put a second time, half a second or so later, so the planted bug did no harm that a judge could catch. Seeds 1, 2 and 3 each caught it. The test now plays up to four episodes of the same seed.
 
+**A bug that the fix caused.** The sweep of a run that had just ended deleted the zoom levels that a viewer was writing, and the longer put then noticed, and answered 503.
+`tests/service/test_page.py::test_a_day_on_a_cluster` met that in 3 of 12 runs on crowded cores. The sweep now keeps the zoom levels of the tiles that it keeps
+(`tests/state/test_runs.py::test_a_sweep_keeps_results_and_verify_names_damage`).
+
 **Cost.** One read of the catalog and one of the store for each put by the API or the coordinator. On a folder there is also an empty object, a commit and a deletion, which a process's concurrent writers share.
 So the viewer builds no zoom levels there while the catalog takes no writes. A folder that is new to a machine takes no writes for up to 10 s, or 20 s if no other node runs.
 Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.

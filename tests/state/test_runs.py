@@ -173,8 +173,9 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
             refused()
     complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,))), {})
     assert (runs.waiting(), runs.unswept()) == ([], ["run"])
+    runs.store.put(zoom_levels := f"{named[0].index.key}.peaks1-index", b"a viewer's")
     runs.sweep("run")
-    assert not runs.unswept()
+    assert not runs.unswept() and runs.store.get(zoom_levels)
     assert not [key for key in runs.store.keys("runs/") if "orphan" in key]
     assert runs.verify(fenced.run) == []
 

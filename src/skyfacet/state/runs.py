@@ -576,9 +576,10 @@ class Runs:
         except DamagedError:
             pass  # Without its manifest we cannot tell results from orphans, so we keep both.
         else:
-            delete_many(
-                self.store, (key for key in self.store.keys(folder(id)) if key not in named)
-            )
+            # A viewer may just now be writing a tile's zoom levels, under its key and a suffix.
+            keys = self.store.keys(folder(id))
+            orphans = (key for key in keys if named.isdisjoint([key, key.rpartition(".")[0]]))
+            delete_many(self.store, orphans)
         for step in run.steps if run.kind == "regroup" else ():  # only a predict's are read again
             delete_all(self.catalog, list(self.catalog.versions(f"predicted/{id}/{step.name}/")))
         self.catalog.commit({}, {}, [f"sweep/{id}"])
