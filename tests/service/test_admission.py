@@ -168,3 +168,14 @@ def test_a_gridders_plan_allows_for_generating_chunks(client, monkeypatch):
 
     client.simulate("standin", "streamed", seed=1, options=SMALL, streamed=True)
     assert planned(2**27) >= planned(0) + 2**27
+
+
+def test_so_does_that_of_a_regrouping(service, client, monkeypatch):
+    def planned(working_bytes):
+        monkeypatch.setattr(Simulation, "working_bytes", working_bytes)
+        run = client.regroup("streamed", f"copy{working_bytes}")
+        return runs.plan(runs.get(run.id)).gridder_bytes
+
+    runs = Runs(service.catalog, service.store)
+    client.simulate("standin", "streamed", seed=1, options=SMALL, streamed=True)
+    assert planned(2**27) >= planned(0) + 2**27

@@ -94,11 +94,11 @@ class RegroupPlan:
         block = self.block_of_bucket(index)
         return range(*self.block_loads[block : block + 2]), index - int(self.block_buckets[block])
 
-    def task_plan(self, sizes: NDArray[np.int64]) -> Plan:
+    def task_plan(self, sizes: NDArray[np.int64], source_bytes: int = 0) -> Plan:
         """Return the `Plan` by which loads or buckets of these sizes, in visibilities, are
-        scheduled.
+        scheduled. `source_bytes` are for making chunks that are not stored.
         """
-        gridder_bytes = PROCESS_BYTES + IO_BYTES + _COPIES * self.load_bytes
+        gridder_bytes = PROCESS_BYTES + IO_BYTES + source_bytes + _COPIES * self.load_bytes
         return task_plan(sizes, _UNIT_SECONDS + _VISIBILITY_SECONDS * sizes, gridder_bytes)
 
     def encode(self) -> bytes:

@@ -1,10 +1,12 @@
 """Building the workflow of a run that regroups an observation."""
 
+import math
 from contextlib import suppress
 
 from skyfacet.api.schemas import NewRegroup
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.planning import WorkerResources
+from skyfacet.planning.memory import SLACK
 from skyfacet.planning.regrouping import load_bytes_for, plan_regrouping
 from skyfacet.service.context import Context
 from skyfacet.state import chunk_objects
@@ -30,13 +32,14 @@ def regrouping_workflow(
     with suppress(ConflictError):  # it was stored without them
         contents = source.contents
     visibilities = observation.accepted.visibilities
-    load_bytes = load_bytes_for(resources.gridder_memory, resources.gridders, visibilities)
+    memory = resources.gridder_memory - math.ceil(source.working_bytes / SLACK)
+    load_bytes = load_bytes_for(memory, resources.gridders, visibilities)
     shuffle = None if new.shuffle else False
     plan = plan_regrouping(source.summaries(), source.sampling, contents, load_bytes, shuffle)
     buckets = plan.task_plan(plan.bucket_sizes) if plan.shuffles else None
     documents.needs.add(chunk_objects.folder(id))
     return Regroup(
-        loads=documents.dataset(observation, plan.task_plan(plan.load_sizes)),
+        loads=documents.dataset(observation, plan.task_plan(plan.load_sizes, source.working_bytes)),
         buckets=documents.dataset(observation, buckets) if buckets else None,
         plan=documents.add("regrouping-plan", plan.encode()),
         copy_name=new.name,
