@@ -102,3 +102,16 @@ They also found two bugs in the simulation, once nodes began to issue themselves
 
 One of the seeds 7 to 9 was reported to have failed once, while its files were being changed by a rebase. All three passed on 7f0ed94, and seed 7
 gave the same digest twice. Its output was not kept, so we do not know the cause.
+
+## With sick nodes
+
+These ran with `--sick --keep-going`, on new seeds. Each seed had 10,000 faults and one setting of `--by-kind`. An episode ends at its violation.
+
+| seeds | code | `--by-kind` | faults | runs complete | violations |
+|---|---|---|---|---|---|
+| 840001 to 840004 | 079fca2 | each once | 39,750 | 1,033 | 1 |
+| 840011 to 840013 | a81f097, before its last rebase | nothing, replies, requests | 30,000 | 654 | 0 |
+| 840021 to 840029 | fe39ed0 | replies four times, requests and nothing twice, writes once | 90,000 | 1,988 | 0 |
+
+The violation was [a read-back that saw another writer's bytes](bugs/read-back-sees-a-rivals-write.md). These 159,750 faults come after
+[the earlier ones with sick nodes](bugs/one-bad-node-convicts-a-unit.md). None of them had a store that was nearly full, or one that hung on some objects.
