@@ -129,8 +129,8 @@ def share_ledger(_: Any) -> None:
 
 def skip_reading_back(is_chosen: Callable[[str], bool]) -> None:
     """Let `write` believe the store about the objects whose keys are chosen."""
-    damage_to = store_contract.damage_to
-    store_contract.damage_to = lambda source, ref, *rest: (
+    damage_to = store_contract.certain_damage_to
+    store_contract.certain_damage_to = lambda source, ref, *rest: (
         "" if is_chosen(ref.key) else damage_to(source, ref, *rest)
     )
 
