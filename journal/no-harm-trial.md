@@ -20,27 +20,33 @@ The wing of a source beyond the edge is left out of the error, since a run may r
 | 1000 to 1119 | | 2 | nothing |
 | 2000 to 2099, `--plain` | | 6 | nothing |
 | 3000 to 3119 | | 1 | five antennas doubled the error. Sources may not double unless the residual halves |
-| 4000 to 4119 | the present | 2 | |
+| 4000 to 4119 | `079fca2` | 2 | |
+| 6000 to 6199 | `079fca2` | 6 | with the misses before, [the fixes for flares](bugs/outliers-erase-sources.md) and [for the edge](bugs/edge-source-moves-the-sky.md). Two of these 200 were then missed |
+| 9000 to 9199 | | 5 | two were mended: gains that have followed a source outside are not kept, and slight amplitudes excuse no loss |
+| 10000 to 10119 | | 5 | one was mended: data with much interference keep their model |
+| 11000 to 11099 | the present | 2 | |
 
-**Every miss that remains.** Cleaning alone has the first figure of each pair. Only the last row of the table above was run with the last rule.
+**Every miss that remains.** Cleaning alone has the first figure of each pair. Only the last row of the table above was run with all the present rules.
+A star marks a case that `079fca2` did not harm. So the fixes mend the cases that lost or moved sources, but new cases come to harm about as often as before.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
-| 404 | 11 east-west, a flare | 23.5, **25.8** | 24%, 28% | 0.03, 0.04 |
-| 1006 | 12 east-west, 15 degrees, a source on the edge | 10.1, 9.2 | 10%, 3% | 0.02, **0.18** |
-| 1052 | 10 in a Y, 15 degrees, a flare and a source on the edge | 7.8, 2.9 | 13%, **18%** | 0.01, 0.04 |
-| 4031 | 28 east-west, a source on the edge | 18.5, 8.6 | 15%, **30%** | 0.02, 0.04 |
-| 4036 | 7 compact, a line and a flare | 11.5, 4.7 | 9%, **14%** | 0.01, 0.02 |
-| 2026, plain | 8 east-west, a line | 18.4, 18.5 | 7%, **15%** | 0.01, 0.02 |
-| 2051, plain | 21 east-west, a flare | 24.1, 11.3 | 11%, **27%** | 0.01, 0.00 |
-| 2080, plain | 7 compact, a flare | 10.3, 6.2 | 6%, **13%** | 0.01, 0.00 |
-| 2003, plain | 11 compact, interference and a source on the edge | 49.8, 49.4 | 44%, **53%** | 0.30, 0.25 |
-| 2025, plain | 63 east-west, a flare and a source on the edge | 38.6, **40.8** | 112%, 112% | 0.07, 0.04 |
-| 2077, plain | 60 east-west, a source far outside | 450, 442 | 223%, 211% | 1.20, **1.30** |
+| 11052\* | 22 east-west, a source far outside | 22.0, 19.5 | 22%, **31%** | 0.05, 0.04 |
+| 11090\* | 14 east-west, 15 degrees, a flare, thinned | 54.6, **65.4** | 20%, **29%** | 0.11, 0.15 |
+| 10021\* | 8 in a Y, a line | 13.2, **14.5** | 7%, 8% | 0.01, 0.01 |
+| 10062 | 43 east-west, 30 degrees, a source far outside | 53.0, **75.4** | 51%, **58%** | 0.09, 0.14 |
+| 10076\* | 27 compact, a source on the edge | 4.8, **5.1** | 2%, 2% | 0.00, 0.00 |
+| 10102 | 20 east-west, 15 degrees, diffuse emission | 11.5, **12.9** | 9%, 4% | 0.02, 0.03 |
+| 9114 | 15 in a Y, a line and a flare | 2.2, **2.6** | 2%, 3% | 0.01, 0.01 |
+| 9131 | 17 in a Y, a line, thinned | 4.3, **5.2** | 1%, 1% | 0.00, 0.00 |
+| 9161 | 47 in a Y, 4 dumps, 15 degrees, a source far outside | 498, **666** | 39%, **52%** | 0.18, **0.30** |
+| 6163\* | 16 in a Y, a flare and diffuse emission, thinned | 11.4, **12.5** | 3%, 3% | 0.03, 0.03 |
+| 6179 | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
 
-The last three kept no gains, and differ only as multiscale cleaning does from Hogbom's on an image that neither can clean. In the others no steady, smooth model
-can describe the data, or a source is half in the image, and the gains take up part of what is left. A flare in one dump is much like an error of that dump's gains.
-Seeds 1006 and 1052 are in the tests, as expected failures.
+They have [a page of their own](bugs/lower-residual-worse-image.md). Seed 9114 is in the tests as an expected failure, and was not run with `079fca2`.
+The earlier misses 404, 1006, 1052, 4031 and 4036 were mended. The six with `--plain` were not run again.
+
+With these fixes the five skies of the guide that have no star kept their errors, fluxes and reads. Cases like 406, 407 and 409 kept their errors, within one read.
 
 **The skies of the guide**, in one process, before the fixes and after. `stations`, `galaxy`, `faint`, and cases like the rows of seeds 406 and 407 had the same
 error to 0.01, and took one more read, or 0.06 more if thinned. Seed 404 went from 14 reads and an error of 1.62 to 12 and 1.01, by way of
@@ -53,7 +59,7 @@ error to 0.01, and took one more read, or 0.06 more if thinned. Seed 404 went fr
 - None of seeds 5000 to 5079 came to harm. That was before thinned runs with large but doubtful phases went back to cleaning alone first.
   Of 5100 to 5139, run after it, one did, as it had before the review: five antennas with a source on the edge moved 0.31 beams, and cleaning alone 0.20.
 - The settings of the guide's rows 405 and 409 were not recorded in full, so cases like them were run. That like 409 had an error of 1.00 before and after, in 9.4 reads where it took 4.2.
-  That like 405 had 0.99 before and after, but its diffuse flux went from 9.5% too low to 13.4%, which misses the aim. The cause was not found, but it is not the new floor on Gaussians: without that, the figure is the same.
+  That like 405 had 0.99 before and after, but its diffuse flux went from 9.5% too low to 13.4%, which misses the aim. It has [a page of its own](bugs/thinned-run-loses-diffuse-flux.md).
 
 **Tried and dropped.** Making the model afresh after slight errors were found doubled its flux on seven and nine antennas. Raising `_MIN_RESPONSE` to 0.5 removed the
-halo that slow errors leave on such arrays in one case of eight. That halo holds up to 42% of the true flux, although the image's error is below that of plain cleaning in all eight.
+halo that slow errors leave on such arrays in one case of eight. That halo held up to 42% of the true flux, until [the final clean began again](bugs/invented-diffuse-source.md).

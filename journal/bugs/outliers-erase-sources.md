@@ -16,7 +16,7 @@ Scripts: `science/outliers-erase-sources`. State: fixed.
 - Any run that halved its residual could lose 10% of its sources' brightness, as if errors of amplitude had brightened them. It may now lose only as much as those errors' size.
 - No model holds a line or a flare, so even false gains lower the residual. Where the outliers hold one, the residual must now halve, unless the errors are clear.
 
-Of 70 random cases with a flare, on which these were worked out, none is worse than cleaning alone.
+Of 70 random cases with a flare, on which these were worked out, none is worse than cleaning alone. Among new cases a few still are, by [a bug of its own](lower-residual-worse-image.md).
 
 **Test.** `tests/test_other_programs.py::test_a_run_that_keeps_no_gains_flags_nothing`, which replaces a test that wanted such a run to flag its outliers, `tests/science/test_no_harm.py::test_a_run_without_gains_gives_the_image_of_cleaning_alone_with_its_line`, `test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image`, the flares of `test_it_is_no_worse_than_cleaning_alone`, `tests/workflows/test_comparison.py::test_beside_a_line_or_a_flare_a_slightly_lower_residual_proves_nothing`, `tests/science/test_no_harm.py::test_interference_is_still_rejected_from_calibrated_data`, `tests/workflows/test_comparison.py::test_outliers_stay_in_the_image_if_they_add_up_to_a_source`
 

@@ -1,6 +1,6 @@
 # With a starting model, the gains could move a far source onto the model's brightest
 
-Scripts: none. State: fixed.
+Scripts: none. State: partly fixed.
 
 **How it showed.** Data with no errors had a source of 20 Jy far outside the image. With a true `--model` of the image, its source of 1 Jy became 19.6 Jy, and the others vanished. The run warned only that its residual was 3 times the noise.
 
@@ -8,8 +8,8 @@ Scripts: none. State: fixed.
 
 **Fix.** Gains can put any one bright source on a model's peak, but cannot give it the model's other sources too. So restoring compares the image with the 16 highest peaks of the model (`safeguards.ModelPeak`). Unless it has them in proportion, the run also cleans without gains. Gains that may have moved the sky are then kept only if the proportions are right within a factor of two, on any scale, or if the image is nearer to the model than that of cleaning alone. Other gains are held to the same rules as in a run with no model. A test of whether a shift explains the delays had been tried before, but the gains follow such large delays only in part.
 
-Of 60 random cases with a model of 1 to 11 sources on a scale of 0.1 to 5, most with a far source, two were worse than cleaning alone. Both were east-west arrays of 15 and 22 antennas, whose images had errors of over 150 sigma either way: see [the trial](../no-harm-trial.md). A branch does not have its parent's model, so one that is made before its parent has been judged still trusts the gains.
+**Why it stays open.** Of 60 random cases with a model of 1 to 11 sources on a scale of 0.1 to 5, most with a far source, two were worse than cleaning alone. Both were east-west arrays, whose images had errors of over 100 sigma either way. In one, the model had been cleaned from eight dumps of the same array, and had a second peak that the sky lacks. The far source's image had such a peak too, so nothing told it from the model's. Asking the other peaks for 5% of the brightest did not help. A branch does not have its parent's model, so one that is made before its parent has been judged still trusts the gains.
 
-**Test.** `tests/science/test_no_harm.py::test_a_starting_model_does_not_draw_a_far_source_into_the_image`, `test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them`, `tests/workflows/test_comparison.py::test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out`
+**Test.** `tests/science/test_no_harm.py::test_a_starting_model_does_not_draw_a_far_source_into_the_image`, `test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them`, `tests/workflows/test_comparison.py::test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out`, and as an expected failure `tests/science/test_no_harm.py::test_a_false_peak_of_a_starting_model_does_not_vouch_for_a_far_source`
 
 **Cost.** A run whose model is a single source, or has the wrong proportions, also cleans without gains. If it is a single source of under half the data's flux, and the phases are random, and the delays allow a far shift, the gains are given up: those data are exactly what a far source would give. Scale the model to the data.

@@ -51,7 +51,7 @@ def beside_cleaning(case: Case):
         Case(4, (*FAINT, Source(20, 10, 0.5, channel=9)), channels=32, degrees=20),
         Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
         Case.random(3051),
-        *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026]),
+        *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
         pytest.param(Case.random(9114), marks=NO_MODEL_FITS),
     ],
     ids=[
@@ -70,6 +70,7 @@ def beside_cleaning(case: Case):
         "flare that leaves a misfit",
         "flare that slight amplitudes do not excuse",
         "edge that the first gains follow",
+        "interference that keeps its model",
         "line and flare",
     ],
 )
@@ -135,6 +136,18 @@ def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
     given = tuple(each._replace(flux=scale * each.flux) for each in BRIGHT[:known])
     run = from_model(monkeypatch, case, given)
     assert run.has_gains and case.errors(run).flux < 0.03
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/starting-model-draws-a-far-source.md"
+)
+def test_a_false_peak_of_a_starting_model_does_not_vouch_for_a_far_source(monkeypatch):
+    sky = Case.random(7013)
+    points = [s for s in sky.sources if abs(s.x) < 55 > abs(s.y) and s[3:] == (0, None, None)]
+    case = replace(sky, sources=(*points, Source(321.6, 138.7, 3.95)), degrees=20, interference=0)
+    cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    run = from_model(monkeypatch, case, (points[0],))
+    assert case.errors(run).flux < case.errors(cleaned).flux + 0.05
 
 
 def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image():

@@ -369,12 +369,15 @@ class SelfCalibrator(Cleaner):
 
         That clean fitted Gaussians to the errors. They lie mostly where no baseline does, so no
         later round can see or remove them. The final clean must have the rounds to do without it.
+        Data with a line, a flare or much interference keep their model, as the next is no better.
         """
         alone = [each for each in self.rounds if each.series == UNCALIBRATED]
         cleaning, is_known = self.settings.cleaning, self.history.outcomes[-1].finished
         if is_known and self.gains and cleaning.multiscale and 0 < len(alone) < cleaning.nmiter:
             data = self.settings.data
-            if self._may_read(len(alone) + 1):
+            rejected = self.residual.statistics.get("rejected_fraction", 0)
+            is_odd = self.residual.name == _UNREJECTED or rejected > safeguards.MUCH_INTERFERENCE
+            if not is_odd and self._may_read(len(alone) + 1):
                 self._require_psf(data, FINAL)
                 self.run(_CORRECTED_DIRTY, self.imaging(data, subtracts=False), data, FINAL)
 

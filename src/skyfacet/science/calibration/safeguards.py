@@ -58,7 +58,7 @@ _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
-_MUCH_INTERFERENCE = 0.02
+MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
 _TRUE_PROPORTION, _ROUGH_PROPORTION = 0.9, 0.5
@@ -305,7 +305,7 @@ def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = Fals
         return None
     if out_of_reads:
         reason = "The run has used all its reads of the data: raise --max-reads"
-    elif (rejected := residual.get("rejected_fraction", 0)) > _MUCH_INTERFERENCE:
+    elif (rejected := residual.get("rejected_fraction", 0)) > MUCH_INTERFERENCE:
         reason = f"Of the samples, {rejected:.0%} were outliers, and more may be hidden: flag them"
     elif image["peak"] > max(-3 * negative, 10 * image["noise"]):
         reason = "Sources are left in the residual: raise --niter and --nmiter, or widen any --mask"
