@@ -20,7 +20,7 @@ err by 1e-8. The planner puts the finest at 4 to 8 times the usual cost on the l
   17,000 samples now has 10 taps, on a grid that is oversampled up to twice along u and v, if there is room. That case is now at 1.4e-7.
 
 The library's `invert` and `predict` do the same. The manifest's `accuracy` is the one that was asked for, or else an estimate of the error, of which the run
-then warns. The three scripts now give 4.6e-8, 1.4e-7 and 5.0e-8.
+then warns. The three scripts now give 4.6e-8, 9.7e-8 and 5.0e-8.
 
 **Test.** `tests/test_cancelling.py` and `tests/coordinator/test_cancelling.py`. Two cases of the first are expected to fail, and show what is left.
 
