@@ -18,3 +18,9 @@ The leader is probed too when a step is slow to end, and gives way if it is set 
 
 **Cost.** Each node that has been probed leaves one object of 256 KiB under `probes/`, and a worker that dies during a large probe leaves that there too.
 While a node fails large writes, it and one other each write an object of that size, with 5 s between rounds. The sick node's facets lose their work since the last checkpoint.
+
+**Review.** A test that planted this bug in 40 random episodes stopped catching it after an unrelated change. The system had not got worse.
+In a traced episode the bug did stop runs, but their simulated owners cancelled them, as they do with a chance of 0.3% at each look. Only about one stuck run in fifty
+outlasts the 1,500 s that make a violation, so the test had passed by its seed's luck. The case is replaced by
+`tests/simulation/test_sick_nodes.py::test_without_probes_a_node_that_cannot_write_stops_a_run_for_ever`, which plants the same bug, has no random fault, and must fail the same check.
+The replacement is to be checked by a developer who did not write it.

@@ -102,6 +102,11 @@ def _counting_slow_links(counts: Counter[str]) -> AbstractContextManager[object]
     return patch.object(SlowLinkDetector, "judge", judge)
 
 
+def require_no_stall(judge: Judge, seconds_without_faults: float) -> None:
+    waiting = [id for id, run in judge.latest.items() if not run.finished]
+    require(seconds_without_faults < STALL_SECONDS, 0, f"These runs never end: {waiting}.")
+
+
 def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:
     world, judge = cluster.world, Judge(cluster, counts)
     users = [User(f"user{i}", cluster, judge, counts) for i in range(world.random.randint(1, 3))]
@@ -116,8 +121,7 @@ def _use(cluster: Cluster, episode: Episode, counts: Counter[str]) -> None:
         last_fault = world.now if faults.left < left else last_fault
         for user in users:
             user.leaving = faults.left <= 0
-        waiting = [id for id, run in judge.latest.items() if not run.finished]
-        require(world.now < last_fault + STALL_SECONDS, 0, f"These runs never end: {waiting}.")
+        require_no_stall(judge, world.now - last_fault)
     deadline = world.now + STALL_SECONDS
     while cluster.catalog.contents.scan("trash/"):
         require(world.now < deadline, 0, "What was deleted is never collected.")

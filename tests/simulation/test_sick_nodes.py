@@ -26,8 +26,10 @@ from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.resident import ResidentFacet
 from tests.simulation import cluster as simulated
 from tests.simulation.cluster import MIB
+from tests.simulation.episode import require_no_stall
+from tests.simulation.judge import ViolationError
 from tests.simulation.scenarios import Desk, play
-from tests.simulation.sickness import die
+from tests.simulation.sickness import die, writes_are_not_probed
 
 
 def before(owner: type, name: str, action: Callable[..., object]) -> None:
@@ -98,6 +100,24 @@ def test_a_sick_node_fails_no_run_and_is_set_aside(
     sickness: str, kind: str, nodes: int, leads: bool
 ) -> None:
     play(one_node_is_sick, nodes, sickness, kind, leads)
+
+
+def writes_go_unprobed(desk: Desk) -> None:
+    writes_are_not_probed()
+    desk.sickness.strike(desk.followers[0], "cannot write")
+    id, world = desk.submit("invert", "run", facets=4), desk.cluster.world
+    began = world.now
+    with pytest.raises(ViolationError, match="never end"):
+        while not desk.judge.latest[id].finished:
+            require_no_stall(desk.judge, world.now - began)
+            time.sleep(1)
+    assert desk.status(id).live.waiting_for == "the store"
+    assert not desk.set_aside
+
+
+def test_without_probes_a_node_that_cannot_write_stops_a_run_for_ever() -> None:
+    """This plants a bug. In a random episode, the run's owner would mostly cancel it first."""
+    play(writes_go_unprobed, 3)
 
 
 def a_sick_node_is_drained(desk: Desk) -> None:

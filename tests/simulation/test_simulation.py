@@ -113,7 +113,6 @@ def test_faults_that_never_heal_break_no_promise(by_kind: str) -> None:
         ("one-node-convicts", "misreads", "is failed"),
         ("one-node-convicts", "has a full temporary folder", "is failed"),
         ("one-node-discards", "misreads", "is sound, but was discarded"),
-        ("writes-are-not-probed", "cannot write", "never end"),
         ("worker-errors-escape", "has workers that raise", "MemoryError"),
     ],
 )
