@@ -2,15 +2,20 @@
 
 import os
 import shutil
+import ssl
 import subprocess
+import threading
 import uuid
 from collections.abc import Iterator
+from contextlib import suppress
+from http.client import HTTPSConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Ref, Store, read, write
+from skyfacet.store import Ref, Store, read, s3, write
 from skyfacet.store.s3 import S3Store
 from tests.support.servers import EtcdCluster, Seaweed, Server, wait_until
 
@@ -134,3 +139,34 @@ def test_a_missing_bucket_or_a_wrong_key_is_not_a_lost_object(seaweed, monkeypat
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(UnavailableError):
         S3Store("skyfacet", "", seaweed.endpoints, timeout=1, ca=seaweed.keys.ca).get("ready")
+
+
+def test_a_slow_upload_in_parts_that_is_spoilt_on_its_way_replaces_nothing(seaweed, monkeypatch):
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
+    sound, data, named = open_store(seaweed.url), os.urandom(s3.PART_BYTES + 100), []
+    key, trust = uuid.uuid4().hex, ssl.create_default_context(cafile=seaweed.keys.ca)
+
+    class SpoilingProxy(BaseHTTPRequestHandler):
+        def forward(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.command == "POST" and not named:  # the upload begins
+                named.append(write(sound, key, data))
+            gateway = HTTPSConnection(seaweed.endpoints[0].removeprefix("https://"), context=trust)
+            sent = bytes(len(body)) if self.command == "PUT" else body
+            gateway.request(self.command, self.path, sent, dict(self.headers))
+            with gateway.getresponse() as answer, suppress(ConnectionError):
+                self.send_response(answer.status)
+                self.send_header("ETag", answer.getheader("ETag", ""))
+                self.end_headers()
+                self.wfile.write(answer.read())
+            gateway.close()
+
+        do_GET = do_PUT = do_POST = do_DELETE = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), SpoilingProxy) as proxy:
+        proxy.daemon_threads = False  # so that none outlasts the test
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        with suppress(UnavailableError):
+            S3Store("skyfacet", "", [f"http://127.0.0.1:{proxy.server_port}"]).put(key, data)
+        proxy.shutdown()
+    assert read(sound, named[0]) == data

@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -16,9 +17,11 @@ from skyfacet.store import (
     ceph,
     checksum,
     delete_many,
+    directory,
     exists,
     find_damage,
     read,
+    s3,
     write,
     write_new,
 )
@@ -141,9 +144,8 @@ def test_a_write_returns_only_once_the_store_holds_its_bytes(store: Store, size:
     assert exists(store, "a/shared") and not exists(store, "a/new")
 
 
-@pytest.mark.parametrize("size", [100, 100_000])
-def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound(store, monkeypatch, size):
-    """Each backend's bytes are spoilt on their way down, and nobody reads the repeat back."""
+def spoil_writes(monkeypatch, size: int) -> None:
+    """Spoil each backend's bytes on their way down."""
 
     def spoil(owner, name, change):
         real = getattr(owner, name)
@@ -153,11 +155,31 @@ def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound(store, 
         source.write_bytes(bytes(size))
         return source, target
 
-    ref = write(store, "a/b", data := os.urandom(size))
     spoil(Path, "replace", rename_spoilt)
     spoil(Bucket, "put", lambda bucket, key, _: (bucket, key, bytes(size)))
     spoil(Pool, "write", lambda pool, name, _: (pool, name, memoryview(bytes(size))))
     spoil(ceph, "_encode", lambda e: [e if e.numbers else ceph._IndexEntry(size, bytes(size))])
+
+
+@pytest.mark.parametrize("size", [100, 100_000])
+def test_a_node_that_spoils_its_reads_too_replaces_no_sound_object(store, monkeypatch, size):
+    ref = write(store, "a/b", data := os.urandom(size))
+    spoil_writes(monkeypatch, size)
+    for owner, name in ((s3, "_download"), (ceph, "_read")):
+        real = getattr(owner, name)
+        monkeypatch.setattr(owner, name, lambda *args, real=real: bytes(len(real(*args))))
+    monkeypatch.setattr(directory, "_holds", lambda *_: False)
+    with suppress(UnavailableError):
+        write(store, "a/b", data)
+    monkeypatch.undo()
+    assert read(store, ref) == data
+
+
+@pytest.mark.parametrize("size", [100, 100_000])
+def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound(store, monkeypatch, size):
+    """Nobody reads the repeat back."""
+    ref = write(store, "a/b", data := os.urandom(size))
+    spoil_writes(monkeypatch, size)
     store.put("a/b", data)
     assert read(store, ref) == data
     store.put("a/c", data)

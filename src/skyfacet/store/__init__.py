@@ -6,6 +6,7 @@ An object counts for nothing until the catalog names it, and whatever is to be n
 """
 
 import re
+import secrets
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -170,6 +171,30 @@ def holds(store: Store, key: str, *parts: Bytes) -> bool:
     with suppress(NotFoundError, DamagedError):
         return not damage_to(store, ref) and not store.get(key, 1, ref.size)
     return False
+
+
+def needs_putting(store: Store, key: str, *parts: Bytes) -> bool:
+    """Tell whether a put must go on, although it may replace an object.
+
+    An object that looks wrong may be sound, if it is this machine that spoils reads and writes. So
+    the machine must first get the same bytes back from a key that nothing names.
+    """
+    if holds(store, key, *parts):
+        return False
+    try:
+        with suppress(DamagedError, SuspectObjectError):
+            store.get(key, 1)
+    except NotFoundError:
+        return True
+    trial = f"probes/trial-{secrets.token_hex(8)}"
+    try:
+        store.put(trial, *parts)
+        if not holds(store, trial, *parts):
+            raise SpoiltWriteError(f"The store damaged {key}: check the network.", 5.0)
+    finally:
+        with suppress(UnavailableError):
+            store.delete(trial)
+    return True
 
 
 def read_or_suspect(

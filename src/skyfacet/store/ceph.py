@@ -42,7 +42,7 @@ from skyfacet.errors import (
     SuspectObjectError,
     UnavailableError,
 )
-from skyfacet.store import Bytes, Health, check_key, holds
+from skyfacet.store import Bytes, Health, check_key, needs_putting
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.rados import Connection
 
@@ -201,16 +201,16 @@ class CephStore:
         return other
 
     def put(self, key: str, *parts: Bytes) -> None:
-        is_repeat, key = partial(holds, self, key, *parts), self._prefix + check_key(key)
+        replaces, key = partial(needs_putting, self, key, *parts), self._prefix + check_key(key)
         self._entries.pop(key, None)
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))
         with self._session() as session:
             self._require_room(session)
             if size <= MAX_INLINE_BYTES:
-                _set_entry(session, key, _encode(_IndexEntry(size, b"".join(views))), {}, is_repeat)
+                _set_entry(session, key, _encode(_IndexEntry(size, b"".join(views))), {}, replaces)
             else:
-                self._put_stripes(session, key, views, size, is_repeat)
+                self._put_stripes(session, key, views, size, replaces)
         self._entries.pop(key, None)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
@@ -328,7 +328,7 @@ class CephStore:
         key: str,
         views: list[memoryview],
         size: int,
-        is_repeat: Callable[[], bool],
+        replaces: Callable[[], bool],
     ) -> None:
         placement, upload = self._current_placement(session), secrets.token_hex(8)
         held_up = list(self._writing.values()) if self._is_alternative else []
@@ -349,7 +349,7 @@ class CephStore:
         session.index.update(_shard(key), {record: value})
         try:
             _map_concurrently(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
-            _set_entry(session, key, value, {record: value}, is_repeat)
+            _set_entry(session, key, value, {record: value}, replaces)
         except OSError as error:
             if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.ECANCELED):  # so KEY was not set
                 _delete_superseded_uploads(session, key, {record: entry})
@@ -456,15 +456,15 @@ def _set_entry(
     key: str,
     value: bytes,
     expect: dict[str, bytes],
-    is_repeat: Callable[[], bool],
+    replaces: Callable[[], bool],
 ) -> None:
-    """Set an object's entry in the index, unless it has one and `is_repeat()`."""
+    """Set an object's entry in the index, if it has none or `replaces()`."""
     try:
         session.index.update(_shard(key), {key: value}, (), expect | {key: b""})
     except OSError as error:
         if error.errno != errno.ECANCELED:
             raise
-        if not is_repeat():
+        if replaces():
             session.index.update(_shard(key), {key: value}, (), expect)
 
 

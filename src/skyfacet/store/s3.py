@@ -15,7 +15,7 @@ from obstore.store import S3Store as Bucket
 
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.failover import Failover
-from skyfacet.store import Bytes, Health, check_key, holds, read_or_suspect
+from skyfacet.store import Bytes, Health, check_key, needs_putting, read_or_suspect
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -61,13 +61,12 @@ class S3Store:
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
             body = b"".join(parts)
-            if not self._request_with_failover(partial(_create, key, body)) and not holds(
-                self, key, body
-            ):
+            is_new = self._request_with_failover(partial(_create, key, body))
+            if not is_new and needs_putting(self, key, body):
                 self._request_with_failover(
                     lambda bucket: bucket.put(key, body, use_multipart=False)
                 )
-        elif not holds(self, key, *parts):  # an upload in parts cannot be conditional
+        elif needs_putting(self, key, *parts):  # an upload in parts cannot be conditional
             self._request_with_failover(
                 lambda bucket: bucket.put(
                     key, _pieces(views), chunk_size=PART_BYTES, max_concurrency=3
@@ -124,6 +123,7 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path |
         bucket,
         prefix=prefix or None,
         config={"endpoint": endpoint} if endpoint else {},
+        checksum_algorithm="SHA256",  # SeaweedFS does not check the hash that is signed
         client_options={
             "allow_http": endpoint.startswith("http://"),
             "connect_timeout": timedelta(seconds=min(3, timeout)),
