@@ -17,3 +17,9 @@ simulation and its predictions are left behind, and named. What 30df955 wrote is
 `tests/state/test_earlier_homes.py` opens a home of 30df955, with finished, paused and queued runs, an unfinished ingest and an exported set.
 
 **Cost.** The catalog has a new key, `format`. A conversion needs room for a second copy, and reads and writes every object once, in one process.
+
+**Review.** An independent review converted a home of 748e812 with real sets of several windows and Stokes parameters, 4,200 chunks pushed without contents, combined observations, a branch, a reused name,
+and cancelled and paused runs. It killed the command three times on the way. Every image, gain and prediction that it exported was bit for bit as before, new images agreed to 1.5e-7, and no file of the original changed.
+It found two ways in which a copy that lacked something was called whole, so that its owner might have deleted the original. What a later version had added to the old home, or a torn record, was left out in silence.
+So was what a cluster that was still running added meanwhile. The first is now named, and the second keeps the copy from being finished: see
+`test_what_a_later_version_added_to_the_home_is_named` and `test_a_copy_is_not_called_whole_if_the_old_cluster_added_to_the_original`.

@@ -136,10 +136,11 @@ class Conversion:
         self.old_store, self.store = folder / "old-home/store", folder / "store"
         self.old_catalog = open_catalog(f"sqlite://{folder}/old-home/catalog.sqlite")
         self.catalog, self.said = open_catalog(f"sqlite://{folder}/catalog"), list[str]()
+        self.report = self.said.append
 
     def run(self, store: Path | None = None) -> int:
         places = self.old_catalog, str(self.old_store), self.catalog, str(store or self.store)
-        return conversion.convert(*places, self.said.append)
+        return conversion.convert(*places, self.report)
 
     def require_whole(self) -> None:
         require_known_format(self.catalog)
@@ -175,6 +176,29 @@ def test_a_damaged_observation_is_left_behind_and_the_rest_is_converted(tmp_path
     job.require_whole()
     names = [each.name for each in Observations(job.catalog, open_store(job.store)).all()]
     assert names == ["obs", "simulated"]
+
+
+def test_what_a_later_version_added_to_the_home_is_named(tmp_path):
+    job = Conversion(tmp_path)
+    record = json.loads(job.old_catalog.get("observations/obs").value) | {"senders": 1}
+    added = {"observations/later": json.dumps(record).encode(), "runs/torn": b"{"}
+    job.old_catalog.commit({}, added)
+    assert job.run() == 2
+    assert [line.split()[1] for line in job.said[:2]] == list(added)
+
+
+def test_a_copy_is_not_called_whole_if_the_old_cluster_added_to_the_original(tmp_path):
+    job = Conversion(tmp_path)
+    late = job.old_catalog.get("observations/harmed").value
+    job.old_catalog.commit({}, {}, ["observations/harmed"])
+    job.report = lambda _: job.old_catalog.commit({}, {"observations/harmed": late})
+    with pytest.raises(ConflictError, match="still at work"):
+        job.run()
+    with pytest.raises(BadInputError, match="partly converted"):
+        require_known_format(job.catalog)
+    job.report = print
+    assert job.run() == 0 and job.catalog.get("observations/harmed")
+    job.require_whole()
 
 
 def test_only_an_unused_catalog_and_store_are_converted_into(tmp_path):

@@ -169,8 +169,8 @@ def convert(
         make_private_folder(default_home())
     new = open_catalog(catalog or f"sqlite://{default_home()}/catalog.sqlite")
     store = store or str(default_home() / "store")
-    if damaged := conversion.convert(open_catalog(old_catalog), old_store, new, store, print):
-        raise DamagedError(f"The rest is converted, but {damaged:,} could not be read: see above.")
+    if lost := conversion.convert(open_catalog(old_catalog), old_store, new, store, print):
+        raise DamagedError(f"All but {lost:,} are converted, so keep the originals: see above.")
     print("Converted. The old catalog and store are unchanged.")
 
 

@@ -36,6 +36,7 @@ from skyfacet.store import Ref, Store, damage_to, read, write
 
 _OBJECT_BYTES = 8 * 2**20
 _THREADS = 8
+_ANY_FORMAT = "users/", "claims/", "deleted/", "models/"  # records that tell nothing of the format
 _UNFINISHED = "This run had not ended when Skyfacet was upgraded: submit it again."
 
 
@@ -52,8 +53,9 @@ def convert(
         report: is given a sentence for each thing that is left behind.
 
     Returns:
-        The number of things that were left behind because they are damaged.
+        The number of things that were left behind although they may hold data.
     """
+    before = _record_versions(old_catalog)
     if not (keys := list(versions.keys_of_format_1(old_catalog))):
         raise BadInputError("That catalog holds nothing of an earlier format: use it as it is.")
     old_store = open_store(old_store_url, create=False)
@@ -67,17 +69,26 @@ def convert(
         "observations": conversion.copy_observation,
         "runs": conversion.copy_run,
     }
-    others = ("users/", "claims/", "deleted/", "models/")
-    damaged = 0
-    for key in [*(key for prefix in others for key in old_catalog.versions(prefix)), *keys]:
+    keys = [*(key for key in before if key.startswith(_ANY_FORMAT)), *keys]
+    for key in (strangers := sorted(before.keys() - keys)):
+        report(f"Left {key} behind. It is damaged, or is of a later version that reads it there.")
+    lost = len(strangers)
+    for key in keys:
         try:
             if entry := old_catalog.get(key):
                 copiers[key.partition("/")[0]](key, entry.value)
         except (BadInputError, ConflictError, DamagedError) as error:
             report(f"Left {key} behind. {error}")
-            damaged += not isinstance(error, _NothingToKeepError)
+            lost += not isinstance(error, _NothingToKeepError)
+    if _record_versions(old_catalog) != before:
+        raise ConflictError("The old cluster is still at work: stop it, and convert again.")
     versions.end_conversion(catalog)
-    return damaged
+    return lost
+
+
+def _record_versions(catalog: Catalog) -> dict[str, int]:
+    prefixes = *_ANY_FORMAT, "observations/", "runs/"
+    return {key: version for each in prefixes for key, version in catalog.versions(each).items()}
 
 
 class _NothingToKeepError(ConflictError):
