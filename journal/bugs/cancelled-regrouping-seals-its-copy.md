@@ -11,3 +11,5 @@ Scripts: none, since the audit found it. State: fixed.
 **Test.** `tests/state/test_regrouping.py::test_a_copy_is_kept_after_a_cancellation_only_if_its_source_is_lost`
 
 **Cost.** In that rare case the sweep asks for each object of the source.
+
+**Review.** An independent review read the orders in which a cancellation, the seal, the sweep and a deletion can come, and found none that seals such a copy while its source is whole. It ran no new case.

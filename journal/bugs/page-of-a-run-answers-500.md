@@ -12,3 +12,6 @@ Scripts: none, since it was found while testing the conversion of old homes. Sta
 **Test.** `tests/service/test_true_answers.py::test_a_run_in_sub_bands_has_a_coverage` and `test_a_run_can_be_shown_after_its_observation_is_deleted`.
 
 **Cost.** None.
+
+**Review.** An independent review asked for seven views of about thirty converted runs, of several Stokes parameters, windows and observations, and none answered 500.
+Once a deleted observation's name had been used again, both maps said that an ingest was abandoned. That is fixed, and the second test covers it.

@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import cache
 from pathlib import Path
 
@@ -15,6 +16,7 @@ from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.simulate import Simulation
+from skyfacet.state.records import Observation, decode, encode
 from skyfacet.state.runs import Runs
 from tests.support.clusters import LocalCluster, local_cluster, wait_for
 from tests.support.commands import Shell
@@ -158,3 +160,24 @@ def test_an_observation_without_contents_is_not_imaged_with_its_copies(cluster):
             client.wait(client.regroup(source, copy).id)
             with pytest.raises(BadInputError, match="counted twice"):
                 client.invert(["bare", copy], SKY.image)
+    catalog = cluster.catalog
+    earlier_copy = decode(Observation, catalog.get("observations/bare-copy").value)
+    for name, source in ("bare-copy", None), ("bare-again", earlier_copy.id):  # after an upgrade
+        key = f"observations/{name}"
+        record = replace(decode(Observation, catalog.get(key).value), copy_of=source)
+        catalog.commit({}, {key: encode(record)})
+    with Client(home=cluster.home) as client, pytest.raises(BadInputError, match="counted twice"):
+        client.invert(["bare", "bare-again"], SKY.image)
+
+
+def test_a_chunk_that_was_pushed_under_two_names_without_contents_is_not_imaged_twice(cluster):
+    one, two, three = pushed("whole rows")[:3]
+    flagged = replace(one, weights=np.zeros_like(one.weights))
+    with Client(home=cluster.home) as client:
+        for name, chunks in {"a": [one, flagged], "b": [two, flagged], "c": [three, one]}.items():
+            new = NewObservation(owner=client.owner, pointing=SKY.pointing, fingerprint=name)
+            client.put_chunks(opened := client.open(name, new), dict(enumerate(chunks)))
+            client.seal(opened, 2)
+        client.wait(client.invert(["a", "b"], SKY.image).id)
+        with pytest.raises(BadInputError, match=r"a and c .* counted twice"):
+            client.invert(["a", "b", "c"], SKY.image)

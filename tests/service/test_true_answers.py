@@ -47,13 +47,16 @@ def test_a_run_in_sub_bands_has_a_coverage(service):
     assert joined == whole
 
 
-def test_a_run_can_be_shown_after_its_observation_is_deleted(service):
+@pytest.mark.parametrize("reuses_name", [False, True])
+def test_a_run_can_be_shown_after_its_observation_is_deleted(service, reuses_name):
     service.add_node()
     service.simulate()
     service.client.cancel(run := service.client.invert("obs", SIMULATION.image).id)
     service.client.delete_observation(service.client.observation("obs"))
     deletion = Deletion(service.catalog, service.store)
     deletion.empty(*deletion.list_deleted_folders())
+    if reuses_name:
+        service.simulate()
     assert service.http.get(f"/runs/{run}/outline").json()["footprints"] == []
     assert not any(service.http.get(f"/runs/{run}/coverage").json()["counts"])
 

@@ -10,7 +10,7 @@ from skyfacet.data.sky import STOKES, Stokes, same_centre
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
-from skyfacet.service.repeats import require_distinct_samples
+from skyfacet.service.repeats import require_distinct_samples, require_no_copies
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import View
@@ -46,7 +46,7 @@ class InvertInputs:
         self._require_one_frame()
         self.stokes = self._stokes_parameters()
         self._require_windows()
-        self._require_no_copies()
+        require_no_copies(context, self._members)
         copies = require_distinct_samples(self._members, self._sources, request.selection)
         self.warnings = [
             f"{copy} is {original} at another phase centre, so only {original} is used."
@@ -97,16 +97,6 @@ class InvertInputs:
                 raise BadInputError(
                     f"{first.name} and {other.name} have different phase centres: "
                     "image them apart, or give both the same one with --centre."
-                )
-
-    def _require_no_copies(self) -> None:
-        """Refuse two regroupings of the same data, even if they have no times to compare."""
-        first = dict[str, str]()
-        for each in self._members:
-            if (name := first.setdefault(each.copy_of or each.id, each.name)) != each.name:
-                raise BadInputError(
-                    f"{name} and {each.name} hold the same samples, which would be counted twice: "
-                    "name only one of them."
                 )
 
     def _require_one_frame(self) -> None:

@@ -11,7 +11,7 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import combinations
 
 import numpy as np
@@ -21,8 +21,12 @@ from skyfacet.data.coverage import Channels, gap_between, is_averaged, repeat_se
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, separation
 from skyfacet.errors import BadInputError
+from skyfacet.service.context import Context
+from skyfacet.state.chunk_table import ChunkTable
+from skyfacet.state.observations import copy_id
 from skyfacet.state.records import Observation
 from skyfacet.state.sources import WholeSource
+from skyfacet.store import Ref
 
 _ROWS = 2**24  # compared at one frequency, of all the observations together
 _FREQUENCIES = 16  # for one pair of observations
@@ -172,6 +176,45 @@ def _measure_the_same(one: NDArray[np.void], other: NDArray[np.void], seconds: f
     shrinkage = (_EARTH_TURNS * seconds) ** 2  # of an average along an arc
     alike = np.isclose(early["length"][met], late["length"][met], rtol=_SAME_LENGTH + shrinkage)
     return 2 * int(np.count_nonzero(alike)) > len(alike)
+
+
+def require_no_copies(context: Context, observations: Sequence[Observation]) -> None:
+    """Raise `BadInputError` if two observations are known to overlap without comparing their times.
+
+    They may have none. So this looks for a common origin, and for chunks that were pushed twice.
+    """
+    if len(observations) < 2:
+        return
+    everything = context.observations.all() if any(each.made_by for each in observations) else []
+    origins = {each.id: _origin(each, everything) for each in observations}
+
+    @cache
+    def digests(table: Ref) -> NDArray[np.uint64]:
+        return ChunkTable(context.store, table).digests_of_weighted_chunks()
+
+    for one, other in combinations(observations, 2):
+        overlap = origins[one.id] == origins[other.id]
+        is_bare = not (one.contents and other.contents)
+        if is_bare and one.table and other.table and one.pointing.stokes == other.pointing.stokes:
+            overlap = overlap or bool(np.isin(digests(one.table), digests(other.table)).any())
+        if overlap:
+            raise BadInputError(
+                f"{one.name} and {other.name} hold the same samples, which would be counted twice: "
+                "name only one of them."
+            )
+
+
+def _origin(observation: Observation, everything: Sequence[Observation]) -> str:
+    """Return the id of the observation that this one's samples first came in.
+
+    A copy that an earlier version made names no source, but its id is derived from its source's.
+    """
+    if run := observation.made_by:
+        for each in everything:
+            is_source = observation.id == copy_id(run, observation.name, each)
+            if is_source or each.id == observation.copy_of:
+                return _origin(each, everything)
+    return observation.copy_of or observation.id
 
 
 def require_distinct_samples(

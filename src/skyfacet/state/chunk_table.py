@@ -201,6 +201,12 @@ class ChunkTable:
         """
         return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
 
+    def digests_of_weighted_chunks(self) -> NDArray[np.uint64]:
+        """Return half of the checksum of each chunk that is not all flagged."""
+        pages = (read_page(self._store, page, number) for number, page in enumerate(self._pages))
+        kept = (rows["location"]["checksum"][rows["summary"]["weight_sum"] > 0] for rows in pages)
+        return np.concatenate([np.frombuffer(each.tobytes(), np.uint64)[::2] for each in kept])
+
 
 def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:
     count = min(most, rows_in(page) - first)

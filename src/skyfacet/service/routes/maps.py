@@ -11,7 +11,7 @@ from pydantic import Field
 from skyfacet.api.schemas import Identifier, ResponseBody
 from skyfacet.data.chunks import FOOTPRINT, Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.state.records import Observation
 from skyfacet.state.views import open_source
@@ -98,7 +98,7 @@ def _is_deleted(context: Context, observation: Observation) -> bool:
     try:
         for each in observation.originals:
             context.observations.get(each.name, each.id)
-    except NotFoundError:
+    except (NotFoundError, ConflictError):  # the name may be another's by now
         return True
     return False
 
