@@ -148,7 +148,9 @@ def test_a_slow_upload_in_parts_that_is_spoilt_on_its_way_replaces_nothing(seawe
 
     class SpoilingProxy(BaseHTTPRequestHandler):
         def forward(self):
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            body = self.rfile.read(size := int(self.headers.get("Content-Length", 0)))
+            if len(body) < size:  # the sender has given up, and the gateway would wait for more
+                return
             if self.command == "POST" and not named:  # the upload begins
                 named.append(write(sound, key, data))
             gateway = HTTPSConnection(seaweed.endpoints[0].removeprefix("https://"), context=trust)
