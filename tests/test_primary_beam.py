@@ -13,7 +13,7 @@ from skyfacet.client import Client
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.data.spectra import MOMENTS, ImagedBand
-from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.errors import BadInputError
 from skyfacet.formats.beam_cube import read_beam_cube
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.primary_beam import AiryBeam, BeamCorrection, MeerkatBeam
@@ -205,18 +205,9 @@ def test_a_cube_may_give_its_frequencies_in_any_unit(tmp_path, unit, value):
     assert cube.frequencies == pytest.approx([1.3e9])
 
 
-class Forgetful:
-    """A service from which every observation has been deleted."""
-
-    def pinned(self, _):
-        raise NotFoundError("It is deleted.")
-
-
 def beam_name(text, *pointings):
     described = {"name": "obs", "id": "id", "owner": "", "fingerprint": "", "dish": 13.5}
-    found = beam_named(
-        Forgetful(), [RunObservation(pointing=p, **described) for p in pointings], text
-    )
+    found = beam_named(None, [RunObservation(pointing=p, **described) for p in pointings], text)
     return found and found[0]
 
 

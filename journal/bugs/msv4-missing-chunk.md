@@ -12,4 +12,6 @@ Scripts: `files/msv4-missing-chunk`. State: partly fixed.
 
 **Cost.** Opening a set looks for each of those files. If one of `FLAG` is absent, up to 64 of the smallest are read.
 
+**Review.** An independent review found the new fixture as strict as the old: its expected failure still loses a chunk that has flags, and it also shows that the whole set is accepted.
+
 **Why it stays open.** By default Zarr 3 leaves out a chunk that has no flags, and keeps no list of those that it wrote. Losing a chunk's file leaves exactly the same files and folders as clearing its flags, which `test_a_chunk_of_flags_that_is_lost_leaves_the_same_files_as_one_that_is_cleared` shows. To refuse every absent chunk would refuse ordinary sets. The second case of `test_a_missing_chunk_of_flags_is_noticed` is expected to fail.

@@ -1,6 +1,6 @@
 # Samples that were in two files, or in two observations, were counted twice
 
-Scripts: `state/overlapping-files-count-twice`. State: fixed.
+Scripts: `state/overlapping-files-count-twice`. State: partly fixed.
 
 **How it showed.** A file with another's rows in a different order, or with half of its dumps, was accepted. So were an
 observation and its copy in one run, and copies that had been averaged or shifted.
@@ -15,16 +15,14 @@ shared dumps and windows. Observations that were pushed without contents have no
 
 The same antennas cannot measure one baseline twice, over the same time and channels and with the same pointing. So a channel also
 repeats a run of channels whose outer edges are its own, and a dump repeats a shorter one near its middle. Observations with one pointing
-whose centres, dumps or channels differ have their rows compared by baseline, time and length. A repeat is refused, except that a shifted copy with all
-the dumps, channels and weight of an earlier observation is left out, which counts each sample once. Windows that overlap on different grids are
-ordinary, so a copy whose channels were interpolated is taken for one. A copy that has [lost its pointing](beam-at-phase-centre.md) is taken for another
-beam, and an average in time is known only between files whose dumps' lengths were read, which earlier versions did not do. What they accepted is not judged again.
+whose centres, dumps or channels differ have their rows compared by baseline, time and length. A repeat is refused. A shifted copy of at most 2^20 samples is
+first shifted back, and compared sample by sample in time, baseline, frequency, weight, uvw and value. If all agree it is left out, which counts each sample once.
 
 **Test.** `tests/client/test_reuse.py::test_files_and_observations_are_joined_only_if_they_share_no_sample`,
 `test_observations_may_share_samples_that_are_not_selected`,
 `test_a_description_that_is_cut_short_claims_more_and_never_less`, `test_a_shifted_copy_is_a_repeat_and_another_beam_is_not` and the tests after it
 
-**Cost.** An ingest of several files reads their times and antennas once more, and a declaration has the new field
+**Cost.** A set whose dumps overlap by their stated lengths, as those of `m87` do, is refused if it is split into every fifth dump and the rest. An ingest of several files reads their times and antennas once more, and a declaration has the new field
 `coverage`. That and `Contents` have the new field `interval`. Very large files whose rows are interleaved differently in every dump may be refused although they share
 nothing; they can be ingested apart and imaged together.
 
@@ -34,3 +32,13 @@ Simulations are not compared with each other. The first form of the fix refused 
 counted twice. The test of a shifted copy first demanded a refusal, but `tests/test_other_directions.py` and the script `accuracy/nearly-the-same-centre`
 image a set together with its whole copy at another centre. It now demands that such a copy be counted once, and that a part be refused. The second seeds in
 `tests/cli/test_settings.py` and `tests/service/test_deletion.py` change only the data, and those tests are as strict as before.
+
+A second review found that a shifted observation was left out if it merely had the dumps, channels and sum of weights of another, so different data were
+dropped with only a warning. Every sample is now compared (`test_no_observation_is_left_out_unless_every_sample_is_proved_to_be_anothers`). The test's copy had
+not had its phases turned, and now has. `--to-ms` on a copy that was left out is refused once the run has ended, and writes nothing. The four real sets were split by
+baseline, window, scan, half and alternate dump, as far as each allows, and every pair was accepted. Replaying declarations unchecked is safe, since each is committed to
+the next free place only after it has been checked against all before it.
+
+**Why it stays open.** Channels that were interpolated have the coordinates of a second window that the correlator made, which is ordinary and must be accepted.
+Earlier versions did not store the length of a dump, without which an average looks like dumps that lie between the others. A copy that has
+[lost its pointing](beam-at-phase-centre.md) is taken for another beam. `test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat` shows the first two, and is expected to fail.

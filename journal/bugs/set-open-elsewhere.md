@@ -14,5 +14,12 @@ Neither shows a program without locks that is another user's or on another machi
 
 **Cost.** A set must be closed everywhere, even by readers, before an export. Reading `/proc` took 0.2 s on a very busy machine, and is done a few times for each set. One superseded copy of each replaced column stays on the disk, and so do all superseded flags, at two bits for each correlation in each export. The room that a repeated export needs at its peak is the same as before, but for those flags.
 
+**Review.** An independent review killed exports at a spread of their writes, on sets that 30df955 or 079fca2 had exported to: with Dysco, DP3's usual storage, one shared
+`StandardStMan`, and `uvceti`. Each was as it was, or complete. After ten more exports casacore copied and deleted each set, DP3 copied, updated and overwrote it, and WSClean cleaned it.
+From the third export on, `lwa` grew by 36 kB and twelve files, 1.7% of its first size, for each export of corrected data and a model. That has no bound, and is left so, since
+it is what keeps an old `table.dat` whole. A copy that loses its files' times keeps its superseded columns for good. `tests/support/export_trial.py` had stopped comparing
+`SKYFACET_PREVIOUS_FLAG` and counting superseded files. It does both again, except after a second whole export, where they rightly differ. The counts in `test_ms_model.py`
+and the kills in `test_ms_corrected.py`, which still fall on both sides of the commit, are as strict as before.
+
 **Why it stays open.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
 The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` shows it, and is expected to fail.

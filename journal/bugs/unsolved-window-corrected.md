@@ -1,6 +1,6 @@
 # A window that was not solved on got its neighbours' gains
 
-Scripts: `science/unsolved-window-corrected`. State: fixed.
+Scripts: `science/unsolved-window-corrected`. State: partly fixed.
 
 **How it showed.** After `selfcal --spw 0,2 --to-ms`, window 1 was corrected and not flagged, and `invert --spw 1
 --gains RUN` was accepted. The H5parm had the same fault. An independent review then showed that an unselected window
@@ -12,9 +12,13 @@ still got gains where it overlapped a selected one.
 those windows, are flagged by `--to-ms`, and a run that selects them is refused. An H5parm gets flagged entries at their frequencies,
 which any reader finds as the nearest. It has no axis of windows, so a frequency that a solved window has too keeps the gain that was solved at it.
 For that case the file lists the windows that were left out, and Skyfacet's own reader flags them whole. Older tables take the spans from their
-bandpass bins, and do not say which windows were left out.
+bandpass bins.
 
 **Test.** `tests/formats/test_h5parm.py::test_a_window_between_those_that_were_solved_gets_no_gains`, `test_a_window_that_overlaps_a_solved_one_gets_no_gains`
 
 **Cost.** A solve's setup has the new fields `windows` and `unsolved_windows`. An H5parm may have the further dataset `skyfacet_unsolved_windows`,
 and a longer axis of frequency where windows are interleaved.
+
+**Why it stays open.** An older table does not say which windows were left out, so one that overlaps a solved window gets the gains of its frequencies.
+That could be worked out from the run's selection while its observation exists, which has not been tried.
+`test_an_older_table_gives_no_gains_to_a_window_that_overlaps_a_solved_one` shows it, and is expected to fail.

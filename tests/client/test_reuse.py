@@ -1,7 +1,7 @@
 """An ingest is never reused for changed files, and no sample is counted twice."""
 
 import os
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 
 import h5py
 import numpy as np
@@ -13,11 +13,12 @@ from skyfacet.api.schemas import RunObservation
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import coverage, sorting, survey
 from skyfacet.formats.ms import MeasurementSet, write_simulation
 from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.service import repeats
 from skyfacet.simulate import Simulation
 from skyfacet.state import senders
 from skyfacet.state.records import decode, encodings
@@ -143,7 +144,11 @@ def shifted(path, is_copy=True):
         for column in ("PHASE_DIR", "REFERENCE_DIR", "DELAY_DIR")[: 1 if is_copy else 3]:
             fields.putcell(column, 0, np.array([[own[0], own[1] + 1e-4]]))
     with edit(path) as main:
-        main.putcol("UVW", Rotation.from_rotvec([1e-4, 0, 0]).apply(main.getcol("UVW")))
+        old = main.getcol("UVW")
+        new = Rotation.from_rotvec([1e-4, 0, 0]).apply(old)
+        turns = (new - old)[:, 2, None, None] * SIMULATION.frequencies[:, None] / SPEED_OF_LIGHT
+        main.putcol("UVW", new)
+        main.putcol("DATA", main.getcol("DATA") * np.exp(-2j * np.pi * turns))
     return path
 
 
@@ -161,6 +166,30 @@ def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_c
         run = client.invert(["a", "b"], SIMULATION.image, selection=selection)
         assert run.visibilities == sum(sizes[: 2 - is_copy])
         assert any("only a is used" in each for each in run.warnings) == is_copy
+
+
+@pytest.mark.parametrize("differs", ["DATA", "WEIGHT_SPECTRUM", "FLAG", "in size"])
+def test_no_observation_is_left_out_unless_every_sample_is_proved_to_be_anothers(
+    service, whole, differs, monkeypatch
+):
+    with edit(whole) as main:
+        main.putcol("WEIGHT_SPECTRUM", np.ones(main.getcol("FLAG").shape))
+        main.putcell("WEIGHT_SPECTRUM", 1, 2 * main.getcell("WEIGHT_SPECTRUM", 1))
+        main.putcol("FLAG", np.zeros_like(main.getcol("FLAG")))
+        main.putcell("FLAG", 3, ~main.getcell("FLAG", 3))
+    with edit(other := shifted(part(whole, "b.ms", "TRUE"))) as main:
+        if differs == "in size":
+            monkeypatch.setattr(repeats, "_PROVED_SAMPLES", 100)
+        elif differs == "DATA":  # as after a calibration of one baseline's phase
+            main.putcell("DATA", 5, 1j * main.getcell("DATA", 5))
+        else:  # with the same sum of weights
+            main.putcol(differs, np.roll(main.getcol(differs), 1, axis=0))
+    service.add_node()
+    service.client.ingest(whole, "a")
+    service.client.ingest(other, "b")
+    selection = Selection(centre=SIMULATION.pointing.direction)
+    with pytest.raises(BadInputError, match="counted twice"):
+        service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
 
 
 def averaged(whole, name, rows, in_time, in_frequency):
@@ -217,19 +246,37 @@ def test_a_copy_whose_coordinates_were_rounded_is_a_repeat(service, whole):
         service.client.invert(["a", "b"], SIMULATION.image)
 
 
-def test_a_file_that_was_ingested_without_its_pointing_gets_only_a_beam_that_is_named(
-    service, whole, monkeypatch
+def still_open(page):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{page}.md")
+
+
+@pytest.mark.parametrize(
+    "is_shifted", [False, pytest.param(True, marks=still_open("beam-at-phase-centre"))]
+)
+def test_a_file_that_was_ingested_without_its_pointing_gets_its_beam(
+    service, whole, monkeypatch, is_shifted
 ):
-    client = service.client
-    now = client.ingest(whole, "now")
     monkeypatch.setattr(sorting, "SourceFile", lambda *given: SourceFile(*given[:3]))
-    earlier = client.ingest(whole, "earlier")
-    now, earlier = (
-        [RunObservation.model_validate(each).model_copy(update={"dish": 13.5})]
-        for each in (now, earlier)
-    )
-    assert beam_named(client, now, "auto") and not beam_named(client, earlier, "auto")
-    assert beam_named(client, earlier, "airy") == beam_named(client, now, "airy")
+    monkeypatch.setattr(survey, "_aim_of", lambda _, centre: centre)
+    found = service.client.ingest(shifted(whole) if is_shifted else whole, "earlier")
+    earlier = RunObservation.model_validate(found).model_copy(update={"dish": 13.5})
+    assert beam_named(service.client, [earlier], "auto")
+    assert earlier.pointing.aim == SIMULATION.pointing.direction
+
+
+@still_open("overlapping-files-count-twice")
+@pytest.mark.parametrize("how", ["interpolated", "averaged, and ingested by an earlier version"])
+def test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat(service, whole, monkeypatch, how):
+    if how == "interpolated":
+        copy = averaged(whole, "b.ms", "TRUE", 0, 0.3)
+    else:
+        copy = averaged(whole, "b.ms", "TRUE", 1, 0)
+        monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
+    service.add_node()
+    size = service.client.ingest(whole, "a").accepted.visibilities
+    service.client.ingest(copy, "b")
+    with suppress(BadInputError):
+        assert service.client.invert(["a", "b"], SIMULATION.image).visibilities == size
 
 
 def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole):

@@ -74,17 +74,26 @@ def record_pointings(path, frame, directions, start=5e9, **others):
             pointings.putcol(name, values, first, count)
 
 
+def put_antennas_at(path, latitude):
+    site = EarthLocation.from_geodetic(-67.8, latitude, 5000)
+    with edit(path, "ANTENNA") as antennas:
+        antennas.addrows(9)
+        antennas.putcol("POSITION", np.tile([each.value for each in site.geocentric], (9, 1)))
+    return site
+
+
 @pytest.mark.parametrize("aim", [CENTRE, AIM])
-@pytest.mark.parametrize("kind", ["exact", "measured", "AZELGEO"])
+@pytest.mark.parametrize("kind", ["exact", "measured", "AZELGEO", "AZEL"])
 def test_the_antennas_directions_give_the_pointing_or_show_that_it_is_not_known(path, kind, aim):
     directions = np.tile(aim, (40, 1))
     if kind == "measured":
         directions += np.random.default_rng(0).normal(0, 1e-5, (40, 2))
-    if kind == "AZELGEO":
-        site = EarthLocation.from_geodetic(-67.8, -23.0, 5000)
-        with edit(path, "ANTENNA") as antennas:
-            antennas.addrows(9)
-            antennas.putcol("POSITION", np.tile([each.value for each in site.geocentric], (9, 1)))
+    if kind.startswith("AZEL"):
+        site = put_antennas_at(path, -23.0)
+        if kind == "AZEL":  # whose zenith, in casacore, is straight away from the Earth's centre
+            site = EarthLocation.from_geodetic(
+                site.lon, np.arctan2(site.z, np.hypot(site.x, site.y))
+            )
         with edit(path) as main:
             main.putcol("TIME", times := main.getcol("TIME") - 48000)
         with iers.conf.set_temp("auto_download", False):
@@ -112,6 +121,24 @@ def test_a_table_of_pointings_that_is_cut_short_or_deleted_is_passed_over(path):
 def test_a_zenith_that_is_called_j2000_is_not_taken_for_the_pole(path):
     record_pointings(path, "J2000", [(0, np.pi / 2)] * 40)
     assert open_chunked_file(path).pointing.aim == CENTRE
+
+
+@pytest.mark.parametrize("degrees", [3, 40])
+def test_the_zenith_that_pyuvdata_always_writes_is_believed_only_near_the_phase_centre(
+    path, degrees
+):
+    site = put_antennas_at(path, -23.0)
+    with iers.conf.set_temp("auto_download", False):
+        frame = AltAz(obstime=Time(5e9 / 86400, format="mjd"), location=site)
+        centre = SkyCoord(0, 90 - degrees, unit="deg", frame=frame).icrs
+    put(
+        path,
+        **dict.fromkeys(
+            ("PHASE_DIR", "REFERENCE_DIR", "DELAY_DIR"), (centre.ra.rad, centre.dec.rad)
+        ),
+    )
+    record_pointings(path, "J2000", [(0, np.pi / 2)] * 40, TRACKING=np.zeros(40, bool))
+    assert open_chunked_file(path).pointing.mixed_pointings == (degrees == 3)
 
 
 @pytest.mark.parametrize("reference", [CENTRE, AIM])

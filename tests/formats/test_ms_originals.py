@@ -142,8 +142,20 @@ def test_a_copy_of_the_corrected_data_is_read_with_their_weights_and_flags(expor
     np.testing.assert_array_equal(weights_read(exported, name), weights_stored(exported))
 
 
-def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(path):
+OPEN = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/correction-keyword-outlives-its-data.md",
+)
+
+
+@pytest.mark.parametrize("has_checksums", [True, pytest.param(False, marks=OPEN)])
+def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(
+    path, has_checksums
+):
     write_corrected_column(path, correction(path, 2))
+    with edit(path) as main:
+        main.removecols([] if has_checksums else ["SKYFACET_ROW_CHECKSUM"])
     rows = len(column(path, "FLAG")) // 4
     update(path, f"DATA = CORRECTED_DATA where rownumber() < {rows}")
     np.testing.assert_array_equal(weights_read(path)[:rows], weights_stored(path)[:rows])

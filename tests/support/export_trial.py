@@ -126,12 +126,12 @@ def cells(main, name):
     return digest.hexdigest()
 
 
-def contents(path):
+def contents(path, left_out="TEMPORARY"):
     """Everything that another program finds in the main table, but for superseded columns."""
     with table(str(path), ack=False) as main:
         main.unlock()
         main.lock(write=False)  # which checks the table against its lock file
-        names = [name for name in main.colnames() if not re.search("TEMPORARY|PREVIOUS", name)]
+        names = [name for name in main.colnames() if not re.search(left_out, name)]
         found = {name: cells(main, name) for name in names}
         for name in names:
             keywords = main.getcolkeywords(name)
@@ -223,7 +223,7 @@ def one_round(path, action, every, fault):
     before = contents(path)
     whole = _copy(path, "whole.ms")
     assert traced(action, whole) == 0
-    after, files = contents(whole), count_files(whole)
+    after = contents(whole)
     calls = re.findall(r"^(\w+)\(", (path.parent / "calls").read_text(), re.MULTILINE)
     outcomes = Counter()
     for place in range(len(calls))[::-every]:  # from the last, which follows the commit
@@ -238,8 +238,13 @@ def one_round(path, action, every, fault):
         assert status or found == after, (call, number)
         outcomes["old" if found == before else "new", status] += 1
         action(copy)
-        assert contents(copy) == after, (call, number)
-        assert count_files(copy) == files, (call, number)
+        if found == before:
+            assert contents(copy) == after, (call, number)
+            assert len(list(copy.iterdir())) == len(list(whole.iterdir())), (call, number)
+        else:  # which makes two exports, so the flags before the last are those of the first
+            both = (contents(each, "TEMPORARY|PREVIOUS") for each in (copy, whole))
+            assert next(both) == next(both), (call, number)
+            assert count_files(copy) == count_files(whole), (call, number)
     action(path)
     return outcomes
 

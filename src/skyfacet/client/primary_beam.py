@@ -9,7 +9,7 @@ import numpy as np
 
 from skyfacet.api.schemas import RunObservation
 from skyfacet.client.api import Api
-from skyfacet.client.results import RemoteImage, source_files
+from skyfacet.client.results import RemoteImage
 from skyfacet.data import quantities
 from skyfacet.data.sky import SAME_POINTING, separation
 from skyfacet.data.spectra import weight_shares, weighted_bands
@@ -53,8 +53,6 @@ def beam_named(
             )
         if separation(first.pointing.aim, each.pointing.aim) > SAME_POINTING:
             return _no_common_beam(kind, first, each)
-        if kind == "auto" and _pointing_was_not_read(api, each):
-            return None
     if kind not in ("auto", "meerkat", "airy"):
         if not Path(text).is_file():
             raise BadInputError(
@@ -82,20 +80,6 @@ def _no_common_beam(kind: str, one: RunObservation, other: RunObservation) -> An
         f"{one.name} and {other.name} have different pointings, dishes or receivers, so no one "
         "beam corrects their image: give --primary-beam none, or image them apart.",
     )
-
-
-def _pointing_was_not_read(api: Api, observation: RunObservation) -> bool:
-    """Return whether it came from files by a version that read only their phase centre.
-
-    That version's own runs are exported as they always were.
-    """
-    if observation.dish is None:
-        return False
-    try:
-        files = source_files(api.pinned([observation]), observation.name)
-    except (NotFoundError, ConflictError):  # it has been deleted
-        return False
-    return any(each.column is None for each in files.values())
 
 
 def _dish(api: Api, observation: RunObservation) -> float:

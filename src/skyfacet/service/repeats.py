@@ -7,7 +7,6 @@ An averaged or shifted copy has other rows. It is known by what it measured: the
 the same lengths, over the same times and channels, with the antennas pointing at the same place.
 """
 
-import math
 import zlib
 from collections import defaultdict
 from collections.abc import Sequence
@@ -17,9 +16,11 @@ from itertools import combinations
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.chunks import Sampling
 from skyfacet.data.coverage import Channels, gap_between, is_averaged, repeat_seconds
+from skyfacet.data.directions import PhaseShift
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SAME_POINTING, separation
+from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.service.context import Context
 from skyfacet.state.chunk_table import ChunkTable
@@ -31,10 +32,19 @@ from skyfacet.store import Ref
 _ROWS = 2**24  # compared at one frequency, of all the observations together
 _FREQUENCIES = 16  # for one pair of observations
 _COPY_ROWS = 2**18  # of one observation that may be a copy of another, at one frequency
+_PROVED_SAMPLES = 2**20  # of an observation whose values are all compared with a copy's
+_ROUNDING = 1e-6
 _SAME_LENGTH = 1e-2  # of a baseline
 _EARTH_TURNS = 7.3e-5  # radians a second
 _MIXER = np.uint64(0x9E3779B97F4A7C15)
 _ROW = np.dtype([("baseline", "u8"), ("time", "f8"), ("length", "f4"), ("hash", "u8")])
+_SAMPLE = np.dtype(
+    [
+        *[("baseline", "u8"), ("time", "f8"), ("frequency", "f8"), ("weight", "f4")],
+        *[("uvw", "f8", 3), ("value", "c8")],
+    ]
+)
+_PLACE = ["baseline", "time", "frequency", "weight"]  # what a shift leaves exactly as it was
 
 
 class _Member:
@@ -58,14 +68,47 @@ class _Member:
         return Channels(self._widths)
 
     def is_whole_copy(self, other: "_Member") -> bool:
-        """Return whether two that share samples have all their dumps, channels and weight alike."""
-        ours, theirs = self.observation.accepted, other.observation.accepted
-        return (
-            (self.first, self.last, self.dumps) == (other.first, other.last, other.dumps)
-            and self.channels.keys() == other.channels.keys()
-            and ours.visibilities == theirs.visibilities
-            and math.isclose(ours.weight_sum, theirs.weight_sum, rel_tol=1e-6)
+        """Return whether every sample of each is shown to be the other's, but for the phase centre.
+
+        Large observations are not read for that, so they never are.
+        """
+        if max(each.observation.accepted.visibilities for each in (self, other)) > _PROVED_SAMPLES:
+            return False
+        if (self.dumps, self.channels.keys()) != (other.dumps, other.channels.keys()):
+            return False
+        ours, theirs = (
+            each._samples(self.observation.pointing.direction) for each in (self, other)
         )
+        if not np.array_equal(ours[_PLACE], theirs[_PLACE]):
+            return False
+        roots = np.sqrt(ours["weight"], dtype=float)
+        pairs = (ours["uvw"], theirs["uvw"]), (roots * ours["value"], roots * theirs["value"])
+        return all(np.linalg.norm(a - b) <= _ROUNDING * np.linalg.norm(a) for a, b in pairs)
+
+    def _samples(self, centre: Direction) -> NDArray[np.void]:
+        """Read every sample that has weight, shifted to a phase centre, in a standard order."""
+        shift, parts = PhaseShift(self.observation.pointing.direction, centre), []
+        for index in range(self.observation.accepted.chunks):
+            chunk = shift.chunk(self._source.chunk(index))
+            sampling, own = chunk.sampling, np.empty(chunk.sampling.shape, _SAMPLE)
+            assert sampling.times is not None
+            own["baseline"], own["time"] = (
+                self._baselines(sampling)[:, None],
+                sampling.times[:, None],
+            )
+            own["frequency"], own["uvw"] = sampling.frequencies, sampling.uvw[:, None]
+            own["weight"], own["value"] = chunk.weights, chunk.visibilities
+            parts.append(own[own["weight"] > 0])
+        samples = np.concatenate(parts)
+        return samples[np.lexsort([samples[name] for name in _PLACE])]
+
+    def _baselines(self, sampling: Sampling) -> NDArray[np.uint64]:
+        """Number each row's baseline by its antennas' names, in either order."""
+        assert sampling.antennas is not None
+        used, places = np.unique(sampling.antennas, return_inverse=True)
+        names = [zlib.crc32(self._contents.antennas[each].encode()) for each in used]
+        ends = np.sort(np.array(names, np.uint64)[places].reshape(-1, 2), axis=1)
+        return ends[:, 0] << np.uint64(32) | ends[:, 1]
 
     def copied_frequency(self, other: "_Member") -> float | None:
         """Return a frequency at which one is an averaged or shifted copy of the other, if any."""
@@ -146,19 +189,14 @@ class _Member:
         times, pairs = sampling.times, sampling.antennas
         assert times is not None
         assert pairs is not None
-        used, places = np.unique(pairs, return_inverse=True)
-        names = np.array([zlib.crc32(self._contents.antennas[each].encode()) for each in used])
-        ends = np.sort(names[places].reshape(-1, 2), axis=1)
-        hashes = np.zeros(len(times), np.uint64)
-        for column in np.column_stack([times, ends, np.abs(sampling.uvw)]).view(np.uint64).T:
-            hashes = (hashes ^ hashes >> np.uint64(29) ^ column) * _MIXER
-        counts = (self.first <= times) & (times <= self.last) & (pairs[:, 0] != pairs[:, 1])
         rows = np.empty(len(times), _ROW)
-        rows["baseline"] = ends[:, 0].astype(np.uint64) << np.uint64(32) | ends[:, 1].astype(
-            np.uint64
-        )
+        rows["baseline"] = self._baselines(sampling)
+        hashes = rows["baseline"] * _MIXER
+        for column in np.column_stack([times, np.abs(sampling.uvw)]).view(np.uint64).T:
+            hashes = (hashes ^ hashes >> np.uint64(29) ^ column) * _MIXER
         rows["time"], rows["hash"] = times, hashes
         rows["length"] = np.linalg.norm(sampling.uvw, axis=1)
+        counts = (self.first <= times) & (times <= self.last) & (pairs[:, 0] != pairs[:, 1])
         return rows[counts if sampling.weighted_rows is None else counts & sampling.weighted_rows]
 
 
@@ -225,8 +263,8 @@ def require_distinct_samples(
     Simulations are separate experiments, even of one array at the same times.
 
     Returns:
-        Each observation that is the whole of an earlier one, shifted to another phase centre, with
-        the name of that one. Leaving these out counts every sample once.
+        Each observation that is proved to be the whole of an earlier one, shifted to another phase
+        centre, with the name of that one. Leaving these out counts every sample once.
     """
     copies = dict[str, str]()
     if all(each.recipe and not each.made_by for each in observations):
@@ -250,16 +288,13 @@ def _whole_copies(members: list[_Member]) -> dict[str, str]:
         names = one.observation.name, other.observation.name
         if copies.keys().isdisjoint(names) and (frequency := one.copied_frequency(other)):
             if not one.is_whole_copy(other):
-                raise _repeat_error(*names, frequency)
+                raise BadInputError(
+                    f"{names[0]} and {names[1]} record the same pointing, baselines and times at "
+                    f"{frequency / 1e6:.6g} MHz, so samples would be counted twice: "
+                    "name only one of them."
+                )
             copies[names[1]] = names[0]
     return copies
-
-
-def _repeat_error(one: str, other: str, frequency: float) -> BadInputError:
-    return BadInputError(
-        f"{one} and {other} hold some of the same samples, at {frequency / 1e6:.6g} MHz, "
-        "which would be counted twice: name only one of them."
-    )
 
 
 def _compare(members: list[_Member]) -> None:
@@ -287,4 +322,7 @@ def _compare(members: list[_Member]) -> None:
                 for member, rows in zip(own, hashes, strict=True)
                 if repeated[0] in rows
             )
-            raise _repeat_error(one, other, frequency)
+            raise BadInputError(
+                f"{one} and {other} hold some of the same samples, at {frequency / 1e6:.6g} MHz, "
+                "which would be counted twice: name only one of them."
+            )
