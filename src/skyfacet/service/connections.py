@@ -10,6 +10,7 @@ import socket
 import sys
 import termios
 import threading
+import time
 from collections import defaultdict
 from contextlib import suppress
 from functools import partial
@@ -35,6 +36,7 @@ PROBE_SECONDS = 10.0
 """How long a client's machine has to acknowledge a byte, before the client counts as gone."""
 
 _MAX_ACCEPTED_AT_ONCE = 64
+_REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
 _STATUS_START = b"HTTP/1.1 "
 _INTERIM = _STATUS_START + b"100 Continue\r\n\r\n"
 
@@ -159,16 +161,24 @@ class Server(uvicorn.Server):
         self._open: dict[asyncio.Task[None], _Connection] = {}  # oldest first
         self._limit = min(MAX_CONNECTIONS, raise_file_limit() // 2)
         self._batch = 1
-        asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept)
+        self._listen()
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         asyncio.get_running_loop().remove_reader(self._listener.fileno())
         await super().shutdown(sockets)
 
+    def _listen(self) -> None:
+        if not self.should_exit:
+            asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept)
+
     def _accept(self) -> None:
         """Accept one connection, so that sibling processes get their turns, or more during a
         backlog.
+
+        It rests after a full batch. A request takes many turns of the event loop, and in a flood
+        it would otherwise wait behind a batch in each.
         """
+        began = time.monotonic()
         for _ in range(self._batch):
             try:
                 peer, _ = self._listener.accept()
@@ -181,6 +191,9 @@ class Server(uvicorn.Server):
             task = asyncio.create_task(self._serve_connection(peer, connection))
             self._open[task] = connection
             task.add_done_callback(partial(self._forget, peer, connection))
+        if self._batch == _MAX_ACCEPTED_AT_ONCE:
+            (loop := asyncio.get_running_loop()).remove_reader(self._listener.fileno())
+            loop.call_later(_REST_FACTOR * (time.monotonic() - began), self._listen)
         self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._has_backlog() else 1
 
     def _has_backlog(self) -> bool:

@@ -1,0 +1,36 @@
+"""A flood of new connections leaves the event loop time for the requests that it has."""
+
+import asyncio
+import socket
+from contextlib import ExitStack
+from itertools import count
+from types import SimpleNamespace
+
+import pytest
+from fastapi import FastAPI
+
+from skyfacet.service import connections
+from skyfacet.service.server import _listen, _make_server
+
+FLOOD = 300
+
+
+@pytest.mark.parametrize(("batch_seconds", "accepted"), [(1000, 127), (0, FLOOD)])
+def test_a_server_rests_after_a_full_batch_and_then_goes_on(monkeypatch, batch_seconds, accepted):
+    clock = SimpleNamespace(monotonic=count(0, batch_seconds).__next__)
+    monkeypatch.setattr(connections, "time", clock, raising=False)
+    server = _make_server(FastAPI())
+
+    async def accepted_in_many_turns(listener: socket.socket) -> int:
+        serving = asyncio.create_task(server.serve([listener]))
+        for _ in range(10 * FLOOD):
+            await asyncio.sleep(0)
+        found, server.should_exit = len(server.server_state.connections), True
+        await serving
+        return found
+
+    with ExitStack() as stack:
+        listener = stack.enter_context(_listen("127.0.0.1", 0))
+        for _ in range(FLOOD):
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+        assert asyncio.run(accepted_in_many_turns(listener)) == accepted
