@@ -15,3 +15,4 @@ Samples without times that were pushed again in other chunks are not recognised.
 **Cost.** An observation's record has the new field `copy_of`. Combining an observation that lacks contents reads the members' chunk tables once more.
 
 **Review.** An independent review found that the first fix missed the copies of earlier versions, and the same chunks pushed under two names. Both are now refused.
+A test in `tests/service/test_inputs.py` had imaged one chunk under two names by accident. Its second observation now has other visibilities, and its assertions are unchanged.

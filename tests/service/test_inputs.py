@@ -25,7 +25,8 @@ def send(client, name, fingerprint=NEW.fingerprint, **changes):
     pointing = replace(SIMULATION.pointing, **changes)
     new = NEW.model_copy(update={"pointing": pointing, "fingerprint": fingerprint})
     observation = client.open(name, new)
-    client.put_chunk(observation, 0, SIMULATION.chunk(0))
+    chunk = SIMULATION.chunk(0)  # the same samples under two names would be refused
+    client.put_chunk(observation, 0, replace(chunk, visibilities=2 * chunk.visibilities))
     client.seal(observation, 1)
 
 
