@@ -14,6 +14,7 @@ from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.planning import PlanOptions, WorkerResources
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.planning.request import ExtraPassWork
+from skyfacet.planning.units import WorkUnitCutter
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.state.records import SimulationSpec
@@ -83,15 +84,27 @@ def solved(cluster, operation):
     return cluster.gains(step).evaluate(times, simulation.frequencies), step
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/outliers-depend-on-memory.md"
+@pytest.mark.parametrize(
+    "shape",
+    [{"channels": 4100, "size": 64}, {"channels": 600, "size": 1024}, {"windows": 3, "size": 64}],
+    ids=["whole rows", "several bundles to a row", "windows"],
 )
-def test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels():
-    options = {"antennas": 12, "dumps": 6, "channels": 4100, "size": 64, "gain_phase": 20}
-    recipe = SimulationSpec("standin", 3, options | {"noise": 10})
-    one = InlineCluster(recipe, units=1)
-    many = InlineCluster(recipe, units=len(one.chunks))
-    np.testing.assert_allclose(solved(one, Solve)[0], solved(many, Solve)[0], atol=1e-5)
+def test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels(monkeypatch, shape):
+    options = {"antennas": 12, "dumps": 6, "gain_phase": 20, "noise": 10}
+    cluster, found = _Cluster(SimulationSpec("standin", 3, options | shape)), []
+    source = open_source(cluster.store, cluster.observation)
+    planning = PlanOptions(duties=ExtraPassWork(subtracting=True, refining=True))
+    arguments = source.footprints(), WorkerResources(1, 1, 2**33, 2**32), planning, source.sampling
+    monkeypatch.setattr(WorkUnitCutter, "_worth_halving", lambda _, seconds, *rest: seconds < 0)
+    for finest in (False, True):
+        monkeypatch.setattr(
+            WorkUnitCutter, "_too_large", lambda _, units, cut=finest: np.full(len(units), cut)
+        )
+        cluster.plan = plan_with_parts(cluster.simulation.image, *arguments)
+        found.append((cluster.plan.unit_count, solved(cluster, Solve)[0]))
+    counts, gains = zip(*found, strict=True)
+    assert counts[0] < counts[1] < len(arguments[0])
+    np.testing.assert_allclose(*gains, atol=1e-5)
 
 
 def test_gridders_of_any_memory_give_the_same_image_noise_and_gains():

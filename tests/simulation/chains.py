@@ -28,7 +28,7 @@ from tests.simulation.data import ANTENNAS, DUMPS, Observation
 def _units(data: Observation, plan: Plan) -> list[list[tuple[Chunk, np.ndarray]]]:
     """Return each unit's chunks or parts of chunks, with their models.
 
-    The cuts matter: a row's sums in several chunks are joined within a unit.
+    The cuts matter: a row's sums in several chunks are joined within a bundle.
     """
     units, times_taken = [], [np.zeros(model.shape, int) for model in data.predicted]
     for unit in range(plan.unit_count):
@@ -57,8 +57,9 @@ def errors_of_pass(
     sums = UnitAntennaSums(solving, old, old.bins, 0)
     subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
     models, count = [], len(old.directions)
-    for unit in _units(data, plan):
-        for chunk, model in unit:
+    for number, unit in enumerate(_units(data, plan)):
+        for (chunk, model), bundle in zip(unit, plan.unit_bundles(number), strict=True):
+            sums.begin_chunk(bundle)
             own = subtraction.residuals(chunk, model.astype(np.complex64), sums.add).chunk
             place = own.sampling.uvw, own.sampling.frequencies
             blocks.append((*place, own.visibilities, own.weights))

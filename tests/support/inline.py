@@ -114,8 +114,9 @@ class InlineWorkers:
             chunks = self._chunks_of(index)
             samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
             means = self._workspace, lambda: None, self.store, cache
+            bundles = self.plan.unit_bundles(index)
             gridding = job.operation.grid(
-                _Unit(job, iter(chunks), samplings, hosts, *means, models=models)
+                _Unit(job, iter(chunks), samplings, hosts, *means, bundles, models=models)
             )
             for facet, own in enumerate(resident):
                 pieces = [gridding.cut([facet], 0)]

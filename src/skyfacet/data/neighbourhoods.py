@@ -48,6 +48,19 @@ def neighbourhoods(sampling: Sampling, image: ImageGeometry) -> Iterator[Region]
             yield slice(None) if piece.rows is whole.rows else piece.rows, channels
 
 
+def are_small(boxes: NDArray[np.void], image: ImageGeometry) -> NDArray[np.bool_]:
+    """Return which of these `FOOTPRINT` records are within the limits of a neighbourhood."""
+    low, high, track = (boxes[name].astype(float) for name in ("low", "high", "track"))
+    edge, cells = 0.5 / image.pixel, image.size * image.pixel
+    steps = np.minimum(boxes["channels"], 2 * cells * track + _ROW_STEPS)
+    off_grid = ((low[:, :2] >= edge) | (high[:, :2] <= -edge)).any(axis=1)
+    u, v, _ = cells * (high.clip(-edge, edge) - low.clip(-edge, edge)).T + _MARGIN_CELLS
+    slabs = 2 * image.max_abs_n_minus_one * (high[:, 2] - low[:, 2])
+    shallow = (image.size < VAST_IMAGE) | (slabs <= _MAX_VAST_SLABS)
+    narrow = shallow & (u * v * np.maximum(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
+    return (boxes["rows"] * (_ROW_STEPS + steps) <= _MAX_STEPS) & (off_grid | narrow)
+
+
 @dataclass(frozen=True)
 class Piece:
     """Some rows and channels of a chunk, during its recursive halving."""
@@ -76,17 +89,9 @@ class Piece:
         """Return whether it is small enough to be left whole, however small the gridders are."""
         uvw, frequencies, edge = self.uvw, self.frequencies, 0.5 / image.pixel
         credible = np.abs(uvw[:, 2]) * (frequencies.max() / SPEED_OF_LIGHT) <= WILD * edge
-        box = footprints(uvw[credible] if credible.any() else 0 * uvw, [frequencies])[0]
-        ends, cells = np.array([box["low"], box["high"]], float), image.size * image.pixel
-        steps = min(len(self.channels), 2 * cells * float(box["track"]) + _ROW_STEPS)
-        if len(uvw) * (_ROW_STEPS + steps) > _MAX_STEPS:
-            return False
-        if (ends[0, :2] >= edge).any() or (ends[1, :2] <= -edge).any():
-            return True  # it is off the grid
-        u, v = cells * np.diff(ends[:, :2].clip(-edge, edge), axis=0)[0] + _MARGIN_CELLS
-        slabs = 2 * image.max_abs_n_minus_one * (ends[1, 2] - ends[0, 2])
-        shallow = image.size < VAST_IMAGE or slabs <= _MAX_VAST_SLABS
-        return bool(shallow and u * v * max(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
+        box = footprints(uvw[credible] if credible.any() else 0 * uvw, [frequencies])
+        box["rows"] = len(uvw)
+        return bool(are_small(box, image)[0])
 
     def halves(self) -> list[Self]:
         """Split this piece of a chunk in two along its longest side, by rows or by channels.

@@ -288,6 +288,8 @@ class Unit(Protocol):
     job: Job
     chunks: Iterator[Chunk]
     """The unit's chunks as they are stored. Each can be taken only once."""
+    bundles: Sequence[int]
+    """The bundle of each chunk, as in `planning.bundles`. Without any, each chunk is alone."""
 
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         """Grid the unit's chunks, which may have been given other values and weights.

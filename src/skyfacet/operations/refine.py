@@ -134,8 +134,8 @@ class ChainRefinement:
     def is_outside(self, region: SkyCircle) -> bool:
         return outside.is_outside(self.job.layout.image, region.l, region.m)
 
-    def unit_sums(self, subtraction: Subtraction) -> "_UnitSums":
-        return _UnitSums(self, replace(subtraction, gains=self.table))
+    def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> "_UnitSums":
+        return _UnitSums(self, replace(subtraction, gains=self.table), bundles)
 
     def accumulator(self, facet: Facet, sums: Floats | None) -> "_FacetSums":
         return _FacetSums(self, facet, sums)
@@ -215,13 +215,17 @@ def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup)
 class _UnitSums:
     """The sums of one work unit, which it makes while it subtracts the model."""
 
-    def __init__(self, refinement: ChainRefinement, subtraction: Subtraction) -> None:
+    def __init__(
+        self, refinement: ChainRefinement, subtraction: Subtraction, bundles: Sequence[int]
+    ) -> None:
         self._refinement, self._subtraction = refinement, subtraction
+        self._bundles = iter(bundles)
         power, bins = refinement.chain.typical_power, refinement.solved_bins
         self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
         self._samples = [np.empty(0, outside.SAMPLE)]
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
+        self._sums.begin_chunk(next(self._bundles, None))
         return self._subtraction.residuals(stored, model, self._add)
 
     def add(self, stored: Chunk, model: Visibilities) -> None:

@@ -101,7 +101,8 @@ class Solve(Reduce):
         return self.solver.table_bytes
 
     def grid(self, unit: Unit) -> Gridding:
-        sums, tally = unit.cached(self._method).unit_sums(unit.cached(self._subtraction)), Tally()
+        subtraction, tally = unit.cached(self._subtraction), Tally()
+        sums = unit.cached(self._method).unit_sums(subtraction, unit.bundles)
         for chunk, model in unit.with_model():
             sums.add(chunk, model)
             tally += chunk.tally
@@ -133,7 +134,7 @@ class ResidualAndSolve(Residual):
         return super().result_bytes(data) + self.solver.table_bytes
 
     def grid(self, unit: Unit) -> Gridding:
-        sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction))
+        sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction), unit.bundles)
         return _with_terms(self.grid_data_minus_model(unit, sums.residuals), *sums.terms())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
@@ -165,7 +166,7 @@ class _BaselineSolve:
     solving: GainSolveSetup
     shards: int
 
-    def unit_sums(self, subtraction: Subtraction) -> "_UnitSums":
+    def unit_sums(self, subtraction: Subtraction, bundles: Sequence[int]) -> "_UnitSums":
         return _UnitSums(UnitGainSums(self.solving, self.shards), subtraction)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:

@@ -53,7 +53,11 @@ class ChunkGroups:
 
     @classmethod
     def merge(
-        cls, image: ImageGeometry, pages: Iterable[NDArray[np.void]], narrowing: float = 0
+        cls,
+        image: ImageGeometry,
+        pages: Iterable[NDArray[np.void]],
+        narrowing: float = 0,
+        single: int = 0,
     ) -> Self:
         """Merge an observation's neighbouring chunks into groups, from their footprints.
 
@@ -62,6 +66,7 @@ class ChunkGroups:
             pages: The chunks' footprints in order, in arrays of any length. None is kept.
             narrowing: For a pass with a spectrum, by what factor a group's area must be smaller
                 than otherwise. Each group is then of one block of channels.
+            single: So many of the first chunks, at most `MIN_GROUPS`, stay alone and in order.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
@@ -70,8 +75,11 @@ class ChunkGroups:
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
             order = starts = np.arange(len(batch))
             if max_size > 1:
-                order, starts = _group_neighbours(image, batch, max_size, narrowing)
-            footprints.append(_merged(batch.take(order), starts) if max_size > 1 else batch)
+                kept = order[: 0 if count else single]
+                rest = _group_neighbours(image, batch[len(kept) :], max_size, narrowing)
+                order, starts = (np.r_[kept, len(kept) + each] for each in rest)
+                batch = merged_footprints(batch.take(order), starts)
+            footprints.append(batch)
             sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
             chunks.append((count + order).astype(np.uint32))
             count += len(order)
@@ -147,7 +155,7 @@ def _group_neighbours(
     return order, np.flatnonzero(alone | (ranks % max_size == 0))
 
 
-def _merged(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:
+def merged_footprints(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:
     """Merge consecutive footprints into one for each group, given where the groups start."""
     out = np.empty(len(starts), FOOTPRINT)
     for axis in range(3):

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import partial
-from itertools import chain
+from itertools import chain, islice
 from operator import add
 from typing import Self
 
@@ -25,6 +25,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import memory
 from skyfacet.planning.boxes import MAX_SLABS, Floats, chunk_boxes
+from skyfacet.planning.bundles import NO_BUNDLES, find_bundles
 from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
 from skyfacet.planning.groups import batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
@@ -110,6 +111,11 @@ def _plan_parts(
     """Cut the chunks to suit this share of a gridder's room, and plan for the whole of it."""
     numbering = _PartNumbering()
     compared = image if options.duties.subtracting else None
+    bundles = NO_BUNDLES
+    if options.duties.refining:
+        pages = batches(pages)
+        for table in islice(pages, 1):  # which is the whole of any table that has bundles
+            bundles, pages = find_bundles(image, table), chain([table], pages)
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
@@ -135,7 +141,7 @@ def _plan_parts(
             yield found[: len(batch)]
         yield from others
 
-    plan = make_plan(image, members(), resources, options)
+    plan = make_plan(image, members(), resources, options, bundles)
     return numbering.joined().named_in(plan)
 
 

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart
+from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.transform import Layout
 
 SAMPLED_CHUNKS = 4096
@@ -44,6 +45,9 @@ class Plan:
     parts: NDArray[np.void] = field(default_factory=lambda: np.empty(0, PART))
     part_places: NDArray[np.int64] = field(default_factory=lambda: np.empty(0, np.int64))
 
+    bundles: NDArray[np.uint32] = field(default_factory=NO_BUNDLES.copy)
+    """The first chunk of each chunk's bundle, as in `planning.bundles`, if the plan has any."""
+
     @property
     def unit_count(self) -> int:
         return len(self.costs)
@@ -62,6 +66,10 @@ class Plan:
         for place, part in zip(self.part_places[own], self.parts[own], strict=True):
             members[place - start] = ChunkPart.from_row(part)
         return members
+
+    def unit_bundles(self, index: int) -> list[int]:
+        """List the bundle of each of a unit's chunks."""
+        return bundles_of(self.unit(index), self.bundles).tolist()
 
     def sample(self) -> tuple[NDArray[np.uint32], NDArray[np.intp]]:
         """Choose a few chunks, evenly spread over the pass, to draw.

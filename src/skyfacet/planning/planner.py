@@ -14,6 +14,7 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
 from skyfacet.planning.boxes import AXES, SLAB, Floats, UvBoundingBoxes, chunk_boxes
+from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.planning.costs import CostModel
 from skyfacet.planning.faceting import (
     FINEST_ACCURACY,
@@ -69,6 +70,7 @@ def make_plan(
     footprints: NDArray[np.void] | Iterable[NDArray[np.void]],
     resources: WorkerResources,
     options: PlanOptions = PlanOptions(),  # noqa: B008 (frozen)
+    bundles: NDArray[np.uint32] = NO_BUNDLES,
 ) -> Plan:
     """Plan an invert or a predict: choose its layout, and cut the chunks into work units.
 
@@ -77,6 +79,7 @@ def make_plan(
         footprints: [chunk] of `FOOTPRINT`, or its pages in order, which are not all held at once.
         resources: The workers, and the memory of each.
         options: The accuracy, and what else the pass must do.
+        bundles: Those of the first footprints, each of which goes whole into one unit.
 
     Raises:
         BadInputError: If it cannot fit in that memory. The message says how much would do.
@@ -85,10 +88,10 @@ def make_plan(
     narrowing = 0.0
     if options.duties.stores > 1:
         narrowing = options.duties.image_sets(0.0) * _USUAL_GRIDDER / resources.gridder_memory
-    groups = ChunkGroups.merge(image, pages, narrowing)
+    groups = ChunkGroups.merge(image, pages, narrowing, len(bundles))
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
-    fit = partial(_nearest_fit, image, groups, options)
+    fit = partial(_nearest_fit, image, groups, bundles, options)
     plan = fit(resources)
     if _memory_overrun(plan, resources) <= 1:
         _require_enough_slots(plan, resources, fit)
@@ -132,7 +135,11 @@ def _require_enough_slots(
 
 
 def _nearest_fit(
-    image: ImageGeometry, groups: ChunkGroups, options: PlanOptions, resources: WorkerResources
+    image: ImageGeometry,
+    groups: ChunkGroups,
+    bundles: NDArray[np.uint32],
+    options: PlanOptions,
+    resources: WorkerResources,
 ) -> Plan:
     """Make the facets smaller until the plan fits, or until that stops helping."""
     best: Plan | None = None
@@ -141,10 +148,10 @@ def _nearest_fit(
         oversampling = oversampling_against_aliases(groups.visibilities, options.kernel_accuracy)
     for faceting in _with_room_for_planes(image, resources, options):
         if oversampling:  # which is no reason to refuse a run
-            plan = _plan_on(faceting, groups, options, resources, oversampling)
+            plan = _plan_on(faceting, groups, bundles, options, resources, oversampling)
             if _memory_overrun(plan, resources) <= 1:
                 return plan
-        plan = _plan_on(faceting, groups, options, resources)
+        plan = _plan_on(faceting, groups, bundles, options, resources)
         if _memory_overrun(plan, resources) <= 1:
             return plan
         if best and _memory_overrun(plan, resources) > 0.98 * _memory_overrun(best, resources):
@@ -176,6 +183,7 @@ def _with_room_for_planes(
 def _plan_on(
     faceting: Faceting,
     groups: ChunkGroups,
+    bundles: NDArray[np.uint32],
     options: PlanOptions,
     resources: WorkerResources,
     oversampling: float = 0.0,
@@ -189,7 +197,8 @@ def _plan_on(
     @cache
     def search(support: tuple[int, int]) -> _LayoutSearch:
         widened = with_support(faceting, support, options.kernel_accuracy)
-        return _LayoutSearch(with_oversampling(widened, oversampling), groups, resources, options)
+        own = with_oversampling(widened, oversampling)
+        return _LayoutSearch(own, groups, bundles, resources, options)
 
     supports = SUPPORTS if options.supports is None else (options.supports,)
     if options.kernel_accuracy < FINEST_ACCURACY:
@@ -243,13 +252,18 @@ class _LayoutSearch:
         self,
         faceting: Faceting,
         groups: ChunkGroups,
+        bundles: NDArray[np.uint32],
         resources: WorkerResources,
         options: PlanOptions,
     ) -> None:
         self._faceting, self._resources, self._subgrids = faceting, resources, options.subgrids
-        self._groups = groups
+        self._groups, self._bundles = groups, bundles
         self._chunks = chunks = chunk_boxes(faceting, groups.footprints, groups.sizes)
-        self._widest = _chunks_with_largest_subgrids(chunks, 256)
+        numbers = np.arange(len(chunks), dtype=np.uint32)
+        starts = np.flatnonzero(bundles_of(numbers, bundles) == numbers)
+        self._members = UnitPartition(numbers, np.diff(starts, append=len(chunks)))
+        self._undivided = self._members.boxes(chunks) if len(starts) < len(chunks) else chunks
+        self._widest = _chunks_with_largest_subgrids(self._undivided, 256)
         self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
@@ -270,7 +284,7 @@ class _LayoutSearch:
         self._row_share = float(np.clip(1.5 * rows / (rows + samples), 0.25, 0.9))
         self._min_samples = max(_MIN_SAMPLE_BYTES, memory.chunk_sample_bytes(chunks).max())
         self._min_samples *= self._duties.stores
-        self._min_rows = self._row_copies * memory.row_bytes(chunks).max()
+        self._min_rows = self._row_copies * memory.row_bytes(self._undivided).max()
         seconds = costs.least_seconds(chunks) / resources.gridders
         self._is_short = seconds < _SHORT_PASS_SECONDS
         self._max_samples = max(
@@ -285,16 +299,18 @@ class _LayoutSearch:
 
     def cut(self, layout: Layout) -> UnitPartition:
         budget, gridders = self._unit_memory_budget(layout), self._resources.gridders
-        return WorkUnitCutter(
+        units = WorkUnitCutter(
             budget.costs,
-            self._chunks,
+            self._undivided,
             gridders,
             budget.rows / self._row_copies,
             budget.images,
             self._terms,
             self._by_planes(layout),
             self._sub_bands_of,
-        ).cut(UnitPartition.whole(len(self._chunks)))
+        ).cut(UnitPartition.whole(len(self._undivided)))
+        cut = self._members.take(units.order.astype(np.int64))
+        return UnitPartition(cut.order, np.add.reduceat(cut.sizes, units.edges[:-1]))
 
     def best(self, units: UnitPartition) -> tuple[tuple[float, ...], Layout]:
         return self._best_layout(units.boxes(self._chunks))
@@ -343,6 +359,7 @@ class _LayoutSearch:
             edges=units.edges,
             costs=model.seconds(boxes),
             sizes=boxes.visibilities.astype(np.int64),
+            bundles=self._bundles,
         )
 
     def _reading_order(
@@ -359,6 +376,7 @@ class _LayoutSearch:
             return order
         directions = self._groups.footprints["directions"][order, 0]
         starts = np.r_[True, (np.diff(directions) != 0) | (np.diff(order) != 1)]
+        starts &= bundles_of(order, self._bundles) == order
         keys = curve_keys(self._faceting.image, self._groups.footprints.take(order[starts]))
         return order[np.lexsort((keys[starts.cumsum() - 1] * batched[owners], owners))]
 
@@ -412,11 +430,11 @@ class _LayoutSearch:
 
     def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
-        # Units must leave room for the largest chunk, which cannot be divided.
+        # Units must leave room for the largest chunk or bundle, which cannot be divided.
         lone_chunk = (
             memory.image_bytes(layout, self._widest) * self._sub_bands_of(self._widest)
         ).max()
-        lone_chunk += float(self._chunks.rows.max()) * self._terms if self._terms else 0
+        lone_chunk += float(self._undivided.rows.max()) * self._terms if self._terms else 0
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
         credit = memory.credit_bytes(layout, images, images if self._terms else 0)
         taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)

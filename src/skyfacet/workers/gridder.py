@@ -8,7 +8,7 @@ import secrets
 import threading
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
@@ -183,11 +183,13 @@ class Gridder(WorkerActor[_State]):
         released: Released,
         chunks: list[ChunkOrPart],
         hosts: Hosts | None = None,
+        bundles: Sequence[int] = (),
         number: int = 0,
     ) -> UnitGriddedReport:
         """Grid a work unit, and keep its subgrid images until the coordinator releases them.
 
-        `hosts` hold the facets of the operation's model, if it has one. `number` is the unit's.
+        `hosts` hold the facets of the operation's model, if it has one. `bundles` are those of
+        the chunks, which a refinement needs. `number` is the unit's.
         """
         operation = job.operation
         assert isinstance(operation, Reduce)
@@ -204,9 +206,8 @@ class Gridder(WorkerActor[_State]):
             with ahead as reads, self._core:
                 turn = _CoreUseTimer()
                 stream, workspace = _arrivals(reads, turn, check), self._exclusive_workspace(job)
-                unit = GridderUnit(
-                    job, stream, samplings, hosts or {}, workspace, check, self._store, state.cache
-                )
+                means = workspace, check, self._store, state.cache
+                unit = GridderUnit(job, stream, samplings, hosts or {}, *means, bundles)
                 made = state.outbox[attempt] = operation.grid(unit)
                 spent, count = turn.spent(unit.awaiting_facets), made.tally.visibilities
             logged = made.images is not None and state.log.add(attempt, made.images, spent.busy)

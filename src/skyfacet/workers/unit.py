@@ -40,6 +40,7 @@ class GridderUnit:
     check: Callable[[], None]  # raises once the unit is no longer wanted
     store: Store
     cache: dict[str, Any]  # of the job
+    bundles: Sequence[int] = ()
     awaiting_facets: float = 0.0  # seconds
 
     def cached(self, make: Callable[[Job, Store], T]) -> T:

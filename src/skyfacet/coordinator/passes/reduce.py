@@ -115,7 +115,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         else:
             self._gridders_idle.clear()
             hosts = self.schedule.facets.by_host() if self._model else {}
-            result = await self._call_gridder(attempt, Gridder.grid, hosts, attempt.unit)
+            bundles = self.schedule.plan.unit_bundles(attempt.unit)
+            result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
         self.schedule.counts.update(result.read)
         read = Counter(result.read)
         # A node whose cache is full must not displace one that does hold these chunks.

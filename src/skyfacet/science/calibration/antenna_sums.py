@@ -177,7 +177,14 @@ class UnitAntennaSums:
         self._max_power = _BALANCE * typical_power * solving.calibration.balanced
         self.slow = SlowSums(self._antennas, len(bins), len(table.directions))
         self._open: dict[int, _OpenRows] = {}
+        self._bundle: int | None = None
         self._fast = _SparseSums(solving.intervals.solutions, columns_for(len(table.directions)))
+
+    def begin_chunk(self, bundle: int | None) -> None:
+        """End the rows so far, unless the next chunk is in their bundle, which no plan parts."""
+        if bundle is None or bundle != self._bundle:
+            self._close_all_rows()
+        self._bundle = bundle
 
     def add(self, rows: ResidualRows) -> None:
         """Add one block of a chunk. Rows that go on from the chunk before keep their sums.
@@ -216,9 +223,12 @@ class UnitAntennaSums:
 
     def fast_terms(self) -> FastTerms:
         """Return the sums of everything that has been added."""
+        self._close_all_rows()
+        return self._fast.terms()
+
+    def _close_all_rows(self) -> None:
         while self._open:
             self._close_rows(self._open.popitem()[1])
-        return self._fast.terms()
 
     def _balance(self, shared: NDArray) -> NDArray:
         """Return each row's factor, which keeps those of an extended sky from ruling the fit."""
