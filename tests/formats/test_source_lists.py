@@ -1,6 +1,7 @@
 """Source lists are drawn as images that have the sources' own visibilities, by direct sum."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -174,6 +175,18 @@ def test_a_spectrum_is_right_where_it_is_below_a_ten_thousandth_of_its_peak(inde
     hertz, terms = np.linspace(low, high, 99), model.read(slice(100, 101), slice(70, 71)).ravel()
     found = terms.astype(np.float32) @ model.terms.powers(hertz)
     np.testing.assert_allclose(found, (hertz / 1e8) ** index, rtol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("terms", "low", "high"),
+    [((2.2, -1.5), 1e7, 2.4e8), ((-1.5, -1.4, 0.1), 1e7, 2.4e8), ((0.5, -0.6), 5e7, 15e9)],
+)
+def test_a_spectrum_that_peaks_sharply_is_right_at_both_its_faint_ends(terms, low, high):
+    source = replace(source_at(70, 100), terms=terms)
+    model = drawn_on_image(source, 0.5, Pointing(0.01, -1.2, (low + high) / 2, high - low))
+    hertz, pixel = np.geomspace(low, high, 99), model.read(slice(100, 101), slice(70, 71)).ravel()
+    found = pixel.astype(np.float32) @ model.terms.powers(hertz)
+    np.testing.assert_allclose(found, source.flux("I", hertz), rtol=1e-6)
 
 
 def test_a_spectrum_that_cannot_be_fitted_is_refused():

@@ -86,7 +86,7 @@ def test_each_channel_is_predicted_at_its_own_frequency(case, count, kind, metho
 
 
 @pytest.mark.parametrize("method", METHODS)
-@pytest.mark.parametrize("form", ["logarithmic", "power law", "steps"])
+@pytest.mark.parametrize("form", ["logarithmic", "power law", "curved", "steps"])
 @pytest.mark.parametrize("case", ["wide band", "descending, off the grid", "shuffled"])
 def test_spectra_that_are_no_ordinary_polynomial_are_predicted_too(case, form, method) -> None:
     samples = CASES[case]
@@ -97,6 +97,9 @@ def test_spectra_that_are_no_ordinary_polynomial_are_predicted_too(case, form, m
     if form == "power law":
         terms = TaylorTerms(middle, 3, logarithmic=True, index=-2.5)
         factors = [each * (hertz / middle) ** -2.5 for each in factors]
+    if form == "curved":
+        terms = TaylorTerms(middle, 3, logarithmic=True, curvature=-0.6)
+        factors = [each * np.exp(-0.6 * factors[2]) for each in factors]
     if form == "steps":
         terms = TaylorTerms(middle, 3, edges=(low - 1, low, high, high + 1))
         factors = [hertz < low, (low <= hertz) & (hertz < high), high <= hertz]

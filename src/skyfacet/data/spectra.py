@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 MAX_TERMS = 16
 MAX_STEPS = 64
 MAX_INDEX = 4.0  # which spans pulsars and dust
+MAX_CURVATURE = 1.0  # which spans the spectra that peak most sharply
 MAX_SUB_BANDS = 32
 
 MOMENTS = 6
@@ -38,8 +39,8 @@ class TaylorTerms:
     This is the ordinary polynomial of WSClean's source lists. Each M[k] is an image in Jy/pixel.
 
     Two other forms serve for uploaded models that no such polynomial fits. If it is `logarithmic`,
-    M[k] is multiplied by (f / reference)^index ln(f / reference)^k. If it has `edges`, M[k] alone
-    holds from the edge k to the next, and the outer two also beyond.
+    M[k] is multiplied by exp(index x + curvature x^2) x^k, where x = ln(f / reference). If it has
+    `edges`, M[k] alone holds from the edge k to the next, and the outer two also beyond.
     """
 
     reference: float  # Hz
@@ -47,6 +48,7 @@ class TaylorTerms:
     logarithmic: bool = False
     edges: tuple[float, ...] = ()  # Hz, ascending
     index: float = 0.0  # of a power law that all the logarithmic terms share
+    curvature: float = 0.0  # of that power law
 
     def __post_init__(self) -> None:
         most = MAX_STEPS if self.edges else MAX_TERMS
@@ -57,11 +59,11 @@ class TaylorTerms:
         ascending = all(a < b for a, b in pairwise((0, *self.edges, math.inf)))
         if self.edges and (self.logarithmic or len(self.edges) != self.count + 1 or not ascending):
             raise BadInputError("Give ascending edges, one more than the terms, and no logarithm.")
-        if self.index and not (
-            self.logarithmic and self.count > 1 and abs(self.index) <= MAX_INDEX
-        ):
+        modest = abs(self.index) <= MAX_INDEX and -MAX_CURVATURE <= self.curvature <= 0
+        if (self.index or self.curvature) and not (self.logarithmic and self.count > 1 and modest):
             raise BadInputError(
-                f"Give an index within {MAX_INDEX:g} of 0, and only with several logarithmic terms."
+                f"Give an index within {MAX_INDEX:g} of 0 and a curvature from {-MAX_CURVATURE:g} "
+                "to 0, and only with several logarithmic terms."
             )
 
     @property
@@ -71,7 +73,7 @@ class TaylorTerms:
     @property
     def ordinary_count(self) -> int:
         """The terms of the ordinary polynomial that stands for it where the model is changed."""
-        if self.index:
+        if self.index or self.curvature:
             return MAX_TERMS
         return min(self.count, _TERMS_FOR_STEPS) if self.edges else self.count
 
@@ -84,7 +86,8 @@ class TaylorTerms:
             return np.eye(self.count)[:, band_of(self.edges, hertz)]
         ratios = hertz / self.reference
         offsets = np.log(ratios) if self.logarithmic else ratios - 1
-        return np.vander(offsets, self.count, increasing=True).T * ratios**self.index
+        shared = ratios ** (self.index + self.curvature * offsets)
+        return np.vander(offsets, self.count, increasing=True).T * shared
 
     def mean_powers(self, bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
         """Return the mean of each term's factor over each band's weights, as [band, term]."""

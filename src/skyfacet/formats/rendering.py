@@ -12,6 +12,7 @@ from itertools import product
 from typing import NamedTuple
 
 import numpy as np
+from numpy.polynomial import polynomial
 from numpy.typing import NDArray
 from scipy.special import ndtr
 
@@ -27,7 +28,13 @@ from skyfacet.data.sky import (
     ImageGeometry,
     Pointing,
 )
-from skyfacet.data.spectra import MAX_INDEX, MAX_TERMS, TaylorTerms, frequencies_across
+from skyfacet.data.spectra import (
+    MAX_CURVATURE,
+    MAX_INDEX,
+    MAX_TERMS,
+    TaylorTerms,
+    frequencies_across,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
 
@@ -348,13 +355,17 @@ def _fit_spectra(
     # A steep spectrum's faint end may be imaged alone, so errors are judged by the flux at each
     # frequency if possible. Terms that are expanded about that end do not cancel there.
     sizes = np.linalg.norm(spectra, axis=1)
-    slope = np.log(sizes[-1] / sizes[0]) / math.log(high / low) if sizes.all() and low < high else 0
-    middle, index = math.sqrt(low * high), float(np.clip(slope, -MAX_INDEX, MAX_INDEX))
+    middle, slope, bend = math.sqrt(low * high), 0.0, 0.0
+    if sizes.all() and low < high:
+        _, slope, bend = polynomial.polyfit(np.log(frequencies / middle), np.log(sizes), 2)
+    index = float(np.clip(slope, -MAX_INDEX, MAX_INDEX))
+    shared = TaylorTerms(middle, 2, logarithmic=True, index=index)
     forms = (
         TaylorTerms((low + high) / 2, 1),
         TaylorTerms(float(frequencies[sizes.argmin()]), 1, logarithmic=True),
         TaylorTerms(middle, 1, logarithmic=True),
-        TaylorTerms(middle, 2, logarithmic=True, index=index),
+        shared,
+        replace(shared, curvature=float(np.clip(bend, -MAX_CURVATURE, 0))),
     )
     # Only a polynomial can pass through 0, where no error is small beside the flux.
     polynomials = [not each.logarithmic for each in sources]
