@@ -1,5 +1,6 @@
 """Statistics that compare samples must not depend on how a plan cuts and deals out the chunks."""
 
+import json
 from dataclasses import replace
 
 import numpy as np
@@ -7,7 +8,7 @@ import pytest
 
 from skyfacet import reference
 from skyfacet.catalog.memory import MemoryCatalog
-from skyfacet.data.chunks import footprints
+from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations import ResidualAndSolve, Solve
@@ -17,12 +18,14 @@ from skyfacet.planning.request import ExtraPassWork
 from skyfacet.planning.units import WorkUnitCutter
 from skyfacet.science.calibration import Calibration, Refinement
 from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.state.records import SimulationSpec
+from skyfacet.state.records import SimulationSpec, Step, decode, encode
 from skyfacet.state.views import open_source
 from skyfacet.store.memory import MemoryStore
 from tests.support.encoded_chunks import noise_chunk
 from tests.support.inline import WHOLE, InlineCluster, InlineWorkers
-from tests.support.plans import observe, simulation_of
+from tests.support.plans import observe, one_pass, plan_of, simulation_of
+
+PAGE, BURST = "journal/bugs/outliers-depend-on-memory.md", range(10, 16)
 
 
 class _Cluster(InlineCluster):
@@ -56,6 +59,55 @@ def test_cutting_a_chunk_for_a_small_gridder_rejects_the_same_samples(most_rows)
     for part in map(split.__getitem__, range(len(split.parts))):
         own = subtraction.residuals(part.cut(chunk), None).outliers
         np.testing.assert_array_equal(own, whole[part.select(sampling)])
+
+
+def tracks_with_a_long_burst():
+    """Return a wide chunk of 45 baselines, of whose 30 dumps six have interference."""
+    random, dumps = np.random.default_rng(1), np.arange(30).repeat(45)
+    uvw = np.tile(random.normal(size=(45, 3)) * [1500, 1500, 200], (30, 1)) + 3 * dumps[:, None]
+    values = random.normal(size=(1350, 16, 2)) @ [1, 1j] + 50 * np.isin(dumps, BURST)[:, None]
+    labels = 10.0 * dumps, np.tile(np.transpose(np.triu_indices(10, 1)), (30, 1))
+    sampling = Sampling(uvw, np.linspace(1e9, 1.6e9, 16), np.arange(1350), 0, 0, *labels)
+    return Chunk(sampling, values.astype(np.complex64), np.ones((1350, 1), np.float32))
+
+
+def rejected(chunk, size=2048, pixel=2e-5, outliers=3.6, model=0.0, **rule):
+    subtraction = Subtraction(ImageGeometry(size, pixel), outliers=outliers, **rule)
+    sky = np.full_like(chunk.visibilities, model)
+    return subtraction.residuals(chunk, sky).chunk.visibilities == 0
+
+
+def test_the_outliers_of_an_earlier_versions_run_are_found_again_by_its_own_rule():
+    """The count and the sum of the places are those that commit 079fca2 gives."""
+    chunk = tracks_with_a_long_burst()
+    assert rejected(chunk, outliers=2).sum() > 4000
+    places = np.flatnonzero(rejected(chunk, outliers=2, by_parts=True))
+    assert (len(places), places.sum()) == (492, 5413441)
+
+
+def test_only_the_steps_of_earlier_versions_have_the_earlier_rule():
+    recipe = SimulationSpec("standin", 3, {"antennas": 8, "dumps": 2, "size": 64})
+    run = one_pass("run", observe(MemoryCatalog(), MemoryStore(), recipe), plan_of(recipe)).run
+    [step] = run.agenda.steps
+    older = json.loads(encode(step))
+    assert not older.pop("by_parts")
+    assert decode(Step, json.dumps(older).encode()).by_parts
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
+def test_the_rounding_of_the_model_changes_no_outlier():
+    chunk = noise_chunk(0, rows=64, channels=16)
+    chunk = replace(chunk, weights=np.ones((64, 1), np.float32))
+    chunk.visibilities[:], chunk.visibilities[9, 9] = 9, 12  # residuals of 1, and one of 4
+    low, high = (rejected(chunk, 64, 1e-9, 4, model) for model in (8 - 1e-6, 8 + 1e-6))
+    np.testing.assert_array_equal(low, high)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
+def test_a_bad_row_is_rejected_although_its_chunk_is_one_dump_of_a_large_image():
+    chunk = tracks_with_a_long_burst().take(slice(45))
+    chunk.visibilities[::9] *= 30
+    assert rejected(chunk, 16384)[::9].all()
 
 
 @pytest.mark.parametrize("size", [64, 2048, 32768])

@@ -104,7 +104,7 @@ def with_outliers_marked(
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    subtraction = Subtraction(last.image, table, last.outliers)
+    subtraction = Subtraction(last.image, table, last.outliers, by_parts=last.by_parts)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction

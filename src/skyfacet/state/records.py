@@ -217,6 +217,7 @@ class Step:
     manifest: Ref | None = None
     planes: int = 1  # of its image
     statistics: dict[str, float] = field(default_factory=dict)
+    by_parts: bool = True  # as for `Subtraction`, and true only if an earlier version chose it
 
 
 class Forecast(NamedTuple):

@@ -49,6 +49,10 @@ class Subtraction:
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
     only_outliers: bool = False  # it is the other residuals that are set to 0
+    by_parts: bool = False
+    """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
+
+    It compared all the samples that it was given with each other, and kept long bursts."""
 
     def residuals(
         self,
@@ -88,8 +92,9 @@ class Subtraction:
                 residuals[weights == 0] = 0
             found, heard = None, weights
             if outliers is not None:
-                uvw, labels = block.sampling.uvw, (block.sampling.times, block.sampling.antennas)
-                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels)
+                own = block.sampling
+                labels = own.times, None if self.by_parts else own.antennas
+                found = find_outliers(residuals, weights, sky, own.uvw, self.outliers, *labels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 own = residuals, weights, sky, corrected, heard
@@ -105,7 +110,8 @@ class Subtraction:
 
     def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""
-        regions = list(neighbourhoods(chunk.sampling, self.image))
+        whole: Region = slice(None), slice(0, chunk.sampling.shape[1])
+        regions = [whole] if self.by_parts else list(neighbourhoods(chunk.sampling, self.image))
         is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
         for rows, channels in regions:
             count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
