@@ -8,6 +8,7 @@ import numpy as np
 from skyfacet.catalog import Catalog
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.bundles import find_bundles
+from skyfacet.planning.request import ExtraPassWork
 from skyfacet.simulate import Simulation
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.observations import Observations
@@ -37,7 +38,8 @@ def plan_of(recipe: SimulationSpec = TINY, units: int | None = None, facets: int
     )
     units = units or simulation.chunk_count
     edges = np.linspace(0, simulation.chunk_count, units + 1).astype(np.int64)
-    plan = replace(plan, bundles=find_bundles(simulation.image, simulation.footprints()))
+    bundles = find_bundles(simulation.image, simulation.footprints(), ExtraPassWork())
+    plan = replace(plan, bundles=bundles)
     return replace(plan, edges=edges, costs=np.ones(units), sizes=np.ones(units, np.int64))
 
 

@@ -48,8 +48,13 @@ def neighbourhoods(sampling: Sampling, image: ImageGeometry) -> Iterator[Region]
             yield slice(None) if piece.rows is whole.rows else piece.rows, channels
 
 
-def are_small(boxes: NDArray[np.void], image: ImageGeometry) -> NDArray[np.bool_]:
-    """Return which of these `FOOTPRINT` records are within the limits of a neighbourhood."""
+def are_small(
+    boxes: NDArray[np.void], image: ImageGeometry, copies: NDArray[np.float64] | float = 1.0
+) -> NDArray[np.bool_]:
+    """Return which of these `FOOTPRINT` records are within the limits of a neighbourhood.
+
+    Each one's region of the grid counts `copies` times.
+    """
     low, high, track = (boxes[name].astype(float) for name in ("low", "high", "track"))
     edge, cells = 0.5 / image.pixel, image.size * image.pixel
     steps = np.minimum(boxes["channels"], 2 * cells * track + _ROW_STEPS)
@@ -57,7 +62,7 @@ def are_small(boxes: NDArray[np.void], image: ImageGeometry) -> NDArray[np.bool_
     u, v, _ = cells * (high.clip(-edge, edge) - low.clip(-edge, edge)).T + _MARGIN_CELLS
     slabs = 2 * image.max_abs_n_minus_one * (high[:, 2] - low[:, 2])
     shallow = (image.size < VAST_IMAGE) | (slabs <= _MAX_VAST_SLABS)
-    narrow = shallow & (u * v * np.maximum(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
+    narrow = shallow & (copies * u * v * np.maximum(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
     return (boxes["rows"] * (_ROW_STEPS + steps) <= _MAX_STEPS) & (off_grid | narrow)
 
 

@@ -3,7 +3,7 @@
 A refinement judges its noise by the scatter of the rows' sums. Sky that the model lacks is alike in
 a row's sub-bands, so their sums must be joined before they are squared, and only a unit that has
 them all can do that. A plan that refines therefore gives each bundle whole to one unit, and a
-gridder joins sums within a bundle and nowhere else. Bundles depend on the chunks and image alone.
+gridder joins sums within a bundle and nowhere else. No cluster changes the bundles.
 """
 
 import numpy as np
@@ -12,11 +12,14 @@ from numpy.typing import NDArray
 from skyfacet.data.neighbourhoods import are_small
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning.groups import MIN_GROUPS, merged_footprints
+from skyfacet.planning.request import ExtraPassWork
 
 NO_BUNDLES = np.empty(0, np.uint32)
 
 
-def find_bundles(image: ImageGeometry, footprints: NDArray[np.void]) -> NDArray[np.uint32]:
+def find_bundles(
+    image: ImageGeometry, footprints: NDArray[np.void], duties: ExtraPassWork
+) -> NDArray[np.uint32]:
     """Return the first chunk of each chunk's bundle, given a whole table of `FOOTPRINT`.
 
     Each run of chunks with the same rows is halved until no piece is larger than a neighbourhood.
@@ -27,9 +30,12 @@ def find_bundles(image: ImageGeometry, footprints: NDArray[np.void]) -> NDArray[
     # These bounds do not change with frequency, so chunks of the same rows share them.
     rows = np.column_stack([footprints[name] for name in ("directions", "slopes", "rows")])
     starts = np.flatnonzero(np.r_[True, (rows[1:] != rows[:-1]).any(axis=1)])
+    reached = duties.sub_bands_reached(float(footprints["span"].max()))
     while True:
         sizes = np.diff(starts, append=len(footprints))
-        large = (sizes > 1) & ~are_small(merged_footprints(footprints, starts), image)
+        # Each sub-band of the image has subgrid images of its own, and a bundle reaches more.
+        copies = np.minimum(sizes, duties.sub_bands / reached)
+        large = (sizes > 1) & ~are_small(merged_footprints(footprints, starts), image, copies)
         if not large.any():
             return starts.astype(np.uint32).repeat(sizes)
         starts = np.union1d(starts, (starts + sizes // 2)[large])

@@ -115,7 +115,7 @@ def _plan_parts(
     if options.duties.refining:
         pages = batches(pages)
         for table in islice(pages, 1):  # which is the whole of any table that has bundles
-            bundles, pages = find_bundles(image, table), chain([table], pages)
+            bundles, pages = find_bundles(image, table, options.duties), chain([table], pages)
 
     def trimmed(found: NDArray[np.void], member: Callable[[int], ChunkOrPart]) -> NDArray[np.void]:
         own_weights = (lambda number: weights(member(number))) if weights else None
