@@ -30,3 +30,5 @@ For bursts, the redundant baselines of one dump count as one neighbour. A run of
 **Why it stays open.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Prediction needs more than that least number, since its samples must lie three channels apart to be independent after Hanning smoothing. Several sources of a few sigma each are not cancelled either, as prediction must win by a wide margin or it would be chosen whenever it had fitted the noise. `test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels` is expected to fail.
 
 Three kinds of long burst are kept because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.
+
+**Review.** An independent review self-calibrated 13 skies with a flare of 4 to 10 dumps, of 0.01 to 2 Jy, before and after the fix. The rule for long bursts made none of them fainter by over 0.002 Jy. The two worst lost about 80% of their flux both before and after, so that is [an older fault](outliers-erase-sources.md). The test of a long burst is stricter than the expected failure that it replaces: it has four bursts, and wants no other row rejected. The antennas that it now passes are those that a gridder passes.

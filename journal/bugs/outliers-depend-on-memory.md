@@ -19,10 +19,17 @@ Scripts: `promises/outliers-depend-on-memory`. State: partly fixed.
 | `standin` | 8,192 | 20 ns | 31 ns | all, all |
 | `standin` | 32,768 | 25 ns | 314 ns | all, 99.2% |
 
-The largest neighbourhoods are estimated to need 1.7 times the room of the smallest gridder, so a gridder of about 600 MB may be asked for a little more memory. An export of a run that an earlier version made flags by the new rule.
+The largest neighbourhoods are estimated to need 1.7 times the room of the smallest gridder, so a gridder of about 600 MB may be asked for a little more memory.
 
-**Why it stays open.** Three dependences remain.
+**Why it stays open.** Two things remain, and each has a test in `tests/operations/test_any_plan.py` that is expected to fail.
 
-- A refinement joins the sums of a row that lies in several chunks, if one unit has them in a row, and the plan chooses the units. So the gains of a band that is stored in several sub-bands depend on the cluster. With 4,100 channels and little signal, single gains differed by up to 0.2. Leaving the sums apart was tried, and made the gains the same for every plan. But sky that the model lacks is alike in a row's sub-bands, so it then counted for too little as noise, and steps were shrunk too little. A chain of three windows was 1.04e-3 wrong after five steps where it had been 0.88e-3, which fails a test, and `galaxy` (seed 402) took one more read and had an artefact of 22 sigma where it had 18. That was undone. A fix needs a planner that keeps a fixed set of each row's sub-bands in one unit. `tests/operations/test_any_plan.py::test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels` is expected to fail.
-- Two plans predict a model that differs by some 1e-7. A residual that lies so near the threshold can fall on either side, as it must under any rule that says yes or no to an inexact number. A gradual rejection would avoid that, but could not be exported as flags.
-- `regroup` sorts as many rows together as its gridders can hold, so copies that different clusters make have different chunks. Runs on one copy agree.
+- Two plans predict a model that differs by some 1e-7, since they have other facets and kernels. A residual that lies so near the threshold can fall on either side. No rule that says yes or no can avoid that: as a residual grows from nothing to a burst, the answer must change somewhere, and there the least difference decides. A gradual rejection would avoid it, but could not be exported as flags. By calculation, one sample in about 1e9 flips if the model's error is a millionth of the noise. The test is `test_the_rounding_of_the_model_changes_no_outlier`.
+- A chunk that was pushed in time order spans the uv plane, so in a large image some of its neighbourhoods have only a row or two, and a bad row there has nothing to stand out from. In one dump of 64 antennas, none of the bad rows was kept at 1,024 or 4,096 pixels, unless the chunk had an octave of channels (4%). But 6% were kept at 8,192 pixels, and 16% at 16,384. Commit 079fca2 kept none if its gridders left the chunk whole. The smallest gridder cannot hold the model for rows that lie so far apart, so to compare them is to depend on the memory again, which was the worse fault. The test is `test_a_bad_row_is_rejected_although_its_chunk_is_one_dump_of_a_large_image`.
+
+`regroup` sorts as many rows together as its gridders can hold, so copies that different clusters make have different chunks. That breaks no promise. Each copy holds every sample once, and has the same image if nothing is rejected. Outliers are promised to depend on the stored chunks, and two copies are two observations, just as two pushes are.
+
+**Review.** An independent review fixed [the refined gains](gains-depend-on-the-plan.md), and found the bad rows above. On such chunks rejection took up to 46 times as long as before, and measuring the noise up to 2 microseconds for each sample of 64 channels. It planned residuals, cleans and self-calibrations of four observations for gridders of 620 MiB to 4 GiB, and of one and four dumps of `karoo` (195,448 chunks) for 500 nodes. Neighbourhoods refused none that 079fca2 accepted, and asked for no more memory.
+
+The export of an earlier run flagged by the new rule, so it could flag what the run had kept: 4,804 samples in place of 492, in a chunk with a long burst. A step now records its rule in `by_parts`, and an export uses that one (`test_the_outliers_of_an_earlier_versions_run_are_found_again_by_its_own_rule`). A run that resumes after the upgrade keeps its plan, and a part that is smaller than a neighbourhood is judged by itself, as before. Only a step that was under way mixes the two rules. The earlier rule is that of 079fca2, which differs from that of 30df955 where baselines are redundant.
+
+The test that replaced the expected failure is as strict, and the change to `tests/simulation/chains.py` only cuts parts as a gridder does. The audit's judge shares `neighbourhoods` with the product, as it already shared `find_outliers`, and its tolerances are unchanged.
