@@ -14,4 +14,4 @@ In 720 random lists of up to five power laws, straight or curved, over six bands
 
 **Cost.** Logarithmic terms are resampled one at a time, which is slower by an amount that was not measured. A model's `terms` have three new fields, `logarithmic`, `index` and `curvature`, which are false or 0 by default. For an observation without contents, every chunk's coordinates are read to find the band. A steep spectrum's prediction packs less well: 84% of its plain size in the case above, where it was 26%.
 
-**Review.** An independent review found that 6 of 400 random lists were refused over 10 to 240 MHz. All peaked sharply, so the terms cancelled at both ends. With the shared curvature none is refused. Of 300 other lists over five bands, those accepted were within 4.3e-7 in every channel, and the 16 that were refused were all for 50 MHz to 15 GHz. The test of the faint end has the same tolerance as the expected failure that it replaces, and three more cases.
+**Review.** An independent review found that 6 of 400 random lists were refused over 10 to 240 MHz. All peaked sharply, so the terms cancelled at both ends. With the shared curvature none is refused. Of 300 other lists over five bands, those accepted were within 4.3e-7 in every channel, and the 16 that were refused were all for 50 MHz to 15 GHz. Packed predictions kept every channel within 2e-7, down to spectra whose faint end underflows. The test of the faint end has the same tolerance as the expected failure that it replaces, and three more cases.

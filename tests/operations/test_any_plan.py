@@ -155,8 +155,8 @@ def test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels(monkeypatch
         cluster.plan = plan_with_parts(cluster.simulation.image, *arguments)
         found.append((cluster.plan.unit_count, solved(cluster, Solve)[0]))
     counts, gains = zip(*found, strict=True)
-    assert counts[0] < counts[1] < len(arguments[0])
     np.testing.assert_allclose(*gains, atol=1e-5)
+    assert counts[0] < counts[1] < len(arguments[0])
 
 
 def test_gridders_of_any_memory_give_the_same_image_noise_and_gains():

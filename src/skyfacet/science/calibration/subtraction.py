@@ -92,9 +92,9 @@ class Subtraction:
                 residuals[weights == 0] = 0
             found, heard = None, weights
             if outliers is not None:
-                own = block.sampling
-                labels = own.times, None if self.by_parts else own.antennas
-                found = find_outliers(residuals, weights, sky, own.uvw, self.outliers, *labels)
+                uvw, antennas = block.sampling.uvw, block.sampling.antennas
+                labels = block.sampling.times, None if self.by_parts else antennas
+                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 own = residuals, weights, sky, corrected, heard
