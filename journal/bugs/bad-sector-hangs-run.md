@@ -22,8 +22,15 @@ The last clause of `bad-sector-in-a-chunk` still fails, and the script is wrong 
 
 **Review.** An independent review agrees that the script's last clause is wrong. Every read of the file fails, so the bytes of seven chunks are nowhere in the store, and a clean scrub would be false. The script's control passes because its six wrong bytes all fall in chunk 0. The unchanged script could pass only if each chunk had an object of its own, or if the service simulated the chunks again, which would not help real data. The copy that sends all eight chunks keeps every other clause, so it is as strict: it prints BUG at 30df955 and OK now.
 
+A second review followed `SuspectObjectError` through the code, and found no path on which it discards a checkpoint or deletes an object. A put does replace a suspect object, with the bytes that its key must have, and reads it back.
+It showed the wait beside an unfound object that is described below.
+
 **Why it stays open.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
 serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
 A suspect page of a chunk table is not yet mended from its spare copy, so it must be deleted first.
 In a Ceph cluster that Skyfacet did not start, it waits until the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
 `tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail.
+
+Ceph mends a bad copy only in a placement group that is clean. So while one object there is unfound, a read of another waits if its primary's copy is bad, although two copies are sound. Mending the first does not end that, because Ceph
+goes on missing its old stripe. Only `mark_unfound_lost` does, which destroys what is left, and so is left to the operator ([docs/ceph.md](../../docs/ceph.md)). Nothing is lost by the wait.
+`tests/store/test_unreadable_objects.py::test_one_bad_copy_is_mended_beside_an_object_with_no_sound_copy` is expected to fail.

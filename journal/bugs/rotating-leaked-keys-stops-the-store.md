@@ -11,8 +11,8 @@ the daemons, which an administrator can read. Ceph 16 has no command to discard 
 
 **Fix.** `site keys` replaces the administrator's keys whenever it makes a new `ca.pem`. A monitor takes its own key from the site's folder at each
 start. If that is new, its launcher first overwrites every secret in the stopped monitor's database (`site/ceph_rekeying.py`): the keys of all users, and the secrets that sign
-tickets. So from the moment that it listens, nothing that the thief knows is accepted. Each new secret is a keyed hash of its name, under the monitors' new key, and the log of Paxos is rewritten too. The monitors
-therefore agree without talking, even if one was behind or away, and a start that is cut short can be repeated. Emptying that part of the database would have been simpler, but a monitor that was behind would have replayed the old keys,
+tickets. So from the moment that it listens, nothing that the thief knows is accepted. Each secret is XORed with keyed hashes of its name, under the monitors' old key and their new one, and the log of Paxos is rewritten too. The monitors
+therefore agree without talking, even if one was behind or away, and the changes are saved first, so that a start that is cut short is finished by the next. Emptying that part of the database would have been simpler, but a monitor that was behind would have replayed the old keys,
 and Ceph would have used its clients' numbers again.
 
 When `prepare` finds that Ceph knows another administrator, it logs in with the monitors' key, removes every user and every setting, and admits the new administrator.
@@ -34,3 +34,6 @@ The rewriting knows only Ceph 16's encodings. A monitor that meets another chang
 for ever and the thief stayed. `prepare` now logs in under a name that follows from the new key. `ceph config set global auth_supported cephx,none` outlived the
 steps, and the monitors went on offering a login without a key. That setting is now fixed in each daemon's file, and `prepare` removes all such settings. With one
 monitor away, Ceph's refusal looked like silence, so the keys were never replaced. Ceph is now asked whom it knows. The fourth was the new key that a thief could read.
+
+A second review found that the rewriting [could not be taken back](wrong-keys-spoil-a-monitor.md). Neither a first start nor an ordinary one rewrites anything. The two replaced tests are as strict: the thief still holds a session
+from before, and is now refused by each monitor as well. The third test searched whole entries of Paxos, in which part of a CRUSH map looks like a key, so it could fail by chance. It now searches only what they write under `auth`. This review did not present an old ticket to an OSD either.

@@ -23,16 +23,21 @@ holder of it. A launcher notes on the disk that its OSD has ended, and a disk wi
 - Every OSD that was up with it answers, or has been replaced or found to be old. The disk records the last map that it saw, and an OSD that has been down since then can hold nothing that it lacks.
   OSDs that wait for each other are let in by one command, once all their daemons are ready, and before any that had fallen behind them.
 
-For all three, the gap is open again only if the one other server that has a write fails just as they start, or if an operator gives `--trust-disk`. For an OSD, a stall of a second
-or so at that moment counts as failing.
+With a code, it is not enough that all come up together, since Ceph would take a write that one lacks for unfinished, and undo it. But as soon as every part has a write, each OSD notes on its disk that
+it is final. So each held OSD's launcher reads its logs before the daemon starts (`site/ceph_logs.py`), and those that wait for each other compare them. One that lacks a write which all the others call final
+is an old disk, and is replaced. There must be at least as many of those others as the code has parts of data, because Ceph may let an OSD that is catching up call any write final.
 
 A lone monitor now has the OSDs as its witnesses. One that finds an earlier count there than the monitor had confirmed stops, and so keeps its objects from a cluster whose maps have forked.
+The count is kept under two keys in turn, since a request that was under way is sent again to the monitor that comes back.
 
 **Test.** `tests/site/test_etcd_restarts.py::test_a_snapshot_from_after_the_last_count_cannot_help_a_lagging_member_to_forget`,
 `tests/site/test_etcd_restarts.py::test_two_snapshots_of_five_cannot_help_two_lagging_members_to_forget`,
 `tests/site/test_ceph_disks.py::test_a_monitors_snapshot_from_after_the_last_count_cannot_help_another_to_forget`,
 `tests/site/test_ceph_disks.py::test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget`,
 `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code`,
+`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut`,
+`tests/site/test_ceph_disks.py::test_only_the_lack_of_a_write_that_all_the_others_call_final_shows_a_rollback`,
+`tests/site/test_ceph_disks.py::test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback`,
 `tests/site/test_ceph_disks.py::test_after_a_power_cut_the_osds_wait_for_a_lost_one_until_it_is_given_up` and
 `tests/site/test_ceph_disks.py::test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back`.
 
@@ -44,14 +49,22 @@ with `--trust-disk`, and goes on as before.
 **Cost.** Availability: after a stop of the whole site, the last member or monitor starts a few seconds after the others. One that restarts while the others
 run without a quorum, because one of them hangs or they cannot reach each other, waits for them or for `--trust-disk`. An OSD that lost its power comes up some seconds later. If a
 storage machine does not return from a power cut of the site, the other OSDs wait for an empty replacement or for an operator. Protocol: a witness's answer has one more field,
-an OSD's record has three, and the monitors have two more kinds of key. Each OSD asks them one or two more questions a second.
+an OSD's record has three, and the monitors have four more kinds of key. Each OSD asks them one or two more questions a second, and a lone monitor four.
+With a code, a held OSD first reads its logs, which took 1.6 s for 1,850 entries and 3.9 s for 28,700. A busy OSD has ten times as many or more. Only Ceph 16's format is understood, and with another nothing is compared.
 
-**Why it stays open.** Two cases are left.
+**Review.** An independent review cut the power of one machine, of two, and of all, also with one late, with one lost earlier, and twice running. It did so with three copies and with a code on five OSDs, and the site came back
+unaided each time, in 8 to 18 s. It added the comparison of logs, which blamed no OSD in five power cuts, three of them in the middle of writes. It found that a count which was under way could hide a lone monitor's rollback, which
+could also have failed that test by chance. The replaced test is as strict: it makes the same demands of the old OSD, and one more of the lagging one. The argument about a lone etcd member holds.
 
-*An erasure code, when several OSDs lose their power together.* The fix above was tried on it, and the last writes are still lost. All the OSDs come up together, and Ceph takes a write that
-one of them lacks for unfinished, and undoes it on the rest. On the disks, that looks the same as a write that the power cut really did interrupt. Keeping the write would be right in both cases, but Ceph
-has no setting for that. Leaving out the OSD with the shortest log would do it, but after an ordinary power cut that is another OSD in each placement group, and a flag holds a whole OSD.
-`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut` is expected to fail. Three copies do not have this gap.
+**Why it stays open.** Three cases are left.
+
+*An erasure code, when the other OSDs of a group can neither go on without the one that was rolled back nor show it up.* That is so if some keep running, but too few to write, while too few are held to be witnesses. Ceph does not tell
+what a running OSD calls final. A longer log alone proves nothing, because any crash in the middle of a write leaves one, and to replace the OSD then would cost the last spare part. Nor is a write
+yet called final in the moment after it is acknowledged. `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part` is expected to fail.
+
+*The one other server that has a write fails just as they start,* or an operator gives `--trust-disk`. For an OSD, a stall of a second or so counts as failing. The flags of a group are lifted by one command, but each daemon
+then comes up by itself, and Ceph peers with those that have. It takes three faults: an OSD that lags, a rollback, and that stall.
+`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts` is expected to fail.
 
 *A lone etcd member.* Its disk has the only copy of a commit, so the rollback itself destroys the commit, and no wait could bring it back. Nor can anything be sure to notice. Take one site that lost its power
 just before a commit arrived, and another that acknowledged it, lost its power and was rolled back. Every disk of the two is the same, the store's included, unless the commit was also written to another disk before it was

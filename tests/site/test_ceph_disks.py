@@ -1,18 +1,26 @@
 """An old disk neither votes among Ceph's monitors nor answers as an OSD."""
 
+import itertools
 import os
+from unittest.mock import Mock
 
 import psutil
 import pytest
 
-from skyfacet.site.ceph import _make_osd
+from skyfacet.site.ceph import OsdLauncher, _make_osd
 from skyfacet.site.ceph_admission import starting_together
+from skyfacet.site.ceph_logs import Log, forgetful
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_store
+from skyfacet.state.probes import is_damaged
 from skyfacet.store import Ref, find_damage, write
 from tests.support.ceph import Ceph
 from tests.support.servers import Server, wait_until
+
+STILL_OPEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
+)
 
 
 def disk_of(server: Server) -> Disk:
@@ -91,6 +99,30 @@ def test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forge
         assert old.has_logged(f"were up with it: osd.{ceph.number_of(informed)} on")
 
 
+@STILL_OPEN
+def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        old, lagging, informed = ceph.osds
+        lagging.stop()
+        wait_until(lambda: not is_up(ceph, lagging))
+        with old.last_moments_lost():
+            refs = put_objects(ceph)
+            informed.kill()
+        old.start()
+        lagging.start()
+        wait_until(lambda: old.has_logged("waits for those that were up with it"))
+
+        def has_come_up() -> bool:
+            """Say that `informed` is ready, as its launcher would have just before the stall."""
+            key = f"skyfacet/ready/{ceph.number_of(informed)}"
+            ceph.admin.monitor_command("config-key set", key=key, val=f"0 {os.urandom(4).hex()}")
+            return is_up(ceph, old)
+
+        wait_until(has_come_up)
+        wait_until(lambda: is_damaged(open_store(ceph.url), refs[0]) is not None)
+        assert is_damaged(open_store(ceph.url), refs[0]) is False
+
+
 def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
     with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
         with ceph.osds[0].last_moments_lost():
@@ -101,9 +133,29 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
         assert_all_kept(ceph, refs)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
-)
+@STILL_OPEN
+def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part(tmp_path):
+    with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
+        old, absent = ceph.osds[:2]
+        absent.stop()
+
+        def all_go_on_without_it() -> bool:
+            listed = ceph.admin.manager_command("pg ls-by-pool", poolstr=ceph.site.pool)
+            states = [set(each["state"].split("+")) for each in listed["pg_stats"]]
+            return all({"active", "undersized"} <= each for each in states)
+
+        wait_until(all_go_on_without_it)
+        with old.last_moments_lost():
+            refs = put_objects(ceph)
+        old.start()
+        wait_until(lambda: has_daemon(old))
+        let_count(old)
+        wait_until(lambda: is_up(ceph, old))
+        absent.start()
+        ceph.wait_until_whole()
+        assert list(find_damage(open_store(ceph.url), refs)) == []
+
+
 def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut(tmp_path):
     with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
         with ceph.osds[0].last_moments_lost():
@@ -115,6 +167,17 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cu
             osd.start()
         ceph.wait_until_whole()
         assert list(find_damage(open_store(ceph.url), refs)) == []
+
+
+def test_only_the_lack_of_a_write_that_all_the_others_call_final_shows_a_rollback():
+    def old(*logs: Log) -> set[int]:
+        return forgetful({osd: {"1.0": log} for osd, log in enumerate(logs)}, data_parts=2)
+
+    short, unsure, sure = Log(5, (5, 1), (5, 1)), Log(5, (5, 2), (5, 1)), Log(5, (5, 2), (5, 2))
+    assert old(short, sure, sure, sure) == {0}
+    assert not old(short, unsure, unsure, unsure)  # the power failed during the write
+    assert not old(short, sure, unsure, unsure) and not old(short, sure)  # one is being filled
+    assert not old(short._replace(started=3), sure, sure, sure)  # it was away
 
 
 @pytest.mark.parametrize("remedy", ["an empty disk", "the runbook's command"])
@@ -154,6 +217,31 @@ def test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back(tmp_path):
         osd.start()
         wait_until(lambda: osd.process.poll() is not None)
         assert osd.has_logged("The monitor's disk is older") and not disk_of(osd).record.condemned
+
+
+@pytest.mark.parametrize("request_number", range(20, 26))
+def test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback(
+    tmp_path, monkeypatch, request_number
+):
+    keys, snapshot, requests = dict[str, str](), dict[str, str](), itertools.count()
+
+    def monitor_command(prefix, key="", val=""):
+        if (number := next(requests)) == 10:
+            snapshot.update(keys)
+        elif number == request_number:  # the client sends it to the monitor that comes back
+            keys.update(snapshot)
+        assert number < 50, "the OSD was not stopped"
+        if prefix == "config-key set":
+            keys[key] = val
+        return {"epoch": 1} if prefix == "osd stat" else dict(keys)
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/fsid").write_text("an-osd")
+    site, admin = CephSite(["a"], ["a", "b", "c"], 2), Mock(monitor_command=monitor_command)
+    admission, ended = Mock(review=lambda _: False), Mock(wait=lambda _: False)
+    OsdLauncher(site, "a", admin)._keep_count(admission, ended)
+    assert next(requests) > request_number
 
 
 def test_osds_that_were_all_copied_wait_until_an_operator_vouches_for_them(tmp_path):

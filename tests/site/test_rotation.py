@@ -1,6 +1,7 @@
 """SECURITY.md's steps for leaked keys leave a store that works, and that the thief cannot use."""
 
 import base64
+import itertools
 import re
 import shutil
 import subprocess
@@ -9,8 +10,8 @@ from pathlib import Path
 import pytest
 
 from skyfacet.certificates import Keys
-from skyfacet.site import ceph_keys
-from skyfacet.site.ceph_rekeying import _values
+from skyfacet.site import ceph_database, ceph_keys
+from skyfacet.site.ceph_rekeying import take_keyring
 from skyfacet.site.ceph_rotation import is_needed
 from skyfacet.site.ceph_site import _wait_for
 from skyfacet.state.backends import open_store
@@ -113,8 +114,12 @@ def secrets_of(monitor: Server) -> set[bytes]:
     """Stop a monitor, and find all that looks like a key among its users and in its log."""
     monitor.kill()
     tool = "ceph-kvstore-tool", "rocksdb", str(monitor.directory / "data/store.db")
-    values = [value for _, value in _values(tool, "auth")]
-    values += [value for _, value in _values(tool, "paxos") if b"\4\0\0\0auth" in value]
+    values = [value for _, value in ceph_database.values(tool, "auth")]
+    for _, entry in ceph_database.values(tool, "paxos"):
+        # An entry may hold other maps too, and parts of those look like keys.
+        for found in re.finditer(rb"(?s)\x04\0\0\0auth(.{4})", entry):
+            start = found.end() + int.from_bytes(found[1], "little") + 4
+            values.append(entry[start:][: int.from_bytes(entry[start - 4 : start], "little")])
     return {key for each in values for key in re.findall(rb"(?s)\x01\0.{8}\x10\0(.{16})", each)}
 
 
@@ -126,3 +131,24 @@ def test_no_secret_that_signed_a_ticket_outlives_the_steps(tmp_path):
         restart_with_new_keys(ceph)
         _wait_for(lambda: is_needed(ceph.site.monitor_addresses, ceph.keys), "No quorum")
         assert not before & secrets_of(ceph.monitors[0])
+
+
+def test_a_monitor_that_began_to_take_the_wrong_keys_works_again_with_the_right_ones(
+    tmp_path, monkeypatch
+):
+    def fail_at_the_second_change(command, **options):
+        if "set" in command and next(changes):
+            raise KeyboardInterrupt
+        return run(command, **options)
+
+    with Ceph(tmp_path) as ceph:
+        [monitor], wrong = ceph.monitors, Keys(tmp_path / "wrong")
+        ceph_keys.complete(wrong)
+        before, run, changes = secrets_of(monitor), subprocess.run, itertools.count()
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+            patch.setattr(subprocess, "run", fail_at_the_second_change)
+            take_keyring(monitor.directory / "data", ceph_keys.monitor_keyring(wrong))
+        take_keyring(monitor.directory / "data", ceph_keys.monitor_keyring(ceph.keys))
+        assert secrets_of(monitor) == before  # which its peers would still have
+        monitor.start()
+        assert can_log_in(ceph, "client.admin", ceph_keys.admin_keyring(ceph.keys))

@@ -12,7 +12,8 @@ from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.probes import is_damaged
-from skyfacet.store import find_damage, hedged, mend, read, s3, write
+from skyfacet.store import Ref, find_damage, hedged, mend, read, s3, write
+from skyfacet.store.ceph import _decode, _shard, index_pool
 from tests.support.ceph import Ceph
 from tests.support.servers import Server, wait_until
 
@@ -134,6 +135,32 @@ def test_an_object_with_no_sound_copy_on_ceph_is_damage(tmp_path, redundancy, os
         assert read(store, lost) == data
         store.delete(lost.key)
         assert list(store.keys("a/")) == [sound.key]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/bad-sector-hangs-run.md"
+)
+def test_one_bad_copy_is_mended_beside_an_object_with_no_sound_copy(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        store, pool = open_store(ceph.url), ceph.site.pool
+        index, by_group = ceph.admin.pool(index_pool(pool)), dict[str, tuple[Ref, bytes]]()
+        while True:  # until two objects share a placement group
+            second = write(store, f"a/{len(by_group)}", data := os.urandom(2**16))
+            [stripe] = _decode(index.entry(_shard(second.key), second.key)).stripes(second.key)
+            place = ceph.admin.monitor_command("osd map", pool=pool, object=stripe)
+            first, lost = by_group.setdefault(place["pgid"], (second, data))
+            if first != second:
+                break
+        for osd in ceph.osds:
+            osd.stop()
+            spoil(osd, lost[5000:5032])
+            if ceph.number_of(osd) == place["up_primary"]:
+                spoil(osd, data[5000:5032])
+        for osd in ceph.osds:
+            osd.start()
+        ceph.wait_until_whole()
+        wait_until(lambda: is_damaged(store, first))
+        assert is_damaged(store, second) is False
 
 
 def test_an_object_whose_sound_copy_is_on_an_absent_osd_is_no_damage(tmp_path):

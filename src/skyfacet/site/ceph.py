@@ -157,7 +157,8 @@ def osd(
     site = _enter(directory, host, settings, keys)
     launcher = OsdLauncher(site, host, _admin(site, keys))
     launcher.prove_or_replace_disk(trust_disk)
-    launcher.run()
+    while launcher.run():
+        launcher.prove_or_replace_disk(trust_disk=False)
 
 
 @app.command()
@@ -228,7 +229,10 @@ class MonitorLauncher:
         self.witness.adopt_new_disk()
 
     def _run(self) -> None:
-        self._take_keys()
+        try:
+            ceph_rekeying.take_keyring(self._disk.folder, ceph_keys.monitor_keyring(self._keys))
+        except ValueError as error:
+            sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
         with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
             while daemon.poll() is None and self.witness.is_proved:
                 if not self.witness.is_relied_on or self._disk.predecessors():
@@ -236,23 +240,6 @@ class MonitorLauncher:
                 time.sleep(RETRY_SECONDS)
         self.witness.note_end()
         self.witness.say("The daemon has ended.")
-
-    def _take_keys(self) -> None:
-        """Give the monitor the site's key. If that is new, first make every older one worthless."""
-        file, secret = self._disk.folder / "keyring", ceph_keys.monitor_secret(self._keys)
-        known, keyring = (
-            file.read_text() if file.exists() else "",
-            ceph_keys.monitor_keyring(self._keys),
-        )
-        if known and secret not in known:
-            self.witness.say("The site's keys are new, so every secret on this disk is replaced.")
-            try:
-                ceph_rekeying.rekey(self._disk.folder, secret.encode())
-            except ValueError as error:
-                sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
-        if known != keyring:
-            write_private(file.with_suffix(".new"), keyring.encode())
-            _publish(file.with_suffix(".new"), file)
 
     def _note_if_voting(self) -> None:
         with suppress(OSError):
@@ -279,7 +266,7 @@ class MonitorLauncher:
 
 
 class OsdLauncher:
-    """Runs the OSD of the current folder once, with the monitors as the witness of its disk."""
+    """Runs the OSD of the current folder, with the monitors as the witness of its disk."""
 
     def __init__(self, site: CephSite, host: str, admin: Connection) -> None:
         self._site, self._host, self._admin = site, host, admin
@@ -309,13 +296,13 @@ class OsdLauncher:
             missing_ok=True
         )  # or a later, empty disk would claim to be this
 
-    def run(self) -> None:
-        """Run the OSD until it ends or this process is told to."""
-        data, ended = self._disk.folder, threading.Event()
+    def run(self) -> bool:
+        """Run the OSD until it ends or must stop, and return whether it was held and found old."""
+        data, ended, is_old = self._disk.folder, threading.Event(), False
         grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
         _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
         _take_place(self._admin, self._number, self._host, self._site)
-        admission = Admission(self._site, self._host, self._admin, self._number)
+        admission = Admission(self._site, self._host, self._admin, self._number, self._disk)
         admission.begin(self._is_held)
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         options = f"--osd-data={data}", f"--keyring={data / 'keyring'}"
@@ -327,11 +314,13 @@ class OsdLauncher:
                 with _daemon("ceph-osd", self._number, *options) as daemon:
                     while daemon.poll() is None and counter.is_alive():
                         time.sleep(RETRY_SECONDS / 3)
+                is_old = self._is_held and self._disk.record.condemned
         finally:
             ended.set()
             self._disk.count_up(is_at_rest=not self._is_held)
         if counter.is_alive():
             counter.join(2 * COUNT_SECONDS)  # the monitors may be stopping too
+        return is_old
 
     @property
     def _number(self) -> int:
@@ -362,7 +351,10 @@ class OsdLauncher:
 
     def _monitor_has_forgotten(self) -> bool:
         """Whether a lone monitor, which has no other witness, lacks a count that it confirmed."""
-        return len(self._site.monitors) == 1 and UNCOUNTED < self._heard() < self._witnessed
+        if len(self._site.monitors) > 1:
+            return False
+        counts = self._admin.monitor_command("config-key dump", key=_COUNTS + self._read("fsid"))
+        return any(int(count) < self._witnessed for count in counts.values())
 
     def _is_known(self, identity: str) -> bool:
         osds = self._admin.monitor_command("osd dump")["osds"]
@@ -390,6 +382,12 @@ class OsdLauncher:
     def _count(self, **changes: object) -> None:
         count, key = self._disk.count_up(**changes), _COUNTS + self._read("fsid")
         self._admin.monitor_command("config-key set", key=key, val=str(count))
+        if len(self._site.monitors) == 1:
+            # A request that is under way is sent again to a monitor that has been rolled back, and
+            # covers that up. So there are two keys, and one always shows it.
+            if self._monitor_has_forgotten():
+                return
+            self._admin.monitor_command("config-key set", key=f"{key}/again", val=str(count))
         self._witnessed = count
 
     def _keep_count(self, admission: Admission, ended: threading.Event) -> None:

@@ -5,6 +5,7 @@ is on another OSD too, and is lost only if its placement group becomes active wi
 such an OSD is *held*: its daemon runs, but the flag `noup` on its machine keeps it down. It is let
 in once the others have agreed on every placement group without it, or else once all that were up
 with it are up again. OSDs that wait for each other, as after a power cut, are let in together.
+With a code, they first compare their logs, and leave out one that was rolled back (`ceph_logs`).
 """
 
 import json
@@ -12,11 +13,15 @@ import logging
 import math
 import secrets
 import socket
+import subprocess
 import time
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from typing import Any
 
+import msgspec
+
+from skyfacet.site import ceph_logs
 from skyfacet.site.ceph_site import (
     CephSite,
     bucket_name,
@@ -25,6 +30,7 @@ from skyfacet.site.ceph_site import (
     osd_hosts,
     request_reports,
 )
+from skyfacet.site.disks import Disk
 from skyfacet.store.rados import Connection
 
 log = logging.getLogger("launcher")
@@ -34,6 +40,9 @@ _READY = "skyfacet/ready/"
 
 _LOST = "skyfacet/lost/"
 """Likewise: the OSDs that nobody should wait for."""
+
+_LOGS = "skyfacet/logs/"
+"""Likewise, with a code: the logs of each OSD, as they were when it was last held."""
 
 
 def give_up(admin: Connection, number: int) -> None:
@@ -61,9 +70,11 @@ def starting_together(me: int, awaited: Mapping[int, Collection[int]]) -> set[in
 class Admission:
     """Holds one OSD down, and lets it in. Its daemon's socket is in the current folder."""
 
-    def __init__(self, site: CephSite, host: str, admin: Connection, number: int) -> None:
+    def __init__(
+        self, site: CephSite, host: str, admin: Connection, number: int, disk: Disk
+    ) -> None:
         self._site, self._bucket, self._admin = site, bucket_name(host), admin
-        self._number = number
+        self._number, self._disk = number, disk
         self._signs: dict[int, tuple[str, float]] = {}  # each OSD's last sign, and when it changed
         self._last_awaited: set[int] = set()
 
@@ -73,11 +84,15 @@ class Admission:
         if is_held:
             self._admin.monitor_command("osd set-group", flags="noup", who=[self._bucket])
             self._admin.monitor_command("osd down", ids=[str(self._number)])
+            if "+" in self._site.redundancy:
+                self._publish_logs()
         elif self._is_held(self._admin.monitor_command("osd dump")):
             self._let_in({self._number})
 
     def review(self, epoch: int) -> bool:
         """Let the OSD in if that is safe, and return whether it has been.
+
+        The disk is condemned if the logs show that it was rolled back.
 
         Args:
             epoch: A map from before anything that the disk may have forgotten.
@@ -100,6 +115,10 @@ class Admission:
             for number, since in (self._ready() | {self._number: epoch}).items()
         }
         group = starting_together(self._number, awaited)
+        if old := self._forgetful(group):
+            if self._number in old:
+                self._disk.condemn()
+            return False
         # With a code, Ceph trusts the shortest log, unless the others have become active since.
         if not group or "+" in self._site.redundancy:
             self._say(awaited[self._number] - awaited.keys())
@@ -113,6 +132,25 @@ class Admission:
         if group:
             self._let_in(group)
         return bool(group)
+
+    def _publish_logs(self) -> None:
+        logs = {}
+        try:
+            logs = ceph_logs.read(self._disk.folder)
+        except (ValueError, subprocess.CalledProcessError) as error:
+            log.warning("osd: Its logs cannot be compared with the others': %s", error)
+        value = msgspec.json.encode(logs)
+        self._admin.monitor_command("config-key set", value, key=f"{_LOGS}{self._number}")
+
+    def _forgetful(self, group: set[int]) -> set[int]:
+        if len(group) < 2 or "+" not in self._site.redundancy:
+            return set()
+        logs = {
+            number: msgspec.json.decode(value, type=dict[str, ceph_logs.Log])
+            for number, value in self._read_keys(_LOGS).items()
+            if number in group
+        }
+        return ceph_logs.forgetful(logs, int(self._site.redundancy.partition("+")[0]))
 
     def _has_settled(self, group: Mapping[str, Any]) -> bool:
         is_busy = _states(group) & {"peering", "activating", "stale", "unknown"}

@@ -42,8 +42,8 @@ def monitor_keyring(keys: Keys) -> str:
     return own + own.replace("[mon.]", f"[{revoker(keys)}]")
 
 
-def monitor_secret(keys: Keys) -> str:
-    return re.findall(r"key = (\S+)", _section_of(keys, "mon."))[0]
+def first_secret(keyring: str) -> str:
+    return re.findall(r"key = (\S+)", keyring)[0]
 
 
 def revoker(keys: Keys) -> str:

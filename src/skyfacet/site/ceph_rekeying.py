@@ -1,53 +1,85 @@
 """Replacing every secret in a stopped monitor's database, so that no old key or ticket works.
 
 Ceph has no command for this, and a running monitor would tell a thief its own new key. So each
-secret is overwritten on the disk: those of the users, and those that sign tickets. Its successor
-follows from its name and the monitors' new key. All monitors therefore get the same history,
-however far each had got in it, and the work can be repeated if it is cut short.
+secret is overwritten on the disk: those of the users, and those that sign tickets. It is XORed with
+two hashes of its name, one under the monitors' old key and one under their new key. All monitors
+therefore get the same history, however far each had got in it, and whichever keys it was given on
+the way. One that was given the wrong keys gets its secrets back with the right ones.
 
 The secrets stand in the values under `auth`, and again in the transactions under `paxos`, from
 which a monitor that is behind catches up. The functions below follow the encodings of Ceph 16.
 """
 
 import hmac
+import logging
 import re
 import struct
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from tempfile import NamedTemporaryFile
 
-from skyfacet.site import ceph_keys
+import msgspec
+
+from skyfacet.certificates import sync, write_private
+from skyfacet.site import ceph_database, ceph_keys
+
+log = logging.getLogger("launcher")
 
 _GLOBAL_ID = 0  # a kind of increment of the monitors' `auth` service
 _SET_ROTATING = 3  # a kind of change to its secrets
 
 
-def rekey(folder: Path, seed: bytes) -> None:
-    """Replace the secrets of the monitor in `folder`.
+class _Plan(msgspec.Struct, frozen=True):
+    """It is saved before it is carried out, since no secret may be changed twice."""
+
+    changes: list[tuple[str, str, bytes]]  # the prefix, key and new value of each
+    keyring: str
+
+
+def take_keyring(folder: Path, keyring: str) -> None:
+    """Give the stopped monitor in `folder` this keyring, and new secrets if its key is new.
 
     Raises:
         ValueError: if a value is not understood. Nothing has then been changed.
     """
     tool = "ceph-kvstore-tool", "rocksdb", str(folder / "store.db")
-    changes = [
-        (prefix, key, new)
-        for prefix, walk in (("auth", _auth_value), ("paxos", _paxos_value))
-        for key, old in _values(tool, prefix)
-        if (new := _Copier(old, seed).run(walk, key)) != old
-    ]
-    for prefix, key, value in changes:
-        with NamedTemporaryFile(dir=folder.parent, buffering=0) as file:
-            file.write(value)
-            command = [*tool, "set", prefix, key, "in", file.name]
+    file, plan = folder / "keyring", folder / "rekeying"
+    if plan.exists():
+        _carry_out(plan, tool)
+    known = file.read_text() if file.exists() else ""
+    seeds = [ceph_keys.first_secret(each).encode() for each in (known or keyring, keyring)]
+    if seeds[0] != seeds[1]:
+        log.warning("monitor: The site's keys are new, so every secret on this disk is replaced.")
+        changes = [
+            (prefix, key, new)
+            for prefix, walk in (("auth", _auth_value), ("paxos", _paxos_value))
+            for key, old in ceph_database.values(tool, prefix)
+            if (new := _Copier(old, seeds).run(walk, key)) != old
+        ]
+        write_private(plan, msgspec.msgpack.encode(_Plan(changes, keyring)))
+        _carry_out(plan, tool)
+    elif known != keyring:
+        write_private(file, keyring.encode())
+
+
+def _carry_out(file: Path, tool: tuple[str, ...]) -> None:
+    plan = msgspec.msgpack.decode(file.read_bytes(), type=_Plan)
+    for prefix, key, value in plan.changes:
+        with NamedTemporaryFile(dir=file.parents[1], buffering=0) as source:
+            source.write(value)
+            command = [*tool, "set", prefix, key, "in", source.name]
             subprocess.run(command, check=True, capture_output=True)
+    write_private(file.with_name("keyring"), plan.keyring.encode())
+    file.unlink()
+    sync(file.parent)  # it must never be carried out again once the monitor has run
 
 
 class _Copier:
     """Reads an encoded value field by field, and copies all of it but the secrets."""
 
-    def __init__(self, value: bytes, seed: bytes) -> None:
-        self._value, self._seed, self._at, self._copy = value, seed, 0, bytearray()
+    def __init__(self, value: bytes, seeds: Sequence[bytes]) -> None:
+        self._value, self._seeds, self._at, self._copy = value, seeds, 0, bytearray()
 
     @property
     def has_more(self) -> bool:
@@ -75,7 +107,7 @@ class _Copier:
     def nested(self, walk: Callable[..., None], *arguments: str) -> None:
         """Copy a value that is preceded by its length."""
         inner = self._take(int.from_bytes(self._take(4), "little"))
-        copy = _Copier(inner, self._seed).run(walk, *arguments)
+        copy = _Copier(inner, self._seeds).run(walk, *arguments)
         self._copy += struct.pack("<I", len(copy)) + copy
 
     def framed(self, walk: Callable[..., None]) -> None:
@@ -86,8 +118,10 @@ class _Copier:
 
     def secret(self, name: bytes) -> None:
         """Replace a key of any type and length, since a thief may have planted it."""
-        self._take(struct.unpack("<10xH", self._take(12))[0])
-        self._copy += ceph_keys.encode_secret(hmac.digest(self._seed, name, "sha256")[:16])
+        secret = int.from_bytes(self._take(struct.unpack("<10xH", self._take(12))[0])[:16])
+        for seed in self._seeds:
+            secret ^= int.from_bytes(hmac.digest(seed, name, "sha256")[:16])
+        self._copy += ceph_keys.encode_secret(secret.to_bytes(16))
 
     def _take(self, size: int) -> bytes:
         start, self._at = self._at, self._at + size
@@ -166,18 +200,3 @@ def _ticket_secrets(value: _Copier) -> None:
             value.secret(b"ticket" + service + number)
             value.fixed(8)  # when it expires
         value.fixed(8)
-
-
-def _values(tool: tuple[str, ...], prefix: str) -> Iterator[tuple[str, bytes]]:
-    """Yield each key and its value. The tool prints them as `hexdump -C` does."""
-    dump = subprocess.run([*tool, "dump", prefix], check=True, capture_output=True, text=True)
-    for entry in re.split(rf"(?m)^{prefix}\t", dump.stdout)[1:]:
-        key, *lines = entry.splitlines()
-        value = bytearray()
-        for line in filter(lambda line: line not in ("", "*"), lines):
-            offset = int(line[:8], 16)
-            value += value[-16:] * ((offset - len(value)) // 16)  # the rows that * stands for
-            value += bytes.fromhex(line[8:].partition("|")[0])
-            if len(line) == 8 and len(value) != offset:
-                raise ValueError(f"the dump of {key} is not as long as it says")
-        yield key, bytes(value)

@@ -1,0 +1,92 @@
+"""Finding an OSD that has forgotten writes to an erasure code, from the logs on stopped disks.
+
+Ceph takes a write that one part lacks for unfinished, and undoes it on the others. But once all
+the parts have a write, each notes that it will never be undone. An OSD that lacks such a write has
+therefore been rolled back. The functions below follow the encodings of Ceph 16.
+"""
+
+import struct
+from collections import defaultdict
+from collections.abc import Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from skyfacet.site import ceph_database
+
+Version = tuple[int, int]
+"""An entry of a log: the epoch of its map, and its number."""
+
+_INFO_VERSION, _NO_SHARD = 32, 255
+
+
+class Log(NamedTuple):
+    """One OSD's log of one placement group."""
+
+    started: int  # the epoch in which the group last became active with this OSD
+    last: Version
+    final: Version  # nothing up to this will be undone
+
+
+def read(folder: Path) -> dict[str, Log]:
+    """Return a stopped OSD's log of each placement group of a code.
+
+    Raises:
+        ValueError: if a value is not understood.
+    """
+    tool = "ceph-kvstore-tool", "bluestore-kv", str(folder)
+    names = "._info", "._fastinfo", ".can_rollback_to"
+    parts = defaultdict[str, dict[str, bytes]](dict)
+    for key, value in ceph_database.values(tool, "P", names):
+        part, _, name = key.rpartition(".")
+        parts[part][name] = value
+    try:
+        logs = sorted(filter(None, map(_decode, parts.values())))
+    except (struct.error, LookupError) as error:
+        raise ValueError(f"a placement group's record is incomplete: {error!r}") from None
+    return dict(logs)  # the latest, if it still has another part of the same group
+
+
+def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int]:
+    """Return the OSDs that lack a write which all the others that were active with them call final.
+
+    One witness is not enough, since an OSD that is being filled calls every write final at once.
+    """
+    groups = defaultdict[str, dict[int, Log]](dict)
+    for osd, found in logs.items():
+        for group, log in found.items():
+            groups[group][osd] = log
+    old = set()
+    for parts in groups.values():
+        started = max(log.started for log in parts.values())
+        active = {osd: log for osd, log in parts.items() if log.started == started}
+        for osd, log in active.items():
+            finals = [each.final for other, each in active.items() if other != osd]
+            if len(finals) >= data_parts and log.last < min(finals):
+                old.add(osd)
+    return old
+
+
+def _decode(part: Mapping[str, bytes]) -> tuple[str, Log] | None:
+    info = part["_info"]
+
+    def number(at: int) -> int:
+        return struct.unpack_from("<I", info, at)[0]
+
+    def after_frame(at: int) -> int:
+        return at + 6 + number(at + 2)
+
+    if info[0] != _INFO_VERSION:
+        raise ValueError(f"an encoding has version {info[0]}, and not {_INFO_VERSION}")
+    at = after_frame(after_frame(after_frame(59)))  # an object's name, statistics and history
+    at += 4 + 16 * number(at)  # purged snapshots
+    if info[after_frame(at + 12)] == _NO_SHARD:
+        return None
+    pool, seed = struct.unpack_from("<QI", info, 7)
+    last = max(_version(info, 23), _version(part.get("_fastinfo", bytes(18)), 6))
+    final = _version(part.get("can_rollback_to", bytes(12)), 0)
+    return f"{pool}.{seed:x}", Log(number(at), last, final)
+
+
+def _version(value: bytes, at: int) -> Version:
+    number, epoch = struct.unpack_from("<QI", value, at)
+    return epoch, number
