@@ -8,6 +8,7 @@ import sys
 import traceback
 import warnings
 from collections import Counter
+from collections.abc import Callable
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from typing import Any
@@ -16,6 +17,7 @@ from unittest.mock import patch
 from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
+from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
@@ -69,7 +71,7 @@ def play(episode: Episode) -> Outcome:
     elif episode.bug:
         BUGS[episode.bug](SimulatedStore)
     if episode.unconfirmed:
-        skip_reading_back(lambda key: kind_of_object(key) == episode.unconfirmed)
+        _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:
         weaken(episode.late_commands)
     random, counts, failure = world.random, Counter[str](), None
@@ -88,6 +90,17 @@ def play(episode: Episode) -> Outcome:
     counts["virtual seconds"] = round(world.now)
     sys.stdout.flush()
     return Outcome(world.digest, counts, failure)
+
+
+def _believe_the_first_put(is_chosen: Callable[[str], bool]) -> None:
+    """Neither read the chosen objects back, nor hedge their puts, which would mend some by luck."""
+    skip_reading_back(is_chosen)
+    hedged = HedgedStore.put
+
+    def put(store: HedgedStore, key: str, *parts: bytes) -> None:
+        return store._routes[0].put(key, *parts) if is_chosen(key) else hedged(store, key, *parts)
+
+    HedgedStore.put = put
 
 
 def _counting_slow_links(counts: Counter[str]) -> AbstractContextManager[object]:

@@ -82,11 +82,8 @@ def test_a_planted_bug_is_caught(bug: str) -> None:
     "kind", ["observations/chunks", "models", "runs/plan", "runs/predicted", "runs/checkpoints"]
 )
 def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) -> None:
-    """Most episodes end when a model that lacks a tile is refused, before any tile is named.
-
-    In some, a hedged put mends each spoilt chunk before it is acknowledged, which hides the bug.
-    """
-    faults = {"models": (5000, "--keep-going"), "observations/chunks": (1000,)}.get(kind, (250,))
+    """Most episodes end when a model that lacks a tile is refused, before any tile is named."""
+    faults = (5000, "--keep-going") if kind == "models" else (250,)
     outcome = simulate("--faults", *faults, "--by-kind", "writes", "--unconfirmed", kind)
     assert re.search(r"Promise \d is broken|The store has (lost|damaged)", outcome.stdout)
     assert outcome.returncode == 1
