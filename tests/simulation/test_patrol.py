@@ -4,7 +4,10 @@ import time
 
 import pytest
 
+from skyfacet.coordinator import patrol
 from skyfacet.coordinator.patrol import ROUND_SECONDS
+from skyfacet.scheduler.blame import ABSENCE_SECONDS
+from skyfacet.state.drains import request_drain
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before
@@ -35,3 +38,23 @@ def checkpoints_rot_during_a_pause(desk: Desk, copies: int) -> None:
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_paused_run_stops_counting_checkpoints_that_have_rotted(copies: int) -> None:
     play(checkpoints_rot_during_a_pause, 2, copies)
+
+
+def the_leader_misreads_during_maintenance(desk: Desk, is_drained: bool) -> None:
+    before(Gridder, "grid", lambda *_: time.sleep(3))
+    id = desk.submit("invert", "run", facets=1, checkpoint_seconds=1)
+    desk.wait(lambda: desk.status(id).progress)
+    desk._ask(lambda api: api.runs.amend(id, paused=True))
+    time.sleep(ROUND_SECONDS)
+    if is_drained:
+        request_drain(desk.cluster.catalog.contents, desk.followers[0])
+        time.sleep(ABSENCE_SECONDS)
+    saved = desk.judge.runs.get(id).checkpoints
+    patrol.is_damaged = lambda *_: True
+    time.sleep(3 * ROUND_SECONDS)
+    assert saved and desk.judge.runs.get(id).checkpoints == saved
+
+
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_no_checkpoint_is_discarded_on_the_leaders_word(is_drained: bool) -> None:
+    play(the_leader_misreads_during_maintenance, 2, is_drained)

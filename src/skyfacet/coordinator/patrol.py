@@ -49,7 +49,7 @@ class CheckpointPatrol:
                 return
         run = await retry_until_available(self._runs.get, id)
         is_named = facet in run.checkpoints and copy in run.checkpoints[facet].copies
-        if is_named and await self._watch.confirm_damage(copy, self._node):
+        if is_named and await self._watch.confirm_damage(copy, self._node, can_wait=True):
             count = (await retry_until_available(self._runs.plan, run)).layout.facet_count
             fenced = FencedRun(self._runs, run, self._fence)
             await retry_until_available(fenced.discard_copy, facet, copy, count)

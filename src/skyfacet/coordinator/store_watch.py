@@ -93,8 +93,11 @@ class StoreWatch:
         peers = sorted(each for each in self._fleet.facet_workers if each.node not in unwanted)
         return peers[next(self._turns) % len(peers)] if peers else None
 
-    async def confirm_damage(self, ref: Ref, node: str) -> bool | None:
-        """Return whether other nodes too find an object damaged, or None if too few can tell."""
+    async def confirm_damage(self, ref: Ref, node: str, can_wait: bool = False) -> bool | None:
+        """Return whether other nodes too find an object damaged, or None if too few can tell.
+
+        A caller that `can_wait` needs a second node even if all others have long been away.
+        """
         agreeing = {node}
         while not (witnesses := self._blame.witnesses(self._now())).agree(agreeing):
             peer = self._peer(witnesses.able - witnesses.wanted(agreeing) | agreeing)
@@ -112,6 +115,8 @@ class StoreWatch:
             if not found:
                 return found
             agreeing.add(peer.node)
+        if agreeing == {node} and can_wait and self._blame.has_other_witness(node):
+            return None
         if (
             agreeing == {node} and node != self._own_node
         ):  # the only other is a leader with no cores

@@ -159,6 +159,10 @@ class NodeBlame:
         """Return whether any node but this one may lead, even if it is away at present."""
         return any(each.may_lead and name != node for name, each in self._nodes.items())
 
+    def has_other_witness(self, node: str) -> bool:
+        """Return whether any node but this one has cores, even if it is away at present."""
+        return any(each.cores and name != node for name, each in self._nodes.items())
+
     def record_failure(self, node: str, work: Work, reason: str, died: bool, now: float) -> None:
         record = self._records.setdefault(work.kind, {}).setdefault(node, _Record())
         record.failures[work] = _Failure(now, died, reason)
