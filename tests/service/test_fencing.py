@@ -213,8 +213,9 @@ def test_a_command_that_outlived_one_read_cannot_follow_the_next(service, run):
     assert reads == [False, False] and not service.client.status(run).paused
 
 
-def test_reads_give_way_to_a_command_that_they_have_held_up(service, run, monkeypatch):
-    """A read begins just before each try of the commit, and is quicker unless it waits."""
+@pytest.mark.parametrize("other", ["GET /runs/{}", "DELETE /runs/unknown", "POST /fences?path=/a"])
+def test_requests_give_way_to_a_command_that_they_have_held_up(service, run, monkeypatch, other):
+    """Another begins just before each try of the commit, and is quicker unless it waits."""
     commit, may_commit, committed = (
         service.catalog.commit,
         threading.Semaphore(0),
@@ -228,7 +229,7 @@ def test_reads_give_way_to_a_command_that_they_have_held_up(service, run, monkey
     def commit_after_a_read(expect, put, delete=()):
         if f"runs/{run}" not in put:
             return commit(expect, put, delete)
-        reads.append(threads.submit(service.client.status, run))
+        reads.append(threads.submit(service.http.request, *other.format(run).split()))
         reads[-1].add_done_callback(lambda _: may_commit.release())
         assert may_commit.acquire(timeout=SECONDS) and len(reads) < 3
         if version := commit(expect, put, delete):
@@ -271,11 +272,12 @@ def test_no_read_is_answered_that_cannot_fence_a_command_off(service, run, monke
         assert not ann.status(run).paused
 
 
-def from_afar(node, line, token):
+def from_afar(node, line, token, version="1.1"):
     """Send a request from an address that is not the node's own, and return the socket."""
     address = "127.0.0.1", urlsplit(node.url).port
     peer = socket.create_connection(address, SECONDS, source_address=("127.0.0.2", 0))
-    peer.sendall(f"{line} HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+    head = f"{line} HTTP/{version}\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n"
+    peer.sendall(head.encode())
     return peer
 
 
@@ -304,10 +306,8 @@ def test_a_plain_command_whose_close_was_lost_cannot_follow(
     assert not service.client.status(run).paused
 
 
-@pytest.mark.parametrize("reads", [0, 8, 9, 24, 30])
-def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
-    service, run, monkeypatch, reads
-):
+def hold_up(service, run, monkeypatch, reads):
+    """Let so many reads each come just before a commit, and return a list of those to come."""
     commit, left = service.catalog.commit, list(range(reads))
 
     def commit_after_a_read(expect, put, delete=()):
@@ -318,6 +318,14 @@ def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
 
     monkeypatch.setattr(fencing, "MAX_YIELD_SECONDS", 0.001)
     monkeypatch.setattr(service.catalog, "commit", commit_after_a_read)
+    return left
+
+
+@pytest.mark.parametrize("reads", [0, 8, 9, 24, 30])
+def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
+    service, run, monkeypatch, reads
+):
+    left = hold_up(service, run, monkeypatch, reads)
     transport = httpx.HTTPTransport(local_address="127.0.0.2")
     with httpx.Client(transport=transport, headers=service.http.headers, timeout=SECONDS) as plain:
         for verb in ("pause", "resume"):
@@ -325,6 +333,14 @@ def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
                 verb == "pause"
             )
     assert not left
+
+
+@pytest.mark.parametrize(("reads", "status"), [(8, b"200"), (9, b"503")])
+def test_http_1_0_gets_no_interim_response(service, run, monkeypatch, reads, status):
+    hold_up(service, run, monkeypatch, reads)
+    with from_afar(service, f"POST /runs/{run}/pause", TOKEN, "1.0") as peer:
+        assert peer.makefile("rb").readline().split()[:2] == [b"HTTP/1.1", status]
+    assert service.client.status(run).paused == (status == b"200")
 
 
 def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):

@@ -55,6 +55,11 @@ class _EarlyTransport:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._transport, name)
 
+    @property
+    def is_at_status(self) -> bool:
+        """Whether the next early byte would begin an interim response's status."""
+        return self._sent == len(_STATUS_START)
+
     def write_early(self) -> None:
         self._transport.write(_INTERIM[self._sent : self._sent + 1])
         self._sent = (self._sent + 1) % len(_INTERIM)
@@ -104,6 +109,8 @@ class _Connection(HttpToolsProtocol):
         """
         if not (self.client and self.server) or self.client[0] == self.server[0]:
             return not self.has_left()  # within one machine, no close is lost
+        if self._early.is_at_status and self.scope["http_version"] == "1.0":
+            return False  # such a client would take an interim response for the answer
         if not (self.has_left() or self.transport.is_closing()):
             self._early.write_early()
         deadline, pause = self.loop.time() + PROBE_SECONDS, 0.001

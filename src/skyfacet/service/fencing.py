@@ -6,9 +6,9 @@ these keys, and each is read before the check that it stands for:
 
 key                     rewritten by                      what is checked after it is read
 users/NAME              any change to the user            the token and the rights still hold
-fences/NAME             each of the user's commands,      the sender is still waiting
-                        before it reads anything. Its
-                        end, or a read, deletes it
+fences/NAME             a command that is to commit.      the sender is still waiting
+                        Each of the user's requests
+                        deletes it before it reads
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
 
@@ -17,7 +17,8 @@ bounded set of keys, so each has several, and its fence is the oldest of their v
 fence rewrites them all, which commands about other subjects hardly ever do between them.
 
 If one of the first two has changed, the check is made again and the commit is repeated, so a user's
-concurrent commands all succeed. If the sender had gone on, the connection is closed by then.
+concurrent commands all succeed. If the sender had gone on, the connection is closed by then. A
+command that was held up writes into the second how long it needs, and others wait that long.
 
 The news of that may be lost, so the sender's machine must acknowledge a byte. A proxy may do that
 for a sender who has gone, though. Hence the third, which the sender takes before it sends. Once
@@ -49,13 +50,11 @@ FULL_SECONDS = 10.0
 """The wait that is advised while the catalog is nearly full."""
 
 YIELD_SECONDS = 0.1
-"""A read waits this long for a command that another read has held up, so that none is starved."""
+"""A request waits this long for a command that another has held up, so that none is starved."""
 
 MAX_YIELD_SECONDS = 2.0
 """It also waits for that command's sender to be probed again, up to this long in all."""
 
-_BEGUN = b"0"
-"""A user's key holds the seconds that a read should wait. While it is empty, no command commits."""
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 _KEYS_PER_SUBJECT = 4
 
@@ -74,6 +73,7 @@ class Sender:
     probed_fence: int | None = None  # the `user_fence` after which they last were
     probe_seconds: float = 0.0  # that this took
     user_fence: int | None = None  # None unless the request is a command that has begun
+    own_fence: int | None = None  # the last `user_fence` that it wrote itself
     subject_fence: int | None = None  # if the command carries one
     subject_keys: list[str] = field(default_factory=list)  # the first should have that version
     uploaded: int = 0  # bytes
@@ -97,6 +97,12 @@ class Sender:
         self.require_waiting()
 
     @property
+    def seconds_needed(self) -> float:
+        """How long other requests should wait for this one, which is nothing at its first try."""
+        seconds = min(YIELD_SECONDS + round(2 * self.probe_seconds, 1), MAX_YIELD_SECONDS)
+        return 0.0 if self.probed_fence is None else round(seconds, 3)
+
+    @property
     def expected(self) -> dict[str, int]:
         """The versions that a commit must expect."""
         user, expected = self.credential.user, {}
@@ -104,7 +110,7 @@ class Sender:
             expected[self.subject_keys[0]] = self.subject_fence
         if user is not CLUSTER:
             expected[user_key(user.name)] = self.credential.version
-        if self.user_fence is not None:
+        if self.user_fence:
             expected[_user_fence_key(user)] = self.user_fence
         return expected
 
@@ -123,9 +129,8 @@ class Sender:
         if self.subject_keys and (fence := now[self.subject_keys[0]]) != self.subject_fence:
             sentence = "Another of your commands has come between: send this one again."
             raise FencedError(sentence, fence=fence)
-        if self.user_fence is not None:
-            entry = entries.get(_user_fence_key(user))
-            self.user_fence = entry.version if entry and entry.value else ABSENT
+        if self.user_fence and now[_user_fence_key(user)] != self.user_fence:
+            self.user_fence = ABSENT
         return any(now[key] != version for key, version in before.items())
 
     def _refresh_credential(self, entry: Entry | None) -> None:
@@ -185,10 +190,8 @@ class FencedCatalog:
         if not sender.expected.keys().isdisjoint(expect):  # the user changes their own record
             sender.refresh(self._catalog)
         while True:
-            if sender.user_fence == ABSENT:  # which a later read would leave as it is
-                key = _user_fence_key(sender.credential.user)
-                seconds = min(YIELD_SECONDS + 2 * sender.probe_seconds, MAX_YIELD_SECONDS)
-                sender.user_fence = self._catalog.commit({}, {key: b"%.3f" % seconds})
+            while sender.user_fence == ABSENT:  # which a later request would leave as it is
+                self._take_user_fence(sender)
             if sender.user_fence is not None:
                 sender.require_present()
             if any(expect.get(key, version) != version for key, version in sender.expected.items()):
@@ -197,13 +200,23 @@ class FencedCatalog:
             if version is not None or not sender.refresh(self._catalog):
                 return version
 
-    def take_fence(self, path: str, begins: bool = False) -> int:
+    def _take_user_fence(self, sender: Sender) -> None:
+        """Share the user's key if it gives this command time enough, or else try to rewrite it."""
+        key, seconds = _user_fence_key(sender.credential.user), sender.seconds_needed
+        entry = self._catalog.get(key)
+        if entry and entry.value and _seconds_in(entry) >= seconds:
+            sender.user_fence = entry.version
+        elif version := self._catalog.commit(
+            {key: entry.version if entry else ABSENT}, {key: b"%.3f" % seconds}
+        ):
+            sender.user_fence = sender.own_fence = version
+
+    def take_fence(self, path: str) -> int:
         """Fence off the sender's earlier commands, and return the fence for one to this path."""
         sender = current_sender()
         sender.require_waiting()
-        user = sender.credential.user
-        put = {_user_fence_key(user): _BEGUN if begins else b""}
-        put |= dict.fromkeys(_subject_fence_keys(user, path), b"")
+        self.begin_read()
+        put = dict.fromkeys(_subject_fence_keys(sender.credential.user, path), b"")
         version = self._commit_fenced(sender, {}, put, [])
         assert version is not None
         return version
@@ -215,30 +228,31 @@ class FencedCatalog:
         """
         sender = current_sender()
         if fence is None:
-            sender.user_fence = self.take_fence(path, begins=True)
+            self.take_fence(path)
         else:
             user = sender.credential.user
             sender.subject_fence, sender.subject_keys = fence, _subject_fence_keys(user, path)
-            sender.user_fence = self._commit_fenced(sender, {}, {_user_fence_key(user): _BEGUN}, [])
+            self.begin_read()
+            sender.refresh(self._catalog)
+        sender.user_fence = ABSENT
 
     def end_command(self) -> None:
-        """Show that the command can commit no more, so that the user's reads need not write."""
+        """Delete the key that the command wrote, so that the user's reads need not write."""
         sender = current_sender()
-        key, version = _user_fence_key(sender.credential.user), sender.user_fence
-        with suppress(UnavailableError):  # the next read will do it
+        key, version = _user_fence_key(sender.credential.user), sender.own_fence
+        with suppress(UnavailableError):  # the next request will do it
             if version:
                 self._catalog.commit({key: version}, {}, [key])
 
     def begin_read(self) -> None:
         """Fence off the commands that the sender has given up, so that what it reads stays true.
 
-        It writes only if one of the user's commands is under way, and must fail if it cannot.
+        It writes only if one of the user's commands is committing, and must fail if it cannot.
         """
         key = _user_fence_key(current_sender().credential.user)
         if (entry := self._catalog.get(key)) and entry.value:
-            with suppress(ValueError):  # an earlier version wrote words
-                if seconds := float(entry.value):
-                    time.sleep(seconds)
+            if seconds := _seconds_in(entry):
+                time.sleep(seconds)
             self._catalog.commit({key: entry.version}, {}, [key])  # a new version is as good
 
     def admit(self, cost: int = 1) -> None:
@@ -270,6 +284,12 @@ def current_sender() -> Sender:
 
 def _user_fence_key(user: User) -> str:
     return f"fences/{user.name}"
+
+
+def _seconds_in(user_fence: Entry) -> float:
+    with suppress(ValueError):  # an earlier version wrote words
+        return float(user_fence.value)
+    return 0.0
 
 
 def _subject_fence_keys(user: User, path: str) -> list[str]:
