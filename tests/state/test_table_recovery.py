@@ -9,6 +9,7 @@ from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.state import chunk_table
 from skyfacet.state.observations import Observations
+from skyfacet.state.records import StoredPage, decode, encode
 from skyfacet.store.memory import MemoryStore
 from tests.faults.data import POINTING
 from tests.support.encoded_chunks import encoded, noise_chunk
@@ -90,3 +91,14 @@ def test_nothing_is_changed_if_nothing_is_left_to_say_what_the_chunks_were():
     with pytest.raises(DamagedError, match="ingest it again"):
         send_what_is_asked_for(observations)
     assert store.objects == before
+
+
+def test_an_ingest_that_began_without_spares_is_whole_once_it_is_sealed():
+    store, observations = ingested(CONSECUTIVE, seal=False)
+    catalog = observations._catalog
+    [spare] = [key for key in store.objects if "/spare/" in key]
+    store.delete(spare)
+    [(key, entry)] = [each for each in catalog.scan("").items() if b"has_spare" in each[1].value]
+    catalog.commit({}, {key: encode(replace(decode(StoredPage, entry.value), has_spare=False))})
+    observations.seal("obs", COUNT)
+    assert not list(observations.find_damage("obs", read_all=True))

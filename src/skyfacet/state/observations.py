@@ -439,13 +439,14 @@ class Observations:
         if observation.state == "open":
             id, stored = observation.id, list[StoredPage]()
             expect = {_key(name): version} | dict.fromkeys([_deleted_key(id), *unless], ABSENT)
+            self._add_spares(id)
             named = self._catalog.scan(_stored_prefix(id))
             for number, read_rows in enumerate(pages):
                 if entry := named.get(key := _stored_key(id, number)):
                     stored.append(decode(StoredPage, entry.value))
                     continue
                 ref = write_page(self._store, id, number, rows := read_rows())
-                stored.append(StoredPage(ref, tally_of(rows["summary"]), _size_of(rows)))
+                stored.append(StoredPage(ref, tally_of(rows["summary"]), _size_of(rows), True))
                 put = {key: encode(stored[-1]), _mark_key(id, number * chunk_table.PAGE_ROWS): b""}
                 if number < len(pages) - 1 and self._catalog.commit(expect, put) is None:
                     break  # it has been sealed or abandoned
@@ -766,6 +767,7 @@ class Observations:
                 f"Every visibility of {name} is flagged or has no weight: check the flags and "
                 f"weights, and run `skyfacet abandon {name}` before you ingest it again."
             )
+        self._add_spares(observation.id)
         pages, size = [], 0
         for page in self._pages(observation, version):
             size += page.chunk_bytes
@@ -777,6 +779,14 @@ class Observations:
         observation = replace(observation, chunk_bytes=size, created=cluster_time(self._catalog))
         sealed = replace(observation, state="sealed", table=table, accepted=accepted)
         self._catalog.commit(expect, {_key(name): encode(sealed)})
+
+    def _add_spares(self, observation_id: str) -> None:
+        """Copy the pages that an earlier version stored, or a scrub would miss their spares."""
+        for key, entry in self._catalog.scan(_stored_prefix(observation_id)).items():
+            if not (page := decode(StoredPage, entry.value)).has_spare:
+                with suppress(DamagedError):  # a scrub will name it
+                    number = _last_number(key)
+                    table_recovery.mend_page(self._store, observation_id, page.ref, number)
 
     def _clear_rows(self, observation_id: str) -> None:
         with suppress(UnavailableError):  # what is left costs only space
