@@ -275,6 +275,7 @@ def test_a_marker_that_was_held_up_does_not_take_the_catalog_for_restored(
             mounted.mark()
         return entry
 
+    mounted.mark()  # the mark before it lasts, so it would still be found
     get = catalog.get
     monkeypatch.setattr(catalog, "get", stale)
     monkeypatch.setattr(Runs, "warn_of_restore", lambda _: pytest.fail("It was not restored."))
