@@ -15,3 +15,6 @@ If both copies and a chunk are gone, nothing says what that chunk was. Accepting
 **Cost.** A resumed ingest has the store read each chunk that it skips. The chunk table is written and stored twice. The protocol gains one optional parameter. Rebuilding a page reads its 4,096 chunks within one request.
 
 **Review.** An independent review added the rebuilding of the table. It saw the tests of mending, of sealing a copy and of old copies fail with their fixes taken out. By its reading, `--shard` refuses files that were restored without their times, and says to repeat the command without `--shard`, which compares every chunk and mends.
+
+A second review found that an ingest which an earlier version had begun was sealed with spares of only its later pages, so that a scrub called the others lost. Sealing now adds them
+(`tests/state/test_table_recovery.py::test_an_ingest_that_began_without_spares_is_whole_once_it_is_sealed`). The test of sealing through outages allows four puts where it allowed two, which is the same two objects, and so is as strict.

@@ -25,7 +25,7 @@ that a put makes. See also `test_a_copy_that_was_made_since_the_last_mark_accept
 `test_a_store_that_is_mounted_anew_is_soon_used`, and `tests/node/test_supervisor.py::test_a_node_whose_store_goes_back_stops_its_workers_until_the_store_returns`.
 
 The change moved the simulation's random numbers, and `test_an_object_that_is_named_without_being_read_back_is_caught` then failed for chunks. Its one episode spoilt three, and its trace shows
-each put a second time, half a second or so later, so the planted bug did no harm that a judge could catch. Seeds 1, 2 and 3 each caught it. The test now plays up to four episodes of the same seed.
+each put a second time, half a second or so later, so the planted bug did no harm that a judge could catch. The test was wrong to depend on that luck. It keeps its seed and its 250 faults, and the planted bug now also leaves out the second put.
 
 **A bug that the fix caused.** The sweep of a run that had just ended deleted the zoom levels that a viewer was writing, and the longer put then noticed, and answered 503.
 `tests/service/test_page.py::test_a_day_on_a_cluster` met that in 3 of 12 runs on crowded cores. The sweep now keeps the zoom levels of the tiles that it keeps
@@ -36,3 +36,8 @@ So the viewer builds no zoom levels there while the catalog takes no writes. A f
 Restoring a store without its catalog needs `scrub --trust-store`. The catalog gains the key `store/mark`, whose absence means that no copy is known to be old.
 
 **Review.** An independent review of the first fix found that after a catalog and a store were both restored, the store that they replaced was still accepted, since its marks were later. The mark of a node's start is now kept for good and named in the catalog, and a store that is ahead must have it (`tests/state/test_identity.py::test_the_store_that_a_restored_backup_has_replaced_is_refused`). That leaves one empty object for each start of a node. By its reading, a slow backup of a live store can miss the marks and then needs `--trust-store`.
+
+A second review copied a home to a new place, and timed `up`, `scrub` and an ingest with and without a cluster. Only one waited: an ingest with no cluster, in a home that was moved after its cluster had been killed, took 25 s.
+Forty processes that wrote 100 kB objects at once met no error, and none waited over 0.6 s, even among 3,000 marks of starts. They wrote 644 a second, against 1,242 or more at the start of the round, and one alone wrote 188 against 590.
+An ingest of 90 chunks took 1.1 s against 0.9 s, and its predict 1.8 s against 1.5 s. Those are medians of six on a crowded machine, and include all the round's changes.
+By its reading, zoom levels still go with their run, and those of an expired image at the sweep. It undid a change that gave the test of reading back 1,000 faults, which was less strict.

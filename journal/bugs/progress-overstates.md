@@ -23,3 +23,6 @@ each GB of checkpoints, and the time of the reads. It cannot be nothing. Take tw
 it gives the same answer, and the contract demands a figure in the one, where the other forbids it. Reading before each answer would only move that last read, and a status of the largest run would read 64 GB or more.
 A cheaper look, at a size or a first byte, misses a flipped bit, which is the damage of both scripts.
 `tests/state/test_lost_progress.py::test_progress_does_not_count_a_checkpoint_whose_damage_nobody_has_read` shows it, and is expected to fail.
+
+**Review.** An independent review found that the patrol [took a lone leader's word](patrol-trusts-a-lone-leader.md), and fixed that. So the two rounds above count from when a second node can be asked, in a cluster that has one.
+By its reading, a copy that a live pass replaces meanwhile is not discarded, since the record is read again after the copy, and once more in the commit.

@@ -19,3 +19,6 @@ the worker's own write, which is the case that was expected to fail there.
 
 **Cost.** On a folder, the coordinator reads one byte of each object that a worker writes, and the index of each predicted unit. Each report
 waits for a mark, which those that arrive together share. Ceph and S3 pay nothing.
+
+**Review.** An independent review ran the audit's case again, in which four runs completed and could be read. It saw all four cases of the new test fail without the fix.
+That test is stricter than those that it replaces: its copy has every mark, its store calls itself remote, and it covers each kind of pass.
