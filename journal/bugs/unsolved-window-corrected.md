@@ -19,6 +19,8 @@ bandpass bins.
 **Cost.** A solve's setup has the new fields `windows` and `unsolved_windows`. An H5parm may have the further dataset `skyfacet_unsolved_windows`,
 and a longer axis of frequency where windows are interleaved.
 
-**Why it stays open.** An older table does not say which windows were left out, so one that overlaps a solved window gets the gains of its frequencies.
-That could be worked out from the run's selection while its observation exists, which has not been tried.
-`test_an_older_table_gives_no_gains_to_a_window_that_overlaps_a_solved_one` shows it, and is expected to fail.
+**Review.** An independent review showed that an older table, which does not say which windows were left out, still corrected one that overlaps a solved window.
+Those are now worked out from the run's selection and its observation's windows.
+
+**Why it stays open.** Once that observation has been deleted, nothing says what its windows were, and to refuse every such table would refuse ordinary ones.
+The second case of `tests/client/test_reuse.py::test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one` shows it, and is expected to fail.

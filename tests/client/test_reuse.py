@@ -2,6 +2,8 @@
 
 import os
 from contextlib import nullcontext, suppress
+from dataclasses import replace
+from types import SimpleNamespace
 
 import h5py
 import numpy as np
@@ -18,10 +20,15 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import coverage, sorting, survey
 from skyfacet.formats.ms import MeasurementSet, write_simulation
 from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.service import repeats
 from skyfacet.simulate import Simulation
 from skyfacet.state import senders
+from skyfacet.state.gains import setup_of
+from skyfacet.state.observations import Observations
 from skyfacet.state.records import decode, encodings
+from skyfacet.state.sources import whole_source
+from skyfacet.state.views import View
 from skyfacet.store import write
 from skyfacet.store.memory import MemoryStore
 from tests.support.measurement_sets import edit
@@ -277,6 +284,25 @@ def test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat(service, whole, 
     service.client.ingest(copy, "b")
     with suppress(BadInputError):
         assert service.client.invert(["a", "b"], SIMULATION.image).visibilities == size
+
+
+@pytest.mark.parametrize(
+    "is_deleted", [False, pytest.param(True, marks=still_open("unsolved-window-corrected"))]
+)
+def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one(
+    service, whole, is_deleted
+):
+    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a")
+    store, first = service.store, Selection(windows=(0,))
+    observation = Observations(service.catalog, store).get("a")
+    source = whole_source(store, observation)
+    run = SimpleNamespace(observation=View.choose([observation], [source], first).observation)
+    older = replace(GainSolveSetup.of(Calibration(), [source.contents], first), unsolved_windows=())
+    if is_deleted:
+        store.delete(observation.contents.key)
+    solving = setup_of(store, run, SimpleNamespace(solving=older))
+    within = Selection(windows=(1,), frequencies=tuple(SIMULATION.frequencies[[0, -1]]))
+    assert solving.covers(source.contents, first) and not solving.covers(source.contents, within)
 
 
 def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole):

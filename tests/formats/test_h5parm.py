@@ -57,16 +57,6 @@ def test_a_window_between_those_that_were_solved_gets_no_gains(tmp_path, chain, 
     np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2 * np.repeat(solved, 4), 1e-6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/unsolved-window-corrected.md"
-)
-def test_an_older_table_gives_no_gains_to_a_window_that_overlaps_a_solved_one():
-    narrow = Window(1, tuple((CHANNELS[0, 1] + 1e4 * np.arange(4)).tolist()), (1e4,) * 4)
-    contents = replace(CONTENTS, windows=(WINDOWS[0], narrow))
-    solving = GainSolveSetup.of(Calibration(), [contents], Selection(windows=(0,)))
-    assert not replace(solving, unsolved_windows=()).covers(contents, Selection(windows=(1,)))
-
-
 @pytest.mark.parametrize("chain", [False, True])
 @pytest.mark.parametrize("through", ["the run", "an H5parm", "another program"])
 def test_a_window_that_overlaps_a_solved_one_gets_no_gains(tmp_path, through, chain):

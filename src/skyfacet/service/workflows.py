@@ -37,7 +37,7 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
-from skyfacet.state.gains import gains_of
+from skyfacet.state.gains import gains_of, setup_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
@@ -601,7 +601,8 @@ class WorkflowBuilder:
                 f"The gains of run {id} are not for the antennas of {observation.name}: "
                 "name a run that solved on these data."
             )
-        if not all(gains.solving.covers(each, observation.selection) for each in contents):
+        solving = setup_of(self._context.store, run, gains)
+        if not all(solving.covers(each, observation.selection) for each in contents):
             raise BadInputError(
                 f"The gains of run {id} do not cover all these times and channels: "
                 "select only what it solved on."

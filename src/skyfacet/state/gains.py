@@ -1,13 +1,14 @@
 """A table of gains as small tiles, so that a gridder reads only those that its chunks fall in."""
 
 from bisect import bisect_right
+from contextlib import suppress
 from functools import lru_cache
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import MissingObjectError, NotFoundError
 from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.science.calibration.centring import gains_for_shifted_model
@@ -23,6 +24,7 @@ from skyfacet.science.calibration.gain_table import (
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
+from skyfacet.state.sources import whole_source
 from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
@@ -40,6 +42,16 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
     gains = runs.manifest(run, name).gains
     assert gains
     return name, gains
+
+
+def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
+    """Return how a run solved, with the windows left out, which earlier versions did not note."""
+    solving, solved = gains.solving, run.observation
+    if solved.selection.has_conditions and not solving.unsolved_windows:
+        with suppress(MissingObjectError):  # the gains outlive their observation
+            contents = [whole_source(store, each).contents for each in solved.originals]
+            return solving.limited(contents, solved.selection)
+    return solving
 
 
 def intervals_per_tile(solving: GainSolveSetup) -> int:

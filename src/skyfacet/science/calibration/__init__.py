@@ -187,9 +187,12 @@ class GainSolveSetup:
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
         bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
+        return cls(calibration, intervals, bins=bins, windows=windows).limited(contents, selection)
+
+    def limited(self, contents: Sequence[Contents], selection: Selection) -> Self:
+        """Return this solve with a note of the windows that its selection leaves out."""
         unsolved = _whole_spans(contents, EVERYTHING) - _whole_spans(contents, selection)
-        left_out = tuple(sorted(unsolved))
-        return cls(calibration, intervals, bins=bins, windows=windows, unsolved_windows=left_out)
+        return replace(self, unsolved_windows=tuple(sorted(unsolved)))
 
     @property
     def solved_spans(self) -> tuple[Span, ...]:

@@ -12,7 +12,7 @@ from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
-from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
+from skyfacet.state.gains import gains_of, open_gains, read_gain_tile, setup_of
 
 _DRAWN = 128  # antennas, and times
 
@@ -30,7 +30,7 @@ def get_gains(context: Shared, id: Identifier, product: Table = None) -> GainsIn
     name, gains = gains_of(context.runs, run, product)
     return GainsInfo(
         product=name,
-        solving=gains.solving,
+        solving=setup_of(context.store, run, gains),
         summary=gains.summary,
         amplitudes_applied=gains.amplitudes_applied,
         chain=gains.chain,
