@@ -22,7 +22,7 @@ first shifted back, and compared sample by sample in time, baseline, frequency, 
 `test_observations_may_share_samples_that_are_not_selected`,
 `test_a_description_that_is_cut_short_claims_more_and_never_less`, `test_a_shifted_copy_is_a_repeat_and_another_beam_is_not` and the tests after it
 
-**Cost.** A set whose dumps overlap by their stated lengths, as those of `m87` do, is refused if it is split into every fifth dump and the rest. An ingest of several files reads their times and antennas once more, and a declaration has the new field
+**Cost.** A set whose dumps overlap by their stated lengths, as those of `m87` do, is refused if it is split into every fifth dump and the rest (`test_every_fifth_of_some_overlapping_dumps_repeats_none_of_the_rest` is expected to fail). An ingest of several files reads their times and antennas once more, and a declaration has the new field
 `coverage`. That and `Contents` have the new field `interval`. Very large files whose rows are interleaved differently in every dump may be refused although they share
 nothing; they can be ingested apart and imaged together.
 

@@ -253,6 +253,14 @@ def test_a_copy_whose_coordinates_were_rounded_is_a_repeat(service, whole):
         service.client.invert(["a", "b"], SIMULATION.image)
 
 
+@pytest.mark.xfail(strict=True, raises=BadInputError, reason="They look like an average.")
+def test_every_fifth_of_some_overlapping_dumps_repeats_none_of_the_rest(service, whole):
+    with edit(whole) as main:
+        main.putcol("INTERVAL", 4 * np.full(main.nrows(), DUMPS[1] - DUMPS[0]))
+    parts = part(whole, "a.ms", on_dumps(0, 5)), part(whole, "b.ms", on_dumps(1, 2, 3, 4))
+    service.client.ingest(list(parts), "together")
+
+
 def still_open(page):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{page}.md")
 
