@@ -52,7 +52,8 @@ def beside_cleaning(case: Case):
         Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
         Case.random(3051),
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
-        pytest.param(Case.random(9114), marks=NO_MODEL_FITS),
+        *map(Case.random, [9114, 10021, 10076]),
+        pytest.param(Case.random(10102), marks=NO_MODEL_FITS),
     ],
     ids=[
         "beyond the edge",
@@ -72,6 +73,9 @@ def beside_cleaning(case: Case):
         "edge that the first gains follow",
         "interference that keeps its model",
         "line and flare",
+        "lower residual only by more rounds",
+        "edge that no model can hold",
+        "diffuse emission and few dumps",
     ],
 )
 def test_it_is_no_worse_than_cleaning_alone(case):
@@ -154,6 +158,26 @@ def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image(
     case = Case(15, (*FAINT, Source(20, 10, 0.15, dump=9)), antennas=12, dumps=80, degrees=20)
     run, cleaned = beside_cleaning(case)
     assert run.has_gains and run.image[74, 84] == pytest.approx(cleaned.image[74, 84], rel=0.15)
+
+
+class Glitched(Case):
+    """In one dump the phases jump, and all the amplitudes rise by a fifth."""
+
+    def _gains(self, dice: np.random.Generator) -> np.ndarray:
+        gains, jumps = super()._gains(dice), np.random.default_rng(1).normal(size=self.antennas)
+        gains[5] *= 1.2 * np.exp(1j * np.radians(70) * (jumps - jumps.mean()))
+        return gains
+
+
+def test_a_glitch_that_brightens_its_dump_is_not_taken_for_a_flare():
+    case = Glitched(21, BRIGHT, antennas=24, degrees=15)
+    run = case.service.selfcal(**case.request)
+    assert not run.history.warnings and case.errors(run).image < 3
+
+
+def test_a_faint_source_beyond_a_bright_one_on_the_edge_is_subtracted():
+    case = Case(22, (*FAINT, Source(61, 20, 2), Source(69, 21, 0.3)), antennas=24, degrees=15)
+    assert case.errors(case.service.selfcal(**case.request)).image < 2
 
 
 def test_interference_is_still_rejected_from_calibrated_data():

@@ -172,3 +172,19 @@ def test_a_cycle_goes_on_while_it_cleans_what_new_gains_have_bared():
     state = end(end(state, rms=1, peak=5, noise=1))
     state = end(end(state, rms=2, peak=300, noise=0.4))
     assert state.name == "model-3-3"
+
+
+@pytest.mark.parametrize(
+    ("peak", "noise", "diverged"),
+    [(50, 0.9, False), (50, 1.1, True), (1e6, 0.9, True)],
+    ids=["bared", "noisier", "far above the dirty image"],
+)
+def test_new_gains_excuse_a_higher_peak_only_in_a_quieter_residual(peak, noise, diverged):
+    """The noise is a median, so a round that diverges in one corner does not raise it."""
+    state = end(begun("whole"))
+    while state.name != "model-final-1":
+        state = end(state, **NO_SKY, peak=100 if state.name == "model-1-1" else 1)
+    state = end(end(state), **NO_SKY)
+    assert state.name == "model-final-2"
+    state = end(state, peak=peak, noise=noise)
+    assert any("diverged" in each for each in state.run.warnings) == diverged

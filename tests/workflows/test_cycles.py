@@ -50,6 +50,14 @@ def test_a_run_that_other_code_began_is_not_continued():
         selfcal().workflow.agenda(after({}).finished)
 
 
+def test_a_run_with_more_steps_than_this_code_would_take_is_not_continued():
+    state = after({})
+    while not state.over:
+        state = state.end(converged=1)
+    with pytest.raises(ConflictError, match="Another version"):
+        state.workflow.agenda((*state.finished, state.finished[-1]))
+
+
 def selfcal(first: Cleaning | None = None) -> Stepped:
     """Two fused cycles of two major cycles each, and the final clean, after the first model."""
     two = Cleaning(nmiter=2)

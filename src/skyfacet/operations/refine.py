@@ -44,7 +44,13 @@ from skyfacet.science.calibration.chain import BandpassBins, Floats
 from skyfacet.science.calibration.directions import Chain, Direction
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
-from skyfacet.science.calibration.patches import Patch, PatchFitter, Place, with_new_directions
+from skyfacet.science.calibration.patches import (
+    Patch,
+    PatchFitter,
+    Place,
+    cosines_of,
+    with_new_directions,
+)
 from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
     refine_bandpass,
@@ -363,14 +369,21 @@ class _FacetSums:
     def _is_remnant(self, source: Direction) -> bool:
         """Return whether a new source may only be what cleaning has left of one on the edge.
 
-        It would take flux from that one, since the data can hardly tell the two apart.
+        It would take flux from that one, since the data can hardly tell the two apart. A source
+        that the beam does tell apart gets little of the other's flux, and so is no remnant.
+        Nor is there one beside a finished model, from which cleaning has taken all that it can.
         """
         image, band = self._facet.job.layout.image, self._table.band
         y, x = (round(image.size // 2 + each / image.pixel) for each in (source.m, -source.l))
         is_near = all(-_EDGE_REACH <= each < image.size + _EDGE_REACH for each in (y, x))
-        if not (is_near and source.name.startswith(OUTSIDE_PREFIX)):
+        is_unfinished = self._refinement.settings.model_moves
+        if not (is_near and is_unfinished and source.name.startswith(OUTSIDE_PREFIX)):
             return False
-        beside = self._read_model((y, x), _EDGE_REACH)[0].sum()
+        pixels = self._read_model((y, x), _EDGE_REACH)[0]
+        rows, columns = np.nonzero(pixels)
+        places = cosines_of(image, rows + y - _EDGE_REACH, columns + x - _EDGE_REACH)
+        points = np.column_stack([*places, pixels[rows, columns]])
+        beside = outside.apparent_flux(self._sample(), image, points, source.l, source.m)
         return bool(source.flux(band, np.array(band)).mean() < _MAX_REMNANT * beside)
 
     def _patches(self) -> tuple[list[Patch], list[Patch]]:

@@ -26,6 +26,7 @@ COARSE = "coarse-"
 """What is put before the name of an image that has to be made again with a finer kernel."""
 
 _NOT_YET = Ref("", 0, "")
+_OTHER_VERSION = "Another version of Skyfacet began this run: submit it again."
 
 
 @dataclass(eq=False)
@@ -102,7 +103,7 @@ class StepHistory:
             type(operation).__name__,
             series,
         ):
-            raise ConflictError("Another version of Skyfacet began this run: submit it again.")
+            raise ConflictError(_OTHER_VERSION)
         self.outcomes.append(outcome := StepOutcome(name, operation, data, series, chance, record))
         if not (record and isinstance(operation, Invert) and operation.precision):
             return outcome
@@ -168,6 +169,8 @@ class Workflow(ABC):
     def replay(self, finished: Sequence[Step]) -> StepHistory:
         history = StepHistory(finished)
         self.steps(history)
+        if len(history.outcomes) < len(finished):
+            raise ConflictError(_OTHER_VERSION)
         return history
 
     def agenda(self, finished: Sequence[Step], progress: float = 1.0) -> Agenda:

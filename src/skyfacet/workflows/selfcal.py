@@ -3,10 +3,18 @@
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
-from itertools import dropwhile, pairwise, takewhile
+from itertools import dropwhile, islice, pairwise, takewhile
 from typing import Any, NamedTuple
 
-from skyfacet.operations import Copy, Density, Invert, MeasureOutliers, ResidualAndSolve, Solve
+from skyfacet.operations import (
+    Copy,
+    Density,
+    Invert,
+    MeasureOutliers,
+    Residual,
+    ResidualAndSolve,
+    Solve,
+)
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration import safeguards
@@ -512,7 +520,10 @@ class SelfCalibrator(Cleaner):
             found = found | {"flux_lost": 0, "flux_invented": 0}
         varies = _SKY_AMONG_OUTLIERS in self.history.warnings
         solve = self._with_sidelobe(solve)
-        return safeguards.reason_to_roll_back(measure.statistics, found, solve, varies)
+        depth = sum(isinstance(each.operation, Residual) for each in self.alone)
+        deeper = (each.statistics for each in self.rounds if each.series == FINAL)
+        as_deep = next(islice(deeper, depth, None), None)
+        return safeguards.reason_to_roll_back(measure.statistics, found, solve, varies, as_deep)
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
         if not solve:
@@ -535,11 +546,15 @@ class SelfCalibrator(Cleaner):
         return own_data and round is not self._round_measuring_uncalibrated()
 
     def has_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
-        """New gains may rightly raise the peak, which is no divergence if the noise has fallen."""
+        """New gains may rightly raise the peak, which is no divergence if the noise has fallen.
+
+        They can only bare what the model had absorbed, so the dirty image's peak is still a limit.
+        """
         names = {each.operation.inputs["residual"] for each in (round, after)}
         gains = {gains_of(each) for each in self.history.outcomes if each.name in names}
         is_quieter = len(gains) > 1 and after.statistics["noise"] < round.statistics["noise"]
-        return not is_quieter and super().has_diverged(round, after)
+        highest = max([round, *self.rounds[:1]], key=lambda each: each.statistics["peak"])
+        return super().has_diverged(highest if is_quieter else round, after)
 
     def noise_floor(self, cleaning: Cleaning, series: str, solves: bool) -> NoiseFloor | None:
         """Return the evidence for skipping the next round of cleaning, or None if there is none.

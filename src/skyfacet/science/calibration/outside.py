@@ -216,6 +216,18 @@ def _search(
     return found[len(known) :]
 
 
+def apparent_flux(
+    samples: Samples, image: ImageGeometry, points: Floats, l: float, m: float
+) -> float:
+    """Return the flux that the search would find at (l, m) if the sky had only these `points`.
+
+    Each of them is a row of l, m and flux.
+    """
+    uvw, weights = samples["uvw"], _even_weights(samples, search_geometry(image))
+    waves = (_phasors(uvw @ np.subtract(towards(*at), towards(l, m))) for at in points[:, :2])
+    return float(points[:, 2] @ [np.average(each.real, weights=weights) for each in waves])
+
+
 def _even_weights(samples: Samples, search: ImageGeometry) -> Floats:
     """Weight down crowded parts of the uv plane, where a compact core would blur the search."""
     u, v, _ = samples["uvw"].T * np.where(samples["uvw"][:, 1] < 0, -1, 1)

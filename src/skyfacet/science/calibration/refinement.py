@@ -57,6 +57,7 @@ _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its
 _UNUSUAL_MISFIT = 2.0  # times that of all intervals: the sky of this one is not the model's
 _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals
+_SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
 _DISPLACING_PHASE = (
@@ -357,6 +358,7 @@ def _following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> N
     """Return the solutions whose phases have moved a flare onto the model's brightest source.
 
     They look random, unlike those of most intervals, and they make the data brighter than in most.
+    So may a true glitch, but its phases restore the steady sky, which these leave as a misfit.
 
     Args:
         sums: [interval, antenna, column], for the whole sky.
@@ -366,12 +368,17 @@ def _following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> N
     counts, present = good.sum(axis=1).clip(1), good.any(axis=1)
     if not present.any():
         return good
-    cross, power = ((sums[..., x.start] * good).sum(axis=1) for x in (columns.REAL, columns.POWER))
-    scales = (1 + cross / power.clip(1e-300)) * np.exp(2 * (old.real * good).sum(axis=1) / counts)
+    totals = (sums * good[..., None]).sum(axis=1)
+    excess = totals[:, columns.REAL.start] / totals[:, columns.POWER.start].clip(1e-300)
+    scales = (1 + excess) * np.exp(2 * (old.real * good).sum(axis=1) / counts)
+    misfits = totals[:, columns.SCATTER] / totals[:, columns.POWER_SQUARES].clip(1e-300) - excess**2
     coherences = np.abs((np.exp(1j * old.imag) * good).sum(axis=1) / counts) ** 2
-    scale, coherence = np.median([scales[present], coherences[present]], axis=1)
+    scale, coherence, misfit = np.median(
+        np.array([scales, coherences, misfits])[:, present], axis=1
+    )
     is_random = (2 * coherences < coherence) & (coherence > _ORDERLY)
-    return good & (is_random & (scales > _FLARING * scale))[:, None]
+    is_flare = (scales > _FLARING * scale) & (misfits > misfit + _SCRAMBLED)
+    return good & (is_random & is_flare)[:, None]
 
 
 def _as_logarithm(step: _Step, basis: Floats) -> Complex:

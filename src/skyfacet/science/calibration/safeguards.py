@@ -249,7 +249,11 @@ def model_vouches(image: Figures) -> bool:
 
 
 def reason_to_roll_back(
-    uncalibrated: Figures, calibrated: Figures, solve: Figures, varies: bool = False
+    uncalibrated: Figures,
+    calibrated: Figures,
+    solve: Figures,
+    varies: bool = False,
+    as_deep: Figures | None = None,
 ) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
@@ -267,23 +271,33 @@ def reason_to_roll_back(
         solve: Those of the gains, and the PSF's highest `sidelobe`.
         varies: Whether the sky has a line or a flare. No model holds that, so even false gains
             lower the residual. It must then halve, unless the errors are clear.
+        as_deep: The statistics of the residual with gains after as many rounds of the final clean
+            as cleaning alone had, if it went on. More rounds lower any residual, so unless the
+            errors are clear, the gains must have proved themselves by then.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
-    fewer_rings = calibrated["deepest_negative"] > uncalibrated["deepest_negative"] / 2
-    if calibrated["rms"] >= (1 if fewer_rings else MAX_NOISE_KEPT) * rms:
+    if not _is_lower(calibrated, uncalibrated):
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
-    most = MAX_FLUX_LOST
-    if calibrated["rms"] < DECISIVE_NOISE * rms * (1 - lost):
+    fair = as_deep if as_deep and not errors_are_clear(solve) else calibrated
+    if not _is_lower(fair, uncalibrated):
+        return "the residual with gains was lower only after more rounds of cleaning"
+    most, halved = MAX_FLUX_LOST, DECISIVE_NOISE * rms * (1 - lost)
+    if calibrated["rms"] < halved:
         brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
         most = max(most, brightened, (1 - _coherence(solve)) / 2)
         most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
     elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
         return "with gains it had sources that the data without them do not show"
-    elif varies and not errors_are_clear(solve):
+    if varies and fair["rms"] >= halved and not errors_are_clear(solve):
         return "its gains may only have absorbed part of a spectral line or a flare"
     if lost > most:
         return f"with gains the sources lost {lost:.0%} of their brightness"
     return None
+
+
+def _is_lower(residual: Figures, other: Figures) -> bool:
+    fewer_rings = residual["deepest_negative"] > other["deepest_negative"] / 2
+    return residual["rms"] < (1 if fewer_rings else MAX_NOISE_KEPT) * other["rms"]
 
 
 def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
