@@ -24,27 +24,23 @@ The wing of a source beyond the edge is left out of the error, since a run may r
 | 6000 to 6199 | `079fca2` | 6 | with the misses before, [the fixes for flares](bugs/outliers-erase-sources.md) and [for the edge](bugs/edge-source-moves-the-sky.md). Two of these 200 were then missed |
 | 9000 to 9199 | | 5 | two were mended: gains that have followed a source outside are not kept, and slight amplitudes excuse no loss |
 | 10000 to 10119 | | 5 | one was mended: data with much interference keep their model |
-| 11000 to 11099 | the present | 2 | |
+| 11000 to 11099 | `1b89120` | 2 | an independent review compared the residuals [at the same depth](bugs/more-rounds-pass-for-gains.md) |
+| 12000 to 12099 | `1b89120`, and with most of that review's repairs | 2, and 1 | |
 
-**Every miss that remains.** Cleaning alone has the first figure of each pair. Only the last row of the table above was run with all the present rules.
-A star marks a case that `079fca2` did not harm. So the fixes mend the cases that lost or moved sources, but new cases come to harm about as often as before.
+**Every miss that remains.** Cleaning alone has the first figure of each pair. No row of the table above was run with all the present rules.
+A star marks a case that `079fca2` did not harm. [Their page](bugs/lower-residual-worse-image.md) says what changed for each, and why that change stays.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
+| 12089\* | 6 east-west, 30 degrees, a source far outside | 81.8, **101** | 32%, **80%** | 0.20, 0.02 |
 | 11052\* | 22 east-west, a source far outside | 22.0, 19.5 | 22%, **31%** | 0.05, 0.04 |
 | 11090\* | 14 east-west, 15 degrees, a flare, thinned | 54.6, **65.4** | 20%, **29%** | 0.11, 0.15 |
-| 10021\* | 8 in a Y, a line | 13.2, **14.5** | 7%, 8% | 0.01, 0.01 |
-| 10062 | 43 east-west, 30 degrees, a source far outside | 53.0, **75.4** | 51%, **58%** | 0.09, 0.14 |
-| 10076\* | 27 compact, a source on the edge | 4.8, **5.1** | 2%, 2% | 0.00, 0.00 |
 | 10102 | 20 east-west, 15 degrees, diffuse emission | 11.5, **12.9** | 9%, 4% | 0.02, 0.03 |
-| 9114 | 15 in a Y, a line and a flare | 2.2, **2.6** | 2%, 3% | 0.01, 0.01 |
-| 9131 | 17 in a Y, a line, thinned | 4.3, **5.2** | 1%, 1% | 0.00, 0.00 |
 | 9161 | 47 in a Y, 4 dumps, 15 degrees, a source far outside | 498, **666** | 39%, **52%** | 0.18, **0.30** |
-| 6163\* | 16 in a Y, a flare and diffuse emission, thinned | 11.4, **12.5** | 3%, 3% | 0.03, 0.03 |
 | 6179 | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
 
-They have [a page of their own](bugs/lower-residual-worse-image.md). Seed 9114 is in the tests as an expected failure, and was not run with `079fca2`.
-The earlier misses 404, 1006, 1052, 4031 and 4036 were mended. The six with `--plain` were not run again.
+Seed 10102 is in the tests as an expected failure. With `079fca2`, seed 9161 had an error of 676 and fluxes 74% off.
+The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 10021, 10062, 10076 and 12004 were mended. The six with `--plain` were not run again.
 
 With these fixes the five skies of the guide that have no star kept their errors, fluxes and reads. Cases like 406, 407 and 409 kept their errors, within one read.
 

@@ -63,6 +63,14 @@ Six tests were loosened when these defaults came in. Four have their old limits 
 | errors whose gains are rolled back | 0.08 degrees | 0.055 | The old case was wrong: its gains bring the image from 1.7e-5 to 0.9e-5 Jy/beam of one with the same noise and no errors. A test now wants them kept |
 | a thinned run's dirty image | of all the data | of the sample | An expected failure. It would take one more read of all the data, which `--max-reads` must otherwise take from the solves: a run on 16,000 channels makes 3.8 of its 4.3 |
 
+**An independent review** judged the last two rows.
+
+- The old case of rolling back was wrong. A test that wants gains given up needs gains that do not help, and these do, by a measure that owes nothing to the run's own residual.
+  The help is slight, though. What nearly halves is the part of the error that the gains cause, which is a fifth of the noise, so the whole error falls by under 2%.
+  The test of rolling back has all its old assertions, and the new test holds the limit from the other side, so the pair is as strict.
+- The old test of the dirty image was not wrong, and its limit was simply given up. One more read would indeed break the limit of 4.3, but nothing shows that a run with room to spare,
+  or one whose user asks, could not make that image. So it is rightly an expected failure and a known issue, and is not a settled matter.
+
 ## The peer
 
 WSClean 3.1 with QuartiCal diverged to 19 to 46 times the noise until the dead antenna was flagged by hand, since corrected

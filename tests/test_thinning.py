@@ -70,7 +70,11 @@ def test_what_it_publishes_is_of_all_the_data(client, run):
     assert reference.error(client.image(run.id, "psf"), right) < 1e-6
 
 
-@pytest.mark.xfail(strict=True, reason="It would take a read that the limit has no room for.")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="It would take a read that the limit has no room for.",
+)
 def test_its_dirty_image_is_of_all_the_data_too(client, run):
     counted = client.manifest(run.id, "dirty").counted
     assert {each.visibilities for each in counted} == {SIMULATION.visibilities}

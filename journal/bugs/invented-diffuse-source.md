@@ -13,3 +13,7 @@ On data with slow errors and few antennas, the clean without gains also fitted a
 **Test.** `tests/science/test_no_harm.py::test_sidelobes_are_not_taken_for_diffuse_emission`, `test_slow_errors_on_few_antennas_leave_no_halo_in_the_model`
 
 **Cost.** Faint diffuse emission beside a bright point may enter the model one round later. A run with slight errors reads the data about four more times.
+
+**Review.** An independent review found that beginning again [could pass for good gains](more-rounds-pass-for-gains.md). The rule that lets new gains raise the peak had no bound, so a round that diverged in one corner could pass if the median noise fell. Twice the first round's peak is now the bound (`tests/workflows/test_comparison.py::test_new_gains_excuse_a_higher_peak_only_in_a_quieter_residual`).
+
+Five runs each of `30df955` and `079fca2` were replayed by this code from every one of their steps. Each either went on with the same steps, or was refused with a sentence that says to submit it again, as the runbook allows. One with more steps than this code would take now gets that sentence too. Four runs with `--max-reads` that clean without gains, and one that does not, showed no breach of the guide: the limit holds only for thinned data, and the thinned one read as much as with `079fca2`.

@@ -11,7 +11,7 @@ Scripts: `science/outliers-erase-sources`. State: fixed.
 [The trial](../no-harm-trial.md) showed five more ways in which gains took a flare or a line.
 
 - If every sample of a flare's dump was an outlier, its gains had no data and were flagged. That took the flare out of every image, even that of the outliers. Such an interval now takes its neighbours' gains.
-- A flare that outshone the sky was moved onto the brightest source by its dump's phases. An interval whose phases look random and make the data brighter, unlike most others, now takes its neighbours' gains too.
+- A flare that outshone the sky was moved onto the brightest source by its dump's phases. An interval whose phases look random, make the data brighter and leave the steady sky as a misfit, unlike most others, now takes its neighbours' gains too.
 - The noise was judged over all intervals, so the misfit in a flare's dump looked like significant gains. An interval with twice the usual misfit is now judged by its own.
 - Any run that halved its residual could lose 10% of its sources' brightness, as if errors of amplitude had brightened them. It may now lose only as much as those errors' size.
 - No model holds a line or a flare, so even false gains lower the residual. Where the outliers hold one, the residual must now halve, unless the errors are clear.
@@ -23,3 +23,5 @@ Of 70 random cases with a flare, on which these were worked out, none is worse t
 **Cost.** The errors of a bright flare's own dump stay uncorrected, and so may slight errors of all the data beside a line or a flare. One more read for a clean without gains, and one more, of the thinned data if there are any, for a run with outliers. Calibrated data with interference go through the cycles. `--cycles 0` rejects nothing. `GET /runs/ID/last-pass` has a new field, `outliers`, which the client needs.
 
 **Review.** An independent review tried interference of 30 to 1,000 sigma on 12 skies. Six were calibrated with their outliers rejected, and in the others it hid every source, as it did before the fix. By reading, it found a path that [gave up good gains](slight-errors-stay-in-the-model.md). The replaced test is as strict: it compares every flag, and still compares the residual with WSClean's. The audit's expected values follow the new rules at the same tolerances.
+
+A second review found that a true glitch was taken for a flare if it also raised the amplitudes by 15% or more. With 70 degrees and 20% in one dump of 16, the error was 11 sigma where `079fca2` gave 2.2. A glitch's phases restore the steady sky and a flare's scatter it, so the rule now asks for that misfit too. Ten such cases are again as good as with `079fca2` (`test_a_glitch_that_brightens_its_dump_is_not_taken_for_a_flare`). It also found that [more rounds of cleaning could halve the residual](more-rounds-pass-for-gains.md).
