@@ -18,6 +18,6 @@ Scripts: none. State: open.
 
 - In seed 11052 it believed false delays, found phases of 32 degrees where the truth is 1, and was stopped for moving the sky. The phases are now of about a degree, and the image's error is lower than cleaning alone's, but its fluxes are worse. At the same depth its residual is 2.0% lower, which only just passes. We did not move the limit to catch it. Believing such delays moved the sky of other cases, which is worse.
 - In seed 11090 it erased the flare, and was stopped for losing 82% of the brightness. The flare now stays, and the errors are clear, so a residual that is 7% lower passes. The false sources outside are not the cause: without the search the error is the same. Asking such runs to halve the residual would give up true gains, which in seed 12070 take the fluxes' error from 24% to 4%. Erasing flares was worse.
-- In seed 12089 the gains follow a far source with either code. It stopped after one round of the final clean with the residual not quite halved. The final clean now goes on, and the halved residual excuses sources that have doubled. We did not find which change lets it go on, so we cannot say that this one was worth its cost.
+- In seed 12089 the gains follow a far source with either code. It stopped at the first round of the final clean, with a residual too high to excuse sources that had doubled. The final clean now goes on, and its residual excuses them. We did not find which change lets it go on, so we cannot say that this one was worth its cost.
 
 A minor cycle of seed 6159 had reached 1e14 while these rules were being written. That did not happen again, with this code or `079fca2`, and no step of 120 other cases had a peak over 23 Jy/beam.

@@ -164,7 +164,7 @@ class Glitched(Case):
     """In one dump the phases jump, and all the amplitudes rise by a fifth."""
 
     def _gains(self, dice: np.random.Generator) -> np.ndarray:
-        gains, jumps = super()._gains(dice), np.random.default_rng(1).normal(size=self.antennas)
+        gains, jumps = super()._gains(dice), np.random.default_rng(21).normal(size=self.antennas)
         gains[5] *= 1.2 * np.exp(1j * np.radians(70) * (jumps - jumps.mean()))
         return gains
 
