@@ -16,4 +16,8 @@ All the checkpoints that are waiting are named in one commit.
 The last two replace two tests of the first limit, which asked only whether a save was begun.
 
 **Cost.** Predicts and regroupings wait while etcd is over fifteen sixteenths full. Once the burst is spent, an owner's runs get one commit in as many seconds as the record has MiB.
-A facet worker saves one facet at a time, so pausing or preempting such a run takes that long for each facet that one worker holds.
+Pausing or preempting such a run waits for a few of those commits.
+
+**Review.** An independent review found that a run which had to stop waited for the budget once for each facet of a worker, so a large record could outlast the ten minutes of a preemption.
+Its workers now write their next facets while the earlier ones await their commit: `tests/simulation/test_commit_budget.py::test_a_run_that_must_stop_does_not_wait_for_the_budget_once_for_each_facet`.
+By reading, a drain was not affected, since it saves all of a node's facets at once and has a time limit. The two replaced tests are as strict, since the new ones hold the same rate, and count the bytes that are really committed.

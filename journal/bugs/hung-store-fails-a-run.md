@@ -16,3 +16,5 @@ but that counts against no unit, facet or run. It counts against the node if the
 
 **Cost.** A call that is lost during an outage is noticed only after it. A run waits for as long as one of its objects hangs, and has a worker replaced at each deadline meanwhile.
 Workers have one more method, so upgrade all nodes together.
+
+**Review.** An independent review read every call that the workers' control threads serve, and found none that uses the store. Probes have threads of their own.

@@ -13,3 +13,7 @@ The store's contract now says that one or the other must hold. The simulated sto
 **Test.** `tests/store/test_directory_store.py::test_a_slow_spoilt_put_does_not_replace_what_another_writer_has_stored`. With only the simulated store changed, the episode passes at 079fca2.
 
 **Cost.** None.
+
+**Review.** An independent review checked the change of the simulated store, by reading, and agrees with it. A folder never gives a spoilt file its key, and every put that returns has synced a sound file and its folder.
+On Ceph an object appears through its entry in the index, which is written after its stripes are acknowledged, and RADOS holds a read of an object until the writes before it are committed. Amazon's S3 shows an object only once it is stored.
+So the simulated store is still harsher than any of them. A bucket that shows what it has not stored would break the contract, and no writer could tell.

@@ -15,3 +15,7 @@ One run may pass the share, by up to twenty times, since the largest observation
 
 **Cost.** A run's record gains `receipts`, which is 0 for runs that were submitted before it. A user who keeps predicts of over 100,000 units in all must delete one before the next.
 A predict that was cancelled part of the way counts in full.
+
+**Review.** An independent review compared the limits with the journal's estimates for 400 TB, of 100,000 to 240,000 units for a predict. No such run is refused when it is its owner's first, and inverts, cleans and
+self-calibrations make no receipts. While one is kept, its owner can submit no other predict, however small. Forty users who each kept more would fill etcd, so the limit stays, but its sentence now says to delete a predict.
+The test that replaces the expected failure is stricter: it also checks the refusal, and that the share is given back.

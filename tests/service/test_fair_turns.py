@@ -173,7 +173,7 @@ def test_receipts_count_against_a_share_of_the_catalog(service, monkeypatch):
     runs = Runs(service.catalog, service.store)
     units = runs.plan(runs.get(first)).unit_count
     assert usage.count()["ann"].receipts >= units * quotas.RECEIPT_BYTES
-    with pytest.raises(ForbiddenError, match="your share of the catalog"):
+    with pytest.raises(ForbiddenError, match="your share of the catalog: remove an old predict"):
         ann.regroup("obs", "second")
     ann.invert("obs", SIMULATION.image)  # which makes none
     service.user("bob").regroup("obs", "bobs")

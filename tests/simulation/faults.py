@@ -15,12 +15,13 @@ from skyfacet.runtime.simulated.world import Machine, Process
 from skyfacet.state.drains import end_drain, request_drain
 from tests.faults.inside.hooks import STEPS, describe_commit
 from tests.simulation.cluster import Cluster
+from tests.simulation.data import SHAPE
 from tests.simulation.judge import Judge
 
 LONGEST_FAULT = 45.0
 """Seconds. This outlasts every timeout by which the cluster replaces a leader or a worker."""
 
-BY_KIND = "requests", "replies", "writes", "nothing"
+BY_KIND = "requests", "replies", "writes", "room", "nothing"
 """What may go wrong by its kind, besides the faults that are counted."""
 
 RARE_REQUEST_ODDS = 3.0
@@ -39,7 +40,7 @@ class Faults:
 
     They also slow the runs, so that few reach their later steps. `by_kind` therefore chooses
     whether these requests fail, or workers' replies are late while nodes are drained, or the store
-    spoils objects as they are written, or none of these.
+    spoils objects as they are written, or it is nearly full for long spells, or none of these.
     """
 
     def __init__(
@@ -78,6 +79,8 @@ class Faults:
         self._strike_now_and_then([self.strike_at_commit_step], self._random.uniform(2, 20))
         if by_kind == "replies":
             self._strike_now_and_then([self.drain_node], self._random.uniform(2, 12))
+        if by_kind == "room":
+            self._strike_now_and_then([self.fill_store], self._random.uniform(10, 60))
         cluster.runtime.loss_of = self._loss_of
         cluster.runtime.delay_of = self._delay_of
         for server in (cluster.store, cluster.catalog):
@@ -165,6 +168,14 @@ class Faults:
     def cut_store_power(self) -> None:
         self._count("power cut of the store")
         self._cluster.store.cut_power()
+
+    def fill_store(self) -> None:
+        """Leave room for nothing, or for up to eight images, for long enough to probe nodes."""
+        store, seconds = self._cluster.store, self._duration(3 * LONGEST_FAULT)
+        room = round(32 * SHAPE.pixels**2 * self._random.random() ** 3)
+        self._count("nearly full store", f"{room} bytes are free for {seconds:.1f} s")
+        store.leave_room(room)
+        self._world.after(seconds, store.leave_room, None)
 
     def strike_at_commit_step(self) -> None:
         """Set a trap for whoever next reaches some step of a commit. It waits until then."""

@@ -71,3 +71,18 @@ def a_prediction_is_kept(desk: Desk) -> None:
 
 def test_a_predict_counts_for_the_receipts_that_it_leaves() -> None:
     play(a_prediction_is_kept, 1)
+
+
+def a_large_record_is_paused(desk: Desk) -> None:
+    """A worker holds five facets, and each commit waits a minute for the owner's budget."""
+    before(Gridder, "grid", lambda *_: time.sleep(5))
+    id = desk.submit("invert", "run", facets=9, checkpoint_seconds=300)
+    desk.wait(lambda: (live := desk.judge.runs.live(id)) and live.streamed, 100)
+    commit_budget.CommitBudget.reserve = lambda *_: 60.0
+    desk._ask(lambda api: api.runs.amend(id, paused=True))
+    desk.wait(lambda: not holds_workers(desk, [id]), 2.5 * 60)
+    assert len(desk.judge.latest[id].checkpoints) == 9
+
+
+def test_a_run_that_must_stop_does_not_wait_for_the_budget_once_for_each_facet() -> None:
+    play(a_large_record_is_paused, 2)

@@ -240,6 +240,27 @@ def test_a_node_that_is_refused_only_large_writes_stops_no_run(leads: bool) -> N
     play(large_writes_are_spoilt, 3, leads, True)
 
 
+def the_store_is_full(desk: Desk, room: int) -> None:
+    """One node has passed a probe before, which must not make the others look sick."""
+    store, probes._CONTENTS = desk.cluster.store, bytes(200)
+    assert not probes.probe_store(store, desk.leader)
+    before(Gridder, "grid", lambda *_: time.sleep(5))
+    id = desk.submit("invert", "run", facets=4)
+    desk.wait(lambda: desk.status(id).state == "running")
+    store.leave_room(room)
+    for _ in range(300):
+        time.sleep(1)
+        assert not desk.set_aside
+    assert not desk.status(id).ended
+    store.leave_room(None)
+    desk.completed(id)
+
+
+@pytest.mark.parametrize("room", [0, 2000])
+def test_a_full_store_gets_no_node_set_aside(room: int) -> None:
+    play(the_store_is_full, 2, room)
+
+
 def reads_hang(desk: Desk, everything: bool) -> None:
     """The deadlines are cut to a sixtieth, so this stands for ten hours."""
     base.PATIENCE, base.SLOWEST_CORE = base.PATIENCE / 60, base.SLOWEST_CORE / 60

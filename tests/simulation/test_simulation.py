@@ -32,7 +32,11 @@ def simulate(*options: object) -> subprocess.CompletedProcess[str]:
 
 @pytest.mark.parametrize(
     ("by_kind", "seed"),
-    [*product(["requests"], range(10)), *product(["nothing", "replies"], range(4)), ("writes", 0)],
+    [
+        *product(["requests"], range(10)),
+        *product(["nothing", "replies"], range(4)),
+        *product(["writes", "room"], [0]),
+    ],
 )
 def test_a_thousand_faults_break_no_promise(by_kind: str, seed: int) -> None:
     outcome = simulate("--seed", seed, "--faults", 1000, "--by-kind", by_kind)
@@ -110,6 +114,7 @@ def test_faults_that_never_heal_break_no_promise(by_kind: str) -> None:
         ("one-node-convicts", "misreads", "is failed"),
         ("one-node-convicts", "has a full temporary folder", "is failed"),
         ("one-node-discards", "misreads", "is sound, but was discarded"),
+        ("writes-are-not-probed", "cannot write", "never end"),
         ("worker-errors-escape", "has workers that raise", "MemoryError"),
     ],
 )

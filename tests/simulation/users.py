@@ -249,10 +249,11 @@ class User:
             progress, chance = status.progress, self._random.random()
             time.sleep(self._random.uniform(0.2, 2))
             with suppress(ConflictError):  # it has just ended
-                if chance < 0.003:
+                meddles = not self.leaving  # or a run that is stuck would seldom stay so
+                if meddles and chance < 0.003:
                     cancelled = True
                     self._ask(lambda api: api.runs.cancel(id))
-                elif chance < 0.02 or status.paused:
+                elif (meddles and chance < 0.02) or status.paused:
                     self._ask(lambda api: api.runs.amend(id, paused=not status.paused))
                 elif chance < 0.3:  # this changes nothing, but makes a coordinator's commit fail
                     self._ask(lambda api: api.runs.amend(id, paused=False))

@@ -13,7 +13,9 @@ from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.models import Models
+from skyfacet.state.probes import collect_probes
 from skyfacet.state.runs import Runs
+from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
 
@@ -22,6 +24,9 @@ SWEEP_SECONDS = 5.0
 
 IDLE_UPLOAD_SECONDS = 3600.0
 """An upload of a model that sends no tile for so long, or up to twice that, is given up."""
+
+OLD_PROBE_SECONDS = 3600.0
+"""A probe of the store that is there for so long, or up to twice that, has been left behind."""
 
 
 def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
@@ -34,6 +39,7 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         partial(_sweep, deletion.list_deleted_folders, deletion.empty),
         partial(_trim_recent, runs),
         partial(_collect_uploads, Models(runs.catalog, runs.store)),
+        partial(_collect_probes, runs.store),
     ]
 
 
@@ -66,3 +72,10 @@ async def _collect_uploads(models: Models) -> None:
     while True:
         seen = await retry_until_available(models.collect_idle, seen)
         await asyncio.sleep(IDLE_UPLOAD_SECONDS)
+
+
+async def _collect_probes(store: Store) -> None:
+    seen = set[str]()
+    while True:
+        await asyncio.sleep(OLD_PROBE_SECONDS)
+        seen = await retry_until_available(collect_probes, store, seen)

@@ -113,6 +113,7 @@ class InvertSchedule(Schedule):
         self._saved_at = [now] * facet_count
         self._units_saved = [0] * facet_count
         self._saving: dict[FacetIncarnation, float] = {}  # since when
+        self._written: set[FacetIncarnation] = set()  # those of them that only await a commit
         self._resting: dict[Worker, float] = {}  # until when
         self._leaving: dict[FacetIncarnation, float] = {}  # with the time when we stop waiting
         self._moved: set[int] = set()  # away by our choice, and not by a fault
@@ -327,13 +328,19 @@ class InvertSchedule(Schedule):
 
     @property
     def saves_under_way(self) -> int:
-        return len(self._saving)
+        """The number of checkpoints that have yet to take their room in the store."""
+        return len(self._saving) - len(self._written)
+
+    def on_checkpoint_written(self, incarnation: FacetIncarnation) -> None:
+        """Note that a checkpoint only awaits its commit, which a spent budget may delay."""
+        self._written.add(incarnation)
 
     def on_checkpoint_save_ended(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that the saving of a facet's checkpoint has ended, whether or not it was
         committed.
         """
         seconds = now - self._saving.pop(incarnation)
+        self._written.discard(incarnation)
         self.counts["saving_seconds"] += round(seconds)
         self._save_seconds = (self._save_seconds + seconds) / 2
         self._resting[incarnation.host] = now + REST * seconds
@@ -413,13 +420,16 @@ class InvertSchedule(Schedule):
             self._resting.clear()
             self._save_due = [min(due, now) for due in self._save_due]
         self._resting = {host: until for host, until in self._resting.items() if now < until}
-        occupied = {incarnation.host for incarnation in self._saving} | self._resting.keys()
+        # Others may be waiting for this run's memory, so its facets must share their commits.
+        busy = self._saving.keys() - self._written if self.winding_down else self._saving
+        occupied = {incarnation.host for incarnation in busy} | self._resting.keys()
         most = max(FEW_SAVES, len(self.facets.counts()) / (1 + REST))
         for facet in sorted(self.facets.current.keys() - self.facets.away, key=self._due):
             if len(self._saving) >= most and not self.winding_down:
                 break
             incarnation = self.facets.current[facet]
             wanted = self._is_unsaved(facet) and not self._is_whole(facet)
+            wanted = wanted and incarnation not in self._saving
             if wanted and now >= self._due(facet) and incarnation.host not in occupied:
                 occupied.add(incarnation.host)
                 self._save(incarnation, now)

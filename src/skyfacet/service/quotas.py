@@ -154,8 +154,9 @@ class StorageUsage:
         # One run's receipts may pass the share, or the largest observations could not be used.
         taken = held.catalog + (held.receipts if wanted.receipts else 0)
         if wanted.catalog and taken + wanted.catalog > self._catalog_share:
+            old = "an old predict or regrouping" if taken > 2 * held.catalog else "old ones"
             return (
                 f"The records of your runs, observations and models take {taken:,} bytes, "
-                "which is your share of the catalog: remove old ones with `skyfacet delete`."
+                f"which is your share of the catalog: remove {old} with `skyfacet delete`."
             )
         return None

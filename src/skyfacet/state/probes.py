@@ -3,27 +3,35 @@
 import secrets
 
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.store import Ref, Store, certain_damage_to, checksum, read, write, write_new
+from skyfacet.store import Ref, Store, certain_damage_to, checksum, delete_many, write_new
 
+_FOLDER = "probes/"
 _CONTENTS = bytes(range(256)) * 1024
 
 
 def probe_store(store: Store, node: str, size: int = 0) -> str:
-    """Write an object and read it back. Return what went wrong, or an empty string.
+    """Write an object, read it back and delete it. Return what went wrong, or an empty string.
 
-    A node always writes the same bytes under the same key, so nothing needs to be deleted.
-    If `size` is larger than that, it also writes and deletes an object as large. That takes
-    little memory, since its parts are all the same.
+    Its key is new, since a put of what is there already writes nothing, and so proves nothing.
+    It has at least `size` bytes, which takes little memory, since its parts are all the same.
     """
-    key, parts = f"probes/{checksum(node.encode())}", -(-size // len(_CONTENTS))
+    key = f"{_FOLDER}{checksum(node.encode())}-{secrets.token_hex(8)}"
     try:
-        read(store, write(store, key, _CONTENTS))
-        if parts > 1:
-            [ref] = write_new(store, [f"{key}-{secrets.token_hex(8)}"], *[_CONTENTS] * parts)
-            store.delete(ref.key)
+        write_new(store, [key], *[_CONTENTS] * max(1, -(-size // len(_CONTENTS))))
+        store.delete(key)
     except SkyfacetError as error:
         return str(error)
     return ""
+
+
+def collect_probes(store: Store, seen: set[str]) -> set[str]:
+    """Delete the probes that an earlier call has `seen`, and return the others that are there.
+
+    A process that dies during a probe leaves it behind, and it may be as large as a checkpoint.
+    """
+    found = set(store.keys(_FOLDER))
+    delete_many(store, sorted(found & seen))
+    return found - seen
 
 
 def is_damaged(store: Store, ref: Ref) -> bool | None:

@@ -224,6 +224,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         )
         await self._confirm(copy.key for copy in copies)
         self._unnamed[incarnation] = copies, ledger
+        self.schedule.on_checkpoint_written(incarnation)
         async with self._committing:
             garbage = await self._name_checkpoints() if incarnation in self._unnamed else []
         await self._discard(garbage)

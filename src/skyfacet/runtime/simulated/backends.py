@@ -1,7 +1,7 @@
 """A store and a catalog on simulated servers. They do the worst that their contracts allow."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, Literal, TypeVar
 
 from skyfacet.catalog import Entry, check_commit
@@ -170,13 +170,17 @@ class SimulatedStore(_Server):
         self.contents = MemoryStore()
         self.synced = MemoryStore()
         """The objects that have been synced, and so would survive a power cut."""
+        self._capacity: int | None = None
         self._seconds = seconds
         self._power_cuts = 0
         self._spoilt: set[str] = set()
 
     def put(self, key: str, *parts: Bytes) -> None:
         data, seconds, power_cuts = b"".join(parts), self._disk_time(key), self._power_cuts
-        write = Write(this_thread().process, "put", check_key(key))
+        write, room = Write(this_thread().process, "put", check_key(key)), self._room()
+        if room is not None and len(data) > room and self.contents.objects.get(key) != data:
+            self.health()  # for the time that asking takes
+            raise UnavailableError("The store is full.")
 
         def apply() -> int:
             is_new = key not in self.contents.objects
@@ -213,7 +217,17 @@ class SimulatedStore(_Server):
         self._write(Write(this_thread().process, "delete", check_key(key)), apply)
 
     def health(self) -> Health:
-        return self._read([], self.contents.health)
+        return self._read([], lambda: replace(self.contents.health(), free_bytes=self._room()))
+
+    def leave_room(self, size: int | None) -> None:
+        """Let the store take only so many more bytes than it holds now, or any number."""
+        self._capacity = None if size is None else self._used() + size
+
+    def _room(self) -> int | None:
+        return None if self._capacity is None else max(self._capacity - self._used(), 0)
+
+    def _used(self) -> int:
+        return sum(map(len, self.contents.objects.values()))
 
     def cut_power(self) -> None:
         """Simulate a power cut, which loses every change that has not been synced yet."""
