@@ -15,3 +15,5 @@ A verdict gives the commonest error that is held against the work, and a death o
 `test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing` and `test_another_error_in_the_last_trial_does_not_hide_it_either`.
 
 **Cost.** A faulty run that also lacks a chunk fails only once the chunk is back. Work that raises an error once and then kills its workers is reported with that error.
+
+**Review.** A second review read the fix, and ran the tests in which a faulty run must still fail and get no node set aside. It found nothing.

@@ -14,3 +14,5 @@ A facet worker that peaked 23% above its plan had taken a third facet in a move.
 **Test.** `tests/simulate/test_memory.py::test_the_generator_keeps_to_its_bound` and `tests/service/test_admission.py::test_a_gridders_plan_allows_for_generating_chunks`
 
 **Cost.** A run of a streamed simulation needs about 200 MiB more of each gridder for `karoo`, and little more for a small preset. Runs of stored data are unchanged.
+
+**Review.** An independent review read the change, and found that joined observations and regroupings count the generator too. It measured nothing further.
