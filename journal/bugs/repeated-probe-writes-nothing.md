@@ -13,3 +13,5 @@ the node that had not been probed before was set aside, because it "cannot use t
 `tests/simulation/test_second_opinions.py::test_a_full_store_gets_no_node_set_aside`.
 
 **Cost.** One delete for each probe, and one listing of `probes/` an hour.
+
+`python -m tests.simulation --by-kind room` now leaves the store nearly full for long spells. With seed 5, 3,000 faults, of which 79 were such spells, broke no promise.
