@@ -69,7 +69,7 @@ def invert(
         amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
     )
     amplitudes, seen = sum(filter(None, found), Amplitudes()), out[image.window]
-    error = image_error(amplitudes, weight, float(max(seen.max(), -seen.min())), kernel)
+    error = image_error(amplitudes, weight, kernel).relative_to(float(max(seen.max(), -seen.min())))
     if error <= options.accuracy:
         return out
     del out, seen

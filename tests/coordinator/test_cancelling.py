@@ -6,17 +6,20 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.api.schemas import NewObservation
+from skyfacet.api.schemas import NewObservation, Parent
 from skyfacet.cli.outputs import write_image
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.backends import open_store
 from skyfacet.state.runs import Runs
-from tests.support.cancelling import beside_a_source
+from tests.support.cancelling import BAND, beside_a_source
 from tests.support.clusters import local_cluster
 from tests.support.samples import Samples, band, geometry, noise
 
@@ -41,10 +44,11 @@ def runs_of(cluster) -> Runs:
 
 def push(client, name, samples, values, weights, chunks=8):
     hertz, rows = tuple(samples.frequencies.tolist()), len(samples.uvw)
-    contents = Contents((Window(0, hertz, (1.0,) * len(hertz)),), (1, 1), (1,), ("a", "b"))
+    contents = Contents((Window(0, hertz, (1.0,) * len(hertz)),), (1, 1), (1,), tuple("abcdefgh"))
     pointing = Pointing(1, 0, np.mean(hertz), np.ptp(hertz) + 1)
     new = NewObservation(owner=client.owner, pointing=pointing, fingerprint=name, contents=contents)
-    labels = {"times": np.ones(rows), "antennas": np.tile([0, 1], (rows, 1))}
+    pairs = np.transpose(np.triu_indices(8, 1))
+    labels = {"times": np.ones(rows), "antennas": np.resize(pairs, (rows, 2))}
     sampling = Sampling(samples.uvw, samples.frequencies, np.arange(rows), **labels)
     whole = Chunk(sampling, values.astype(np.complex64), weights.astype(np.float32))
     pieces = map(whole.take, np.array_split(sampling.rows, chunks))
@@ -122,6 +126,49 @@ def test_only_the_rectangle_that_the_user_sees_sets_the_peak(client):
     narrow = ImageGeometry.rectangle(16, 64, samples.image.pixel)
     run = client.wait(client.invert("rectangle", narrow).id)
     assert [step.name for step in run.steps] == ["coarse-image", "image"]
+
+
+@pytest.mark.parametrize(
+    ("weighting", "flux"), [(NATURAL, 1), (Weighting("uniform"), 1), (NATURAL, 0)]
+)
+def test_a_mean_of_sub_bands_that_cancel_is_made_from_the_data(client, tmp_path, weighting, flux):
+    # No two rows share a cell, so the uniform weights of each sub-band are all 1.
+    steps = np.arange(1, 20) * 0.024 / IMAGE.pixel
+    uvw = np.stack([*np.meshgrid(steps, steps), np.zeros((19, 19))], -1).reshape(-1, 3)
+    samples = Samples(IMAGE, uvw, BAND * [1 + 1e-9, 1])
+    source = samples.visibilities_of(([3], [7]), [1.0]).astype(np.complex64)
+    values = (source * [1, 0.002 - flux]).astype(np.complex64)
+    weights = np.ones(samples.shape) * ([3, 1] if weighting.needs_density else 1)
+    push(client, name := f"bands-{weighting.scheme}-{flux}", samples, values, weights)
+    if weighting.needs_density:
+        weights = np.ones(samples.shape)
+
+    run = client.wait(client.invert(name, IMAGE, channels_out=2, weighting=weighting, psf=True).id)
+
+    assert [step.name for step in run.steps if step.expired] == ["coarse-MFS-image"] * flux
+    y, x = np.indices((128, 128))[:, 3::4, 3::4].reshape(2, -1)
+    true = reference.direct_invert(
+        uvw, samples.frequencies, values, weights, 128, IMAGE.pixel, y, x
+    )
+    manifest = client.manifest(run.id)
+    assert reference.error(client.image(run.id)[y, x], true) <= 1e-6
+    assert manifest.image.beam == client.manifest(run.id, "psf").image.beam
+    assert not client.verify(run.id)
+    write_image(client, run.id, tmp_path / "a.fits")
+    assert {each.stem[2:-6] for each in tmp_path.iterdir()} == {"0000", "0001", "MFS"}
+
+
+def test_branches_keep_the_finer_kernel_of_the_run_whose_dirty_image_they_copy(cluster, client):
+    samples, values, weights = beside_a_source(1.1)
+    push(client, "branched", samples, values + 1e-3, weights)
+    runs, cleaning, parent = runs_of(cluster), Cleaning(niter=20, nmiter=1), None
+    for cycles in [Cycle(cleaning, Calibration("phase"), refined=False)], [], []:
+        settings = {"cycles": cycles, "cleaning": cleaning, "parent": parent}
+        run = runs.get(client.wait(client.selfcal("branched", samples.image, **settings).id).id)
+        residuals = [step for step in run.steps if step.name.startswith("residual")]
+        assert {runs.plan(run, step).layout.fine for step in residuals} == {True}
+        assert (client.manifest(run.id, "dirty").accuracy, client.verify(run.id)) == (1e-6, [])
+        parent = Parent(run=run.id, cycle=1)
 
 
 def test_cleaning_keeps_the_finer_kernel_once_its_dirty_image_has_needed_it(cluster, client):

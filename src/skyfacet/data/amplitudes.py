@@ -2,9 +2,21 @@
 
 import math
 from dataclasses import dataclass, field
-from typing import Self
+from typing import NamedTuple, Self
 
 _SIGNIFICANT = 6.0  # standard deviations
+
+
+class ImageError(NamedTuple):
+    """Estimates of the largest error in an image, in Jy/beam."""
+
+    steady: float = 0.0  # from sources, which is the same in every sub-band
+    random: float = 0.0  # which averages down over sub-bands
+
+    def relative_to(self, peak: float) -> float:
+        """Return the whole error as a share of the image's largest absolute value, up to 1."""
+        error = self.steady + self.random
+        return error and error / max(peak, error)
 
 
 @dataclass(frozen=True)

@@ -4,13 +4,15 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError
-from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Result
+from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Precision, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
-from skyfacet.operations.invert import fitted_beam
+from skyfacet.operations.invert import fitted_beam, seen_peak
+from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.state.images import read_region
-from skyfacet.store import Ref
+from skyfacet.store import Ref, Store
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -23,6 +25,8 @@ class Average(PerFacet):
     images: tuple[Input, ...]
     of_psfs: bool = False  # if so, a beam is fitted to the mean
     psf: Input | None = None  # otherwise it gets the beam of this
+    precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
+    errors: tuple[ImageError, ...] = ()  # of the images, from which that is estimated
 
     @property
     def kind(self) -> str:
@@ -31,7 +35,7 @@ class Average(PerFacet):
     def effort(self, data: Dataset) -> float:
         return len(self.images) * super().effort(data)
 
-    def finish(self, facet: Facet, state: None, orders: None) -> tuple[Ref, Tally]:
+    def finish(self, facet: Facet, state: None, orders: None) -> tuple[Ref, Tally, float]:
         y, x = facet.job.layout.facet_region(facet.index)
         total, tally = np.zeros((y.stop - y.start, x.stop - x.start)), Tally()
         for manifest in (each.read(facet.store) for each in self.images):
@@ -45,13 +49,21 @@ class Average(PerFacet):
         if not tally.gridded_weight:
             raise BadInputError(NOTHING_TO_IMAGE)
         total /= float(tally.gridded_weight)
-        return facet.write_tile(total), tally
+        return facet.write_tile(total), tally, seen_peak(facet, total)
 
     def result(self, gathered: PassResults) -> Result:
-        tiles, tallies = zip(*gathered.parts, strict=True)
+        tiles, tallies, peaks = zip(*gathered.parts, strict=True)
         image, store = gathered.image(tiles), gathered.store
         if self.of_psfs:
             image = replace(image, beam=fitted_beam(image, store))
         elif self.psf:
             image = replace(image, beam=self.psf.image(store).beam)
-        return Result(replace(gathered, counted=tallies).manifest(image=image), {})
+        accuracy = self._accuracy(store, max(peaks))
+        manifest = replace(gathered, counted=tallies).manifest(image=image, accuracy=accuracy)
+        return Result(manifest, {"accuracy": accuracy} if accuracy else {})
+
+    def _accuracy(self, store: Store, peak: float) -> float | None:
+        if not self.precision:
+            return None
+        weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
+        return max(error_of_mean(self.errors, weights).relative_to(peak), self.precision.wanted)

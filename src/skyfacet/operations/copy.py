@@ -43,4 +43,5 @@ class Copy(PerFacet):
         for facet, copies in enumerate(gathered.parts):
             tiles[facet :: len(gathered.parts)] = copies
         copy: dict[str, Any] = {self.artifact: replace(gathered.materials, tiles=tuple(tiles))}
-        return Result(Manifest(original.accepted, original.counted, **copy), {})
+        manifest = Manifest(original.accepted, original.counted, accuracy=original.accuracy, **copy)
+        return Result(manifest, {})

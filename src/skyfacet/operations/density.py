@@ -5,7 +5,7 @@ The grid is cut into as many shards as there are facets, and each facet holds on
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -28,7 +28,7 @@ from skyfacet.operations.base import (
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.weighting import Weighting, factors
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
-from skyfacet.science.weighting.weight_grid import WeightGrid
+from skyfacet.science.weighting.weight_grid import LARGEST_TILE, WeightGrid
 from skyfacet.state.artifacts import StoredDensity
 from skyfacet.state.gains import open_gains
 from skyfacet.store import Ref, Store, read
@@ -38,6 +38,14 @@ TILE_WRITERS = 8
 NOTHING_TO_IMAGE = (
     "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
 )
+
+
+@dataclass(frozen=True)
+class BandDensity:
+    """The density by which the channels from one frequency up to the next band's are weighted."""
+
+    lowest: float  # Hz
+    density: Input | None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -114,20 +122,39 @@ def gain_table(gains: Input | None, store: Store) -> GainTable | None:
     return open_gains(store, stored) if stored else None
 
 
-def open_weighting_factors(
-    weighting: Weighting, density: Input | None, job: Job, store: Store
+def open_weigher(
+    weighting: Weighting, bands: Sequence[BandDensity], job: Job, store: Store
+) -> Callable[[Chunk], NDArray[np.float32]]:
+    """Return a function that gives a chunk's imaging weights, by the density of each sub-band."""
+    room = max(factors.CACHE_BYTES // len(bands), 4 * LARGEST_TILE**2)
+    weighers = [_factors(weighting, e.density, job, store, room).imaging_weights for e in bands]
+    if len(bands) == 1:
+        return weighers[0]
+    lowest = np.array([each.lowest for each in bands])
+
+    def weigh(chunk: Chunk) -> NDArray[np.float32]:
+        places = lowest.searchsorted(chunk.sampling.frequencies, side="right") - 1
+        out = np.zeros(chunk.sampling.shape, np.float32)
+        for band in np.unique(places):
+            out += weighers[band](replace(chunk, weights=chunk.weights * (places == band)))
+        return out
+
+    return weigh
+
+
+def _factors(
+    weighting: Weighting, density: Input | None, job: Job, store: Store, cache_bytes: int
 ) -> factors.WeightFactors:
-    """Return the factors that turn a chunk's own weights into imaging weights."""
     stored = density.read(store).density if density else None
     if stored is None:
-        return factors.WeightFactors(weighting, _grid_of(job), None)
+        return factors.WeightFactors(weighting, _grid_of(job), None, cache_bytes)
 
     def tile(index: int) -> NDArray[np.float32]:
         ref = stored.tiles[index]
         return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
 
     grid = WeightGrid(job.layout.image, stored.shards_per_axis)
-    return factors.WeightFactors(weighting, grid, factors.Density(stored.mean, tile))
+    return factors.WeightFactors(weighting, grid, factors.Density(stored.mean, tile), cache_bytes)
 
 
 def _grid_of(job: Job) -> WeightGrid:

@@ -26,8 +26,8 @@ from skyfacet.operations.base import (
     Result,
     Unit,
 )
-from skyfacet.operations.density import NOTHING_TO_IMAGE, gain_table, open_weighting_factors
-from skyfacet.science.amplitudes import amplitudes_of, image_error
+from skyfacet.operations.density import NOTHING_TO_IMAGE, BandDensity, gain_table, open_weigher
+from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
@@ -63,6 +63,7 @@ class Invert(Reduce):
 
     weighting: Weighting = NATURAL
     density: Input | None = None  # from which uniform and Briggs weights are made
+    band_densities: tuple[BandDensity, ...] = ()  # instead, if each sub-band is weighted by itself
     gains: Input | None = None  # by which the data are corrected
     outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
     psf: Input | None = None  # whose beam the image is given
@@ -96,14 +97,15 @@ class Invert(Reduce):
 
         Its tally gains the spread of those weights in frequency, unless sub-bands will record that.
         """
-        edges, factors = piece_edges(job.observation.pointing), None
+        edges, weights_of = piece_edges(job.observation.pointing), None
         if self.weighting != NATURAL:
-            factors = open_weighting_factors(self.weighting, self.density, job, store)
+            densities = self.band_densities or (BandDensity(0.0, self.density),)
+            weights_of = open_weigher(self.weighting, densities, job, store)
 
         def weigh(chunk: Chunk) -> Chunk:
             tally = chunk.tally
-            if factors:
-                chunk = replace(chunk, weights=factors.imaging_weights(chunk))
+            if weights_of:
+                chunk = replace(chunk, weights=weights_of(chunk))
             if not self.band_edges:
                 sums = band_sums_of(chunk, edges, job.layout.image.pixel)
                 tally = replace(tally, band_sums=tuple(sums.ravel().tolist()))
@@ -123,20 +125,24 @@ class Invert(Reduce):
         if not self.precision:
             return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
         tiles, peaks = zip(*gathered.parts, strict=True)
-        image, accuracy = self.image_of(gathered, tiles), self._accuracy(gathered, max(peaks))
-        manifest = gathered.manifest(image=image, accuracy=accuracy)
-        return Result(manifest, {"accuracy": accuracy} if accuracy else {})
+        image, errors = self.image_of(gathered, tiles), self._errors(gathered, max(peaks))
+        return Result(gathered.manifest(image=image, accuracy=errors.get("accuracy")), errors)
 
-    def _accuracy(self, gathered: PassResults, peak: float) -> float | None:
-        """Return the wanted accuracy if the image is within it, and otherwise its own error."""
+    def _errors(self, gathered: PassResults, peak: float) -> dict[str, float]:
+        """Return the `accuracy`, and the parts of the error that a mean of sub-bands would inherit.
+
+        The accuracy is the wanted one if the image is within that, and otherwise its own error.
+        """
         tally = gathered.counted[0]
         if not (self.precision and tally.amplitudes and tally.gridded_weight):
-            return None
+            return {}
         is_shifted = gathered.job.observation.selection.centre is not None
         rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
-        error = image_error(tally.amplitudes, weight, peak, kernel, rounded)
-        return max(error, self.precision.wanted)
+        error = image_error(tally.amplitudes, weight, kernel, rounded)
+        accuracy = max(error.relative_to(peak), self.precision.wanted)
+        steady, random = with_own_error(error, peak, kernel)
+        return {"accuracy": accuracy, "steady_error": steady, "random_error": random}
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""
@@ -228,12 +234,16 @@ class ImageSums:
 
 class _SumsWithPeak(ImageSums):
     def finish(self, tally: Tally) -> ImagePart:
-        (tiles, pixels), layout = self._write(tally), self._facet.job.layout
-        sides = zip(layout.image.window, layout.facet_region(self._facet.index), strict=True)
-        y, x = (slice(max(a.start - b.start, 0), max(a.stop - b.start, 0)) for a, b in sides)
-        return ImagePart(
-            tiles, float(max(pixels[y, x].max(initial=0), -pixels[y, x].min(initial=0)))
-        )
+        tiles, pixels = self._write(tally)
+        return ImagePart(tiles, seen_peak(self._facet, pixels))
+
+
+def seen_peak(facet: Facet, pixels: Pixels) -> float:
+    """Return the largest absolute value among those of a facet's pixels that the user sees."""
+    layout = facet.job.layout
+    sides = zip(layout.image.window, layout.facet_region(facet.index), strict=True)
+    y, x = (slice(max(a.start - b.start, 0), max(a.stop - b.start, 0)) for a, b in sides)
+    return float(max(pixels[y, x].max(initial=0), -pixels[y, x].min(initial=0)))
 
 
 def fitted_beam(psf: StoredImage, store: Store) -> Beam | None:

@@ -8,11 +8,12 @@ neighbouring samples. Noise does neither, whatever its size and its weights.
 
 import math
 import zlib
+from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.amplitudes import Amplitudes, Evidence
+from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 
@@ -23,6 +24,7 @@ _FRINGE_CHANNELS = 5, 63  # the fewest and the most in which one fringe is looke
 _CHANNEL_STEP = 3  # smoothing makes the noise of nearer channels alike
 _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the most that was seen
 _ROUNDED = 3e-8  # the rms error of a product in single precision
+_OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
 _HIGHEST_NOISE = 4  # times its rms
 
 
@@ -58,24 +60,31 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
 
 
 def image_error(
-    amplitudes: Amplitudes,
-    weight: float,
-    peak: float,
-    kernel_accuracy: float,
-    rounded: bool = False,
-) -> float:
-    """Estimate the relative error that an image gets from the size of its input, up to 1.
+    amplitudes: Amplitudes, weight: float, kernel_accuracy: float, rounded: bool = False
+) -> ImageError:
+    """Estimate the error that an image gets from the size of its input.
 
     Args:
         amplitudes: Of all that was gridded.
         weight: The sum of its imaging weights.
-        peak: The image's largest absolute value, in Jy/beam.
         kernel_accuracy: That for which the pass was planned.
         rounded: Whether the values or the weights were worked out in single precision.
     """
     noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
-    error = _ALIASED * kernel_accuracy * (amplitudes.brightest + noise) + rounded * _ROUNDED * noise
-    return error and error / max(peak, error)
+    aliased = _ALIASED * kernel_accuracy
+    return ImageError(aliased * amplitudes.brightest, (aliased + rounded * _ROUNDED) * noise)
+
+
+def with_own_error(error: ImageError, peak: float, kernel_accuracy: float) -> ImageError:
+    """Add the error that a stored image gets from its own peak, which shows if a mean cancels."""
+    own = (_OWN_PEAK * kernel_accuracy + 2 * _ROUNDED) * peak
+    return ImageError(error.steady, math.hypot(error.random, own))
+
+
+def error_of_mean(errors: Sequence[ImageError], weights: Sequence[float]) -> ImageError:
+    """Estimate the error of the weighted mean of the images of some sub-bands."""
+    steady, random = np.transpose(errors) * (np.array(weights) / sum(weights))
+    return ImageError(float(steady.sum()), math.hypot(*random))
 
 
 def _sample(

@@ -43,7 +43,7 @@ from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
 from skyfacet.store import checksum
 from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate, workflow_of
-from skyfacet.workflows.base import RunDocuments, Workflow
+from skyfacet.workflows.base import COARSE, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
 from skyfacet.workflows.selfcal import SelfcalStage
@@ -227,10 +227,10 @@ class WorkflowBuilder:
             accepted = sum((band.images[name].observation.accepted for band in bands), Tally())
             # Its facets are no smaller than the tiles that they read, which bounds their memory.
             plan = max(plans[name], key=lambda plan: plan.layout.facet_size)
-            whole, _, picks = inputs.data_for_stokes(stokes, new.selection)
-            means[name] = self.documents.dataset(replace(whole, accepted=accepted), plan, picks)
+            whole = self._imaged(new, inputs.data_for_stokes(stokes, new.selection), plan, duties)
+            means[name] = replace(whole, observation=replace(whole.observation, accepted=accepted))
         if means and new.psf:
-            means = {"psf": means[names[0]]} | means
+            means = {"psf": replace(means[names[0]], precision=None, finer=None)} | means
         return Image(
             bands=tuple(bands),
             means=means,
@@ -339,6 +339,8 @@ class WorkflowBuilder:
         copies = (
             self._steps_copied_from_parent(new, parent, str(first - 1), clean) if parent else {}
         )
+        if parent and "dirty" in copies:
+            clean = replace(clean, inherits_finer=self._needed_finer(parent))
         return SelfCalibrate(
             **vars(clean),
             stages=tuple(stages),
@@ -426,6 +428,11 @@ class WorkflowBuilder:
         """Return whether a run, or one that it branched from, began with a user's model."""
         workflow = workflow_of(self._context.store, parent)
         return isinstance(workflow, SelfCalibrate) and (workflow.anchored or bool(workflow.model))
+
+    def _needed_finer(self, parent: Run) -> bool:
+        workflow = workflow_of(self._context.store, parent)
+        assert isinstance(workflow, SelfCalibrate)
+        return workflow.inherits_finer or COARSE + "dirty" in parent.agenda.expired
 
     def _inherited_gains(self, parent: Run, series: str) -> StoredGains | None:
         step = _last_gains(parent, series)

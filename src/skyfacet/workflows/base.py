@@ -14,7 +14,7 @@ from itertools import count
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import ConflictError
-from skyfacet.operations import Invert, describe
+from skyfacet.operations import Average, Invert, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
@@ -90,12 +90,19 @@ class StepHistory:
         self._records = records
 
     def run(
-        self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
+        self,
+        name: str,
+        operation: Operation,
+        data: Dataset,
+        series: str = "",
+        chance: float = 1.0,
+        directly: Invert | None = None,
     ) -> StepOutcome:
         """Add a step to the run, and return its outcome, which has results if it has finished.
 
         Its name must be unique, and is how users ask for its result. An image that finds that it
         has missed its `precision` is dropped, and the outcome is that of a step which repeats it.
+        A mean is repeated by the pass that is given as `directly`.
         """
         place = len(self.outcomes)
         record = self._records[place] if place < len(self._records) else None
@@ -105,7 +112,7 @@ class StepHistory:
         ):
             raise ConflictError(_OTHER_VERSION)
         self.outcomes.append(outcome := StepOutcome(name, operation, data, series, chance, record))
-        if not (record and isinstance(operation, Invert) and operation.precision):
+        if not (record and isinstance(operation, Invert | Average) and operation.precision):
             return outcome
         if (reached := record.statistics.get("accuracy", 0)) <= operation.precision.wanted:
             return outcome
@@ -113,7 +120,7 @@ class StepHistory:
             self.warn_of_accuracy(f"The product {name}", reached)
             return outcome
         outcome.name, outcome.discarded, outcome.expired = COARSE + name, True, True
-        again = replace(operation, precision=data.finer.precision)
+        again = replace(directly or operation, precision=data.finer.precision)
         return self.run(name, again, data.finer, series, chance)
 
     def warn_of_accuracy(self, result: str, reached: float) -> None:

@@ -32,6 +32,11 @@ class Clean(Workflow):
     model: Input | None = None  # to begin with
     gains: Input | None = None
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
+    inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
+
+    def needs_finer(self, history: StepHistory) -> bool:
+        """Return whether the dirty image needed a finer kernel, as every later image then does."""
+        return self.inherits_finer or any(each.is_coarse for each in history.outcomes)
 
     def steps(self, history: StepHistory) -> None:
         cleaner = Cleaner(self, history)
@@ -146,8 +151,7 @@ class Cleaner:
     def run(
         self, name: str, operation: Operation, data: Dataset, series: str = "", chance: float = 1.0
     ) -> StepOutcome:
-        """Add a step. If the dirty image needed a finer kernel, so does every later image."""
-        if isinstance(operation, Invert) and any(e.is_coarse for e in self.history.outcomes):
+        if isinstance(operation, Invert) and self.settings.needs_finer(self.history):
             data = data.finer or data
         return self.history.run(name, operation, data, series, chance)
 
