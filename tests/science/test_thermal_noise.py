@@ -55,6 +55,14 @@ def test_sky_that_the_model_lacks_is_not_taken_for_noise(channels, dumps):
     assert estimate_over_truth(channels, dumps, sky=3 * SIGMA) < 1.25
 
 
+@pytest.mark.parametrize("channels", [1, 2, 3, 8, 24])
+@pytest.mark.parametrize("rows", [1, 2])
+def test_a_chunk_with_too_few_samples_for_any_difference_does_no_harm(rows, channels):
+    simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=4, size=128)
+    chunk = simulation.chunk(0).take(slice(rows))
+    assert image_noise(noise_sums(chunk, chunk.weights, simulation.image), 1.0) is None
+
+
 def test_a_spectrum_that_the_model_lacks_is_not_taken_for_noise():
     assert estimate_over_truth(32, 8, slope=30 * SIGMA) == pytest.approx(1, rel=0.1)
 

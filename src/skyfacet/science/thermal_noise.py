@@ -137,11 +137,12 @@ def _differences(
         Each one's estimate of s, its importance, and how many uv cells lie between its blocks.
     """
     starts = np.arange(0, residuals.shape[1] - 3 * width + 1, width)
-    own = starts[:, None, None] + np.arange(3 * width).reshape(3, width)  # [triple, block, sample]
+    places = np.arange(3 * width).reshape(3, width)
+    own = starts[:, None, None] + places  # [triple, block, sample]
     weighted, totals = weights * residuals, weights[:, own].sum(axis=-1)
     turns = _fringe_rates(np.sqrt(weights) * residuals, tracks, starts, starts + 3 * width, reach)
     stopped, turning = weighted[:, own], turns != 0
-    stopped[turning] *= np.exp(-1j * np.multiply.outer(turns[turning], own[:1].reshape(-1, width)))
+    stopped[turning] *= np.exp(-1j * np.multiply.outer(turns[turning], places))
     means = _safe_divide(stopped.sum(axis=-1), totals)
     inverses = _safe_divide(np.ones_like(totals), totals)
     scales = _safe_divide(np.abs(means @ [1, -2, 1]) ** 2 / 2, inverses @ [1, 4, 1])
