@@ -1,12 +1,13 @@
 """Runs on a real cluster whose results are far smaller than their inputs."""
 
 import time
+from itertools import islice
 
 import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.api.schemas import NewObservation, Parent
+from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE, NewObservation, Parent
 from skyfacet.cli.outputs import write_image
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
@@ -52,7 +53,9 @@ def push(client, name, samples, values, weights, chunks=8):
     sampling = Sampling(samples.uvw, samples.frequencies, np.arange(rows), **labels)
     whole = Chunk(sampling, values.astype(np.complex64), weights.astype(np.float32))
     pieces = map(whole.take, np.array_split(sampling.rows, chunks))
-    client.put_chunks(observation := client.open(name, new), dict(enumerate(pieces)))
+    observation, numbered = client.open(name, new), enumerate(pieces)
+    while batch := dict(islice(numbered, MAX_CHUNKS_AT_ONCE)):
+        client.put_chunks(observation, batch)
     client.seal(observation, chunks)
 
 
@@ -76,6 +79,27 @@ def test_a_predict_takes_the_kernel_that_its_model_needs(cluster, client, width,
     assert runs.plan(runs.get(run.id)).layout.fine == fine
     assert error <= stated
     assert (stated == 1e-6, not run.warnings) == (reachable, reachable)
+
+
+def test_a_short_baseline_is_allowed_for_whichever_chunk_it_hides_in(client):
+    image, dice = geometry(1024, 2), np.random.default_rng(2)
+    lengths, angles = dice.uniform(0.2, 0.45, 2400), dice.uniform(0, 7, 2400)
+    lengths[1254] = 0.0065  # just beyond the extended source's spectrum
+    lengths[1255], angles[1255] = 0.49, 0  # which puts its chunk last among those that are as near
+    angles[::10], angles[1::10] = 0, np.pi / 2  # so that every chunk's bounds hold the origin
+    uvw = np.c_[lengths * np.cos(angles), lengths * np.sin(angles), 0 * lengths] / image.pixel
+    samples = Samples(image, uvw, BAND)
+    push(client, "hidden", samples, np.zeros(samples.shape), np.ones(samples.shape), chunks=240)
+    y, x = np.indices((1024, 1024))
+    pixels = np.exp(-((y - 512.3) ** 2 + (x - 511.6) ** 2) / 12800)
+    pixels[100, 90] += 200
+
+    run = client.wait(client.predict("hidden", Model.from_array(pixels, image.pixel)).id)
+
+    [chunk] = (each for each in client.visibilities(run.id) if 1254 in each.sampling.rows)
+    own = Samples(image, chunk.sampling.uvw, BAND)
+    true = own.visibilities_of((y.ravel(), x.ravel()), pixels.ravel())
+    assert reference.error(chunk.visibilities, true) <= 1e-6
 
 
 def true_image(samples, values, weights):

@@ -19,7 +19,8 @@ from skyfacet.planning.faceting import accuracy_on_offer
 
 _ERROR_SHARE = 0.2  # of a kernel's accuracy times the nearby spectrum
 _TYPICAL_SAMPLES = 48
-_INNER_CHUNKS = 4
+_INNER_CHUNKS = 32
+_RANKED_CHUNKS = _INNER_CHUNKS + _TYPICAL_SAMPLES + 1  # so that one of them goes unread
 _INNER_SAMPLES = 16
 _BLOCKS = 32  # across the image, and so the cells across the neighbourhood of a sample
 _KERNEL_REACH = 3  # cells, beyond which only rays and the kernel's tails reach
@@ -51,7 +52,8 @@ class Probes:
         points: [probe, 3], their (u, v, w) in wavelengths.
         frequencies: [probe], in Hz.
         counts: [probe], how many samples each stands for. The last few probes stand for none.
-            They lie beside the shortest sample, to show a model that cancels within one block.
+            They lie beside the shortest sample, to show a model that cancels within one block,
+            or as near the origin as a shorter one may lie in a chunk that was not read.
     """
 
     image: ImageGeometry
@@ -75,8 +77,9 @@ class Probes:
             total: The visibilities of all the chunks.
             samplings: Reads the coordinates of some chunks, or gives None for a damaged one.
         """
-        typical, inner = _chunks_to_probe(pages, total)
-        wanted, found, shortest = sorted({*typical, *inner}), [], []
+        typical, nearest = _chunks_to_probe(pages, total)
+        wanted, found, shortest = sorted({*typical, *list(nearest)[:_INNER_CHUNKS]}), [], []
+        unread = next((radius for chunk, radius in nearest.items() if chunk not in wanted), np.inf)
         for index, where in zip(wanted, samplings(wanted), strict=True):
             if where is None:
                 continue
@@ -100,6 +103,10 @@ class Probes:
             beside = np.tile(table[np.abs(table[:, :2]).max(axis=1).argmin()], (len(_SHIFTS), 1))
             outwards = np.where(np.sum(beside[:, :2] * _SHIFTS, axis=1) < 0, -1, 1)[:, None]
             beside[:, :2] += outwards * _SHIFTS / (image.size * image.pixel)
+            if unread < np.abs(table[:, :2]).max(axis=1).min():
+                hidden = beside.copy()
+                hidden[:, :3] = np.c_[unread * np.sign(_SHIFTS), np.zeros(len(_SHIFTS))]
+                beside = np.r_[beside, hidden]
             beside[:, 4] = 0
             table = np.r_[table, beside]
         return cls(image, table[:, :3], table[:, 3], table[:, 4])
@@ -165,8 +172,11 @@ class Probes:
 
 def _chunks_to_probe(
     pages: Iterable[NDArray[np.void]], total: int
-) -> tuple[dict[int, list[int]], list[int]]:
-    """Return some random samples' places by their chunks, and the chunks nearest the origin."""
+) -> tuple[dict[int, list[int]], dict[int, float]]:
+    """Return some random samples' places by their chunks, and the chunks nearest the origin.
+
+    Those come in order, each with the least max(|u|, |v|) that its bounds allow.
+    """
     shares = np.arange(_TYPICAL_SAMPLES) + np.random.default_rng(0).random(_TYPICAL_SAMPLES)
     places = (shares * (total / _TYPICAL_SAMPLES)).astype(np.int64)
     typical, nearest, first = dict[int, list[int]](), list[tuple[float, float, int]](), 0
@@ -177,14 +187,14 @@ def _chunks_to_probe(
             typical.setdefault(first + chunk, []).append(place - int(edges[chunk]))
         low, high = page["low"].T[:2], page["high"].T[:2]
         inner, outer = np.maximum(low, -high).max(0).clip(0), np.maximum(-low, high).max(0)
-        close = np.flatnonzero(inner <= np.sort(inner)[:_INNER_CHUNKS][-1])
-        close = close[np.lexsort((outer[close], inner[close]))[:_INNER_CHUNKS]]
+        close = np.flatnonzero(inner <= np.sort(inner)[:_RANKED_CHUNKS][-1])
+        close = close[np.lexsort((outer[close], inner[close]))[:_RANKED_CHUNKS]]
         nearest += zip(
             inner[close].tolist(), outer[close].tolist(), (first + close).tolist(), strict=True
         )
         nearest, places, first = (
-            sorted(nearest)[:_INNER_CHUNKS],
+            sorted(nearest)[:_RANKED_CHUNKS],
             places - edges[-1],
             first + len(page),
         )
-    return typical, [chunk for *_, chunk in nearest]
+    return typical, {chunk: radius for radius, _, chunk in nearest}
