@@ -11,11 +11,13 @@ model that the baselines resolve out was predicted to 4e-4. Nothing warned.
 err by 1e-8. The planner puts the finest at 4 to 8 times the usual cost on the large presets, so each step decides whether it needs one.
 
 - **A predict** decides when it is submitted (`planning/cancelling.py`). It sums the model directly on about 64 samples, and on the cells around
-  each, from which its errors come. It takes the cheapest kernel that their ratio allows. So does `invert --subtract`.
+  each, from which its errors come. If a chunk that it has not read may hold a shorter baseline, it allows for one. It takes the cheapest kernel that their ratio allows. So does `invert --subtract`.
 - **An invert** measures, on a sample of what it grids, how bright the sky is wherever it lies (`science/amplitudes.py`). A source makes steady
   fringes and amplitudes, and noise does not. If that is over about 14 times the image's peak, the image is dropped as `coarse-image`, and the next step
   makes it again by a plan that was made at submission. The repeat is an ordinary step, so it is checkpointed and survives faults like any other.
-  The dropped step counts only for the progress that had been reported. A run that cleans or self-calibrates judges its dirty image, and keeps the finer plan for its later images.
+  The dropped step counts only for the progress that had been reported. A run that cleans or self-calibrates judges its dirty image, and keeps the finer plan for its later images, as do its branches.
+- **A mean of sub-bands** adds up their errors, and is dropped in the same way if it is too faint for them. Their tiles are in single precision and may have been read already,
+  so they stay, and one pass over all the data makes the mean with each sub-band's own weights.
 - **A source that is under about half of one sample's noise** is not noticed, and aliased by up to 4.1e-6 among two million samples. So an invert of over
   17,000 samples now has 10 taps, on a grid that is oversampled up to twice along u and v, if there is room. That case is now at 1.4e-7.
 
@@ -38,5 +40,23 @@ Plans, manifests, tallies and workflows have new fields, with defaults under whi
 2. A source that noise hides can still alias by more than 1e-6, with no warning, if the image holds nothing above its noise. By the kernel's error, that needs some hundred million
    samples, or workers with no room for the finer grid. Only an image of the sky around the field could tell such data from pure noise, and every run would have to make it.
    This was not shown to be impossible, only to cost several times each run.
-3. Both decisions are estimates from samples, and not proofs. In 500 random predicts and 150 random inverts beside sources, none missed 1e-6 without saying so. A mean of sub-bands and
-   a solve for gains are not judged by themselves.
+3. Both decisions are estimates from samples, and not proofs. In 500 random predicts and 150 random inverts beside sources, none missed 1e-6 without saying so. A solve for gains is
+   not judged by itself.
+
+**Review.** An independent review found and fixed three more wrong answers. A branch of a run that had repeated went back to the coarse kernel. A mean of sub-bands was not
+judged, and missed by 1.5 times. A predict was off by 3.2e-6 on one short baseline, which lay in a chunk that its probes had not read. It also took the repeat's plan
+out of the steps that cannot use it, since a run of 256 sub-bands had come within 13% of the largest record that is accepted.
+
+- **Random cases.** At 079fca2 a differential fuzzer missed in 3 of 12,066 cases (10,960 in one process and 1,106 through a cluster), all of which cancel. Five more, with Briggs weights
+  below 1e-30, were refused after their first pass, as designed. Two of the three are now within their accuracy. The third cancels by more than the rounding of its weights allows, which
+  is the first gap: it is off by 1.7e-6, and its run warns of 1.5e-6. With the fix, but before the review's changes, there was no miss in 4,737 new cases in one process and 458 through a cluster.
+  Of those, 631 were refused before they began or had nothing to image, two had such Briggs weights, and four failed by [a new bug](noise-of-a-tiny-chunk.md).
+  With every mean forced to be made from the data, none of 104 images of sub-bands missed.
+- **Needless repeats.** The four real observations were never repeated, nor were small versions of seven presets, noise alone, or data with 10% of interference. Data with wholly random phases were,
+  since nothing but an image tells them from a source outside.
+- **Memory and time.** No plan that fitted the usual grid was refused for the finer one. With 96 dumps of `karoo` on 500 nodes both of an invert's plans fitted, and each took 11 s to make. The whole 400 TB were not planned again.
+  Submitting 256 sub-bands of small data took 13 s. The sums for a predict take 0.13 s for 4,096 pixels, and so would take half a minute of CPU time for 65,536.
+- **Faults.** A run of sub-bands that repeated was paused, lost its coordinator, and was resumed. It served no dropped image, its finished steps did not change, and its progress never fell. Another was cancelled during its repeat.
+  Paused inverts, cleans and self-calibrations of 30df955 and 079fca2 were resumed and verified.
+- **Replaced tests.** `test_predict_is_the_adjoint_of_invert` keeps its limit and its cases. It now asks for the usual kernel in both directions, which is what it always tested. `InlineService` makes the finer plans
+  as the service does, which checks more and not less.

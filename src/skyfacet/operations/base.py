@@ -75,6 +75,11 @@ class Dataset:
     precision: Precision | None = None  # if its images are to bound their errors
     finer: "Dataset | None" = None  # the same with a finer kernel, for an image that misses
 
+    @property
+    def unjudged(self) -> "Dataset":
+        """The same for steps that are never repeated, which keeps a stored workflow small."""
+        return replace(self, precision=None, finer=None)
+
 
 @dataclass(frozen=True)
 class Job:

@@ -213,7 +213,7 @@ class WorkflowBuilder:
                 plan = self._planner(portion.source, new.image, duties, None)[0]
                 images[name] = self._imaged(new, portion, plan, duties)
                 plans.setdefault(name, []).append(plan)
-            weights = images[names[0]]
+            weights = images[names[0]].unjudged
             if model and (new.psf or new.weighting.needs_density):
                 weights = self._dataset(
                     portions[0],
@@ -230,7 +230,7 @@ class WorkflowBuilder:
             whole = self._imaged(new, inputs.data_for_stokes(stokes, new.selection), plan, duties)
             means[name] = replace(whole, observation=replace(whole.observation, accepted=accepted))
         if means and new.psf:
-            means = {"psf": replace(means[names[0]], precision=None, finer=None)} | means
+            means = {"psf": means[names[0]].unjudged} | means
         return Image(
             bands=tuple(bands),
             means=means,
