@@ -13,3 +13,7 @@ The pause then took at most 0.5 s. With 32 such senders the cluster took 23 comm
 **Test.** `tests/service/test_fencing.py::test_requests_give_way_to_a_command_that_they_have_held_up`. Its first case is the test that it replaces.
 
 **Cost.** A command makes up to four more reads of the catalog, and waits 0.1 to 2 s if it meets one that has been held up. On one machine, a sender made 88 commands a second, against 106.
+
+**Review.** A second review ran two to five commands and reads of one user in 20,000 random orders of their catalog calls, with one sender leaving unseen. No late command committed, and every order ended within 199 steps.
+Without the deletion of the key, 14 did commit late. Two commands cannot keep refusing each other, since one rewrites the key only to raise its seconds, which are bounded, and each deletes it at most twice.
+The replaced test is as strict: its first case sends the same GET, and its assertions are unchanged.

@@ -11,3 +11,6 @@ Scripts: none; it is a sibling of [`promises/outliers-depend-on-memory`](outlier
 **Test.** `tests/operations/test_any_plan.py::test_gains_do_not_depend_on_which_unit_has_a_rows_other_channels`, `tests/planning/test_bundles.py`. The first replaces an expected failure that dealt out single chunks, as no plan that refines now does. It compares the planner's coarsest and finest units at the same tolerance, for three observations in place of one.
 
 **Cost.** A plan has the new field `bundles`, and a gridder's `grid` has a new argument. In five self-calibrations the least memory for a gridder rose by up to 39 MiB for a flat model, 80 MiB with 8 sub-bands and 170 MiB with 32. All still fit in 1 GiB. A table of over 100,000 chunks has no bundles, and nor has a plan that an earlier version stored, so their sums are not joined.
+
+**Review.** An independent review compared the gains of one large gridder with those of 64 small ones, in two observations that had both bundles and chunks cut into parts. They differed by at most 3.1e-7.
+The replacement is as strict: its first case has the old data and tolerance, and fails if bundles are taken out. `tests/support/plans.py`, `tests/support/inline.py` and `tests/simulation/chains.py` only pass bundles on as the coordinator does, and no limit changed.

@@ -39,6 +39,9 @@ not had its phases turned, and now has. `--to-ms` on a copy that was left out is
 baseline, window, scan, half and alternate dump, as far as each allows, and every pair was accepted. Replaying declarations unchecked is safe, since each is committed to
 the next free place only after it has been checked against all before it.
 
+A third review found that one huge sample hid any difference in the rest, since the comparison was of sums of squares. Values are now compared a second time, with the larger half scaled down
+(`test_one_huge_sample_does_not_make_different_data_pass_for_a_copy`). The test whose copy now has its phases turned is as strict, since the data that it had before must be refused, and the test of other values demands that.
+
 **Why it stays open.** Channels that were interpolated have the coordinates of a second window that the correlator made, which is ordinary and must be accepted.
 Earlier versions did not store the length of a dump, without which an average looks like dumps that lie between the others. A copy that has
 [lost its pointing](beam-at-phase-centre.md) is taken for another beam. `test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat` shows the first two, and is expected to fail.

@@ -20,3 +20,7 @@ except on S3 above 64 MiB. So every request to S3 carries a checksum, by which t
 
 **Review.** An independent review broke the first fix in two ways, which the last two tests show. That fix relied on the signature of each part, but SeaweedFS stored parts that a proxy had changed.
 And on Ceph and S3, a node that spoilt its reads as well as its writes took a sound object for a damaged one, and replaced it. The folder's fix held.
+
+A second review mended wrong, short, empty and unreadable objects in a stand-in for S3, whole and in parts, and no trial key was left. Where the bucket took no new key, the mend failed with the sentence for a full store,
+and succeeded once there was room. So mending needs room for one more copy than it did. A full Ceph refused every put already. The tests that spoil and mend objects pass on Ceph and SeaweedFS.
+The changes to `spoil_writes` and to the spoiling proxy leave every assertion as it was.

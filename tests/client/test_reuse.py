@@ -199,6 +199,19 @@ def test_no_observation_is_left_out_unless_every_sample_is_proved_to_be_anothers
         service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
 
 
+def test_one_huge_sample_does_not_make_different_data_pass_for_a_copy(service, whole):
+    with edit(whole) as main:
+        main.putcell("DATA", 5, 1e12 * main.getcell("DATA", 5))
+    with edit(other := shifted(part(whole, "b.ms", "TRUE"))) as main:
+        main.putcol("DATA", 2 * main.getcol("DATA", 6), 6)
+    service.add_node()
+    service.client.ingest(whole, "a")
+    service.client.ingest(other, "b")
+    selection = Selection(centre=SIMULATION.pointing.direction)
+    with pytest.raises(BadInputError, match="counted twice"):
+        service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
+
+
 def averaged(whole, name, rows, in_time, in_frequency):
     """A part of a set, with the coordinates that averaging pairs of dumps or channels gives."""
     path = part(whole, name, f"{rows} and {on_dumps(0, 2, 4) if in_time else 'TRUE'}")

@@ -15,8 +15,15 @@ from skyfacet.service.server import _listen, _make_server
 FLOOD = 300
 
 
-@pytest.mark.parametrize(("batch_seconds", "accepted"), [(1000, 127), (0, FLOOD)])
-def test_a_server_rests_after_a_full_batch_and_then_goes_on(monkeypatch, batch_seconds, accepted):
+@pytest.mark.parametrize(
+    ("batch_seconds", "most_rest", "accepted"),
+    [(1000, 2000, 127), (0, 2000, FLOOD), (1000, 0, FLOOD)],
+    ids=["slow batch", "quick batch", "frozen during a batch"],
+)
+def test_a_server_rests_after_a_full_batch_and_then_goes_on(
+    monkeypatch, batch_seconds, most_rest, accepted
+):
+    monkeypatch.setattr(connections, "_MAX_REST_SECONDS", most_rest, raising=False)
     clock = SimpleNamespace(monotonic=count(0, batch_seconds).__next__)
     monkeypatch.setattr(connections, "time", clock, raising=False)
     server = _make_server(FastAPI())

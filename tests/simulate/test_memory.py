@@ -18,6 +18,7 @@ SMALL_THINGS = 16 * 2**20  # the sky, and the coordinates of the chunks that are
         ("karoo", {"dumps": 10}),
         ("karoo", {"dumps": 3}),
         ("wedge", {}),
+        ("standin", {"antennas": 300, "dumps": 200, "channels": 16}),
         ("standin", {"antennas": 300, "dumps": 400, "channels": 16}),
     ],
 )

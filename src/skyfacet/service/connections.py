@@ -37,6 +37,7 @@ PROBE_SECONDS = 10.0
 
 _MAX_ACCEPTED_AT_ONCE = 64
 _REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
+_MAX_REST_SECONDS = 1.0  # or a process that froze during a batch would stay deaf after it woke
 _STATUS_START = b"HTTP/1.1 "
 _INTERIM = _STATUS_START + b"100 Continue\r\n\r\n"
 
@@ -200,7 +201,8 @@ class Server(uvicorn.Server):
             task.add_done_callback(partial(self._forget, peer, connection))
         if self._batch == _MAX_ACCEPTED_AT_ONCE:
             (loop := asyncio.get_running_loop()).remove_reader(self._listener.fileno())
-            loop.call_later(_REST_FACTOR * (time.monotonic() - began), self._listen)
+            rest = _REST_FACTOR * (time.monotonic() - began)
+            loop.call_later(min(rest, _MAX_REST_SECONDS), self._listen)
         self._batch = min(2 * self._batch, _MAX_ACCEPTED_AT_ONCE) if self._has_backlog() else 1
 
     def _has_backlog(self) -> bool:

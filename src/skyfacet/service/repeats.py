@@ -83,7 +83,7 @@ class _Member:
             return False
         roots = np.sqrt(ours["weight"], dtype=float)
         pairs = (ours["uvw"], theirs["uvw"]), (roots * ours["value"], roots * theirs["value"])
-        return all(np.linalg.norm(a - b) <= _ROUNDING * np.linalg.norm(a) for a, b in pairs)
+        return all(_agree(*pair) for pair in pairs)
 
     def _samples(self, centre: Direction) -> NDArray[np.void]:
         """Read every sample that has weight, shifted to a phase centre, in a standard order."""
@@ -198,6 +198,19 @@ class _Member:
         rows["length"] = np.linalg.norm(sampling.uvw, axis=1)
         counts = (self.first <= times) & (times <= self.last) & (pairs[:, 0] != pairs[:, 1])
         return rows[counts if sampling.weighted_rows is None else counts & sampling.weighted_rows]
+
+
+def _agree(one: NDArray[np.inexact], other: NDArray[np.inexact]) -> bool:
+    """Return whether arrays differ by rounding alone, even if their largest values are scaled down.
+
+    A few huge values would otherwise hide any difference in the rest.
+    """
+    sizes = np.abs(one)
+    typical = np.median(sizes[sizes > 0]) if sizes.any() else 1.0
+    return all(
+        np.linalg.norm((one - other) / scale) <= _ROUNDING * np.linalg.norm(one / scale)
+        for scale in (1.0, np.maximum(sizes, typical))
+    )
 
 
 def _measure_the_same(one: NDArray[np.void], other: NDArray[np.void], seconds: float) -> bool:
