@@ -16,5 +16,4 @@ Samples without times that were pushed again in other chunks are not recognised.
 
 **Review.** An independent review found that the first fix missed the copies of earlier versions, and the same chunks pushed under two names. Both are now refused.
 A test in `tests/service/test_inputs.py` had imaged one chunk under two names by accident. Its second observation now has other visibilities, and its assertions are unchanged.
-
-A second review found that test as strict: only the visibilities changed, and the first observation would now be refused beside the old ones.
+A second review found it as strict: each refusal must still give its own sentence, and the last run must still take both observations.

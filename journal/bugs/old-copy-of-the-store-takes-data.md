@@ -41,3 +41,6 @@ A second review copied a home to a new place, and timed `up`, `scrub` and an ing
 Forty processes that wrote 100 kB objects at once met no error, and none waited over 0.6 s, even among 3,000 marks of starts. They wrote 644 a second, against 1,242 or more at the start of the round, and one alone wrote 188 against 590.
 An ingest of 90 chunks took 1.1 s against 0.9 s, and its predict 1.8 s against 1.5 s. Those are medians of six on a crowded machine, and include all the round's changes.
 By its reading, zoom levels still go with their run, and those of an expired image at the sweep. It undid a change that gave the test of reading back 1,000 faults, which was less strict.
+
+A third review checked the test of reading back, whose planted bug now also skips the hedged put. It is as strict: its seed, its 250 faults and its assertions are the old ones.
+With the hedge skipped and the reading back left in, those faults broke no promise, so what the test catches is still the missing read.

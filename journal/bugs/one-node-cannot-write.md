@@ -24,4 +24,4 @@ In a traced episode the bug did stop runs, but their simulated owners cancelled 
 outlasts the 1,500 s that make a violation, so the test had passed by its seed's luck. Owners now cancel and pause nothing once the faults have stopped,
 and with that change alone the same case catches the bug in its first episode. So the case stays, and the check that runs end is stricter in every episode.
 `tests/simulation/test_sick_nodes.py::test_without_probes_a_node_that_cannot_write_stops_a_run_for_ever` plants the same bug with no random fault, and must fail the same check.
-Both changes are to be checked by a developer who did not write them. The review also found that [a second probe wrote nothing](repeated-probe-writes-nothing.md).
+A second review checked both. The old case is back with its limits, and the scripted one adds to it. Owners still cancel and pause as before while faults go on. The first review also found that [a second probe wrote nothing](repeated-probe-writes-nothing.md).

@@ -37,3 +37,5 @@ monitor away, Ceph's refusal looked like silence, so the keys were never replace
 
 A second review found that the rewriting [could not be taken back](wrong-keys-spoil-a-monitor.md). Neither a first start nor an ordinary one rewrites anything. The two replaced tests are as strict: the thief still holds a session
 from before, and is now refused by each monitor as well. The third test searched whole entries of Paxos, in which part of a CRUSH map looks like a key, so it could fail by chance. It now searches only what they write under `auth`. This review did not present an old ticket to an OSD either.
+
+A third review read the narrowed search. It still takes every value that an entry writes under `auth`, and must still find at least 15 secrets beforehand, so it is as strict.

@@ -21,5 +21,7 @@ it is what keeps an old `table.dat` whole. A copy that loses its files' times ke
 `SKYFACET_PREVIOUS_FLAG` and counting superseded files. It does both again, except after a second whole export, where they rightly differ. The counts in `test_ms_model.py`
 and the kills in `test_ms_corrected.py`, which still fall on both sides of the commit, are as strict as before.
 
+A second review read the change to `tests/support/export_trial.py`. An export that left the old set is compared as strictly as ever. Only after two whole exports are the superseded flags and files left out.
+
 **Why it stays open.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
 The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` shows it, and is expected to fail.

@@ -22,5 +22,7 @@ and a longer axis of frequency where windows are interleaved.
 **Review.** An independent review showed that an older table, which does not say which windows were left out, still corrected one that overlaps a solved window.
 Those are now worked out from the run's selection and its observation's windows.
 
+A second review found the test that replaces the expected failure stricter: it still wants the overlapping window refused, and now also wants the solved one accepted.
+
 **Why it stays open.** Once that observation has been deleted, nothing says what its windows were, and to refuse every such table would refuse ordinary ones.
 The second case of `tests/client/test_reuse.py::test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one` shows it, and is expected to fail.

@@ -16,3 +16,5 @@ A facet worker that peaked 23% above its plan had taken a third facet in a move.
 **Cost.** A run of a streamed simulation needs about 200 MiB more of each gridder for `karoo`, and little more for a small preset. Runs of stored data are unchanged.
 
 **Review.** An independent review read the change, and found that joined observations and regroupings count the generator too. It measured nothing further.
+
+A second review put back the case of 200 dumps in `tests/simulate/test_memory.py`, which had been changed to 400. Both pass, and the peaks are the same with one thread as with eight.
