@@ -135,7 +135,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" if group["kind"] == "selfcal":
                 pass
-            case "afresh" | "cautious" if not value:  # which only cycles set
+            case "afresh" | "cautious" | "holds_sky" if not value:  # which only cycles set
                 pass
             case "refinements" if value:
                 if any(each != value[0] for each in value) or not value[0]["bandpass"]:
