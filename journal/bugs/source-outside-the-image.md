@@ -60,3 +60,6 @@ out of the steps that cannot use it, since a run of 256 sub-bands had come withi
   Paused inverts, cleans and self-calibrations of 30df955 and 079fca2 were resumed and verified.
 - **Replaced tests.** `test_predict_is_the_adjoint_of_invert` keeps its limit and its cases. It now asks for the usual kernel in both directions, which is what it always tested. `InlineService` makes the finer plans
   as the service does, which checks more and not less.
+
+**A check that the fix blinded.** The campaigns' witness took a run's only stored plan for its own, and recorded nothing if there were several. An invert now stores its finer plans too,
+so its progress was no longer compared with its checkpoints. `test_a_seeded_bug_is_caught[progress-from-memory]` failed for that reason. The witness now asks the catalog which plan is in use.

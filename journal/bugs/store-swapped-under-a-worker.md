@@ -22,3 +22,6 @@ waits for a mark, which those that arrive together share. Ceph and S3 pay nothin
 
 **Review.** An independent review ran the audit's case again, in which four runs completed and could be read. It saw all four cases of the new test fail without the fix.
 That test is stricter than those that it replaces: its copy has every mark, its store calls itself remote, and it covers each kind of pass.
+
+**A planted bug that the fix defeated.** The coordinator now refused the late tiles of `test_a_seeded_bug_is_caught[publish-before-durable]`, so the run never completed.
+That planted bug now also keeps the coordinator from looking for tiles. The finding that the checker must make is unchanged.

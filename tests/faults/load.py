@@ -27,6 +27,7 @@ from tests.faults.checker import Verdict, check
 from tests.faults.data import Shape
 from tests.faults.history import Blackout, Fault, History
 from tests.faults.timetable import BLACKOUTS, read_logs
+from tests.faults.witness import Witness
 from tests.faults.workload import Workload
 
 AUDIT_FOLDER = "audit"
@@ -63,17 +64,17 @@ class Load:
         store_url: str,
         catalog_url: str,
     ) -> None:
-        """Only the audit's users need the catalog, to see what a run has saved."""
+        """The catalog is needed only to see what a run has saved."""
         self._store = store = open_store(store_url, create=False)
         self._backends = f"--catalog={catalog_url}", f"--store={store_url}"
         self._folder, self._users, self._seed = folder, users, seed
         self._hosts = {urlsplit(url).hostname for url in locate().urls}
         self._spans: dict[str, list[float]] = {}
         self.history = History(folder)
-        self.workload = Workload(locate, store, self.history, users.shape, users.count, seed)
+        witness = Witness(catalog := open_catalog(catalog_url), store, self.history)
+        self.workload = Workload(locate, witness, self.history, users.shape, users.count, seed)
         self.team: Team | None = None
         if users.audit:
-            catalog = open_catalog(catalog_url)
             address, record = locate(), Record(folder / AUDIT_FOLDER)
             self.team = Team(record, address.urls, address.token, catalog, store)
             self.team.aim = users.audit.aim

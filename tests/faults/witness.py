@@ -11,6 +11,7 @@ from functools import lru_cache
 import numpy as np
 
 from skyfacet.api.schemas import ObservationInfo, RunStatus
+from skyfacet.catalog import Catalog
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.state.artifacts import ChunkIndex
@@ -18,7 +19,7 @@ from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.chunk_objects import StoredChunk, locate
 from skyfacet.state.packing import unpack
 from skyfacet.state.records import VISIBILITY_BYTES, decode
-from skyfacet.state.runs import folder
+from skyfacet.state.runs import Runs, folder
 from skyfacet.store import Ref, Store, checksum, read
 from tests.faults.history import History, Objects, Planned, SavedWork
 
@@ -27,8 +28,8 @@ LOOKS = 5
 
 
 class Witness:
-    def __init__(self, store: Store, history: History) -> None:
-        self._store, self._history = store, history
+    def __init__(self, catalog: Catalog, store: Store, history: History) -> None:
+        self._runs, self._store, self._history = Runs(catalog, store), store, history
         self._plan = lru_cache(64)(self._read_plan)
         self._ledger_share = lru_cache(4096)(self._read_ledger_share)
         self._values_held = lru_cache(4096)(self._count_values)
@@ -100,11 +101,8 @@ class Witness:
         return float(costs[ledger.units].sum() / costs.sum())
 
     def _read_plan(self, run: str) -> Plan:
-        """A submission that was repeated may have left a second plan; only the catalog knows."""
-        keys = [key for key in self._store.keys(folder(run)) if "/plan-" in key]
-        if len(keys) != 1:
-            raise UnavailableError(f"Run {run} has {len(keys)} plans.")
-        plan, now = Plan.decode(bytes(self._store.get(keys[0]))), time.monotonic()
+        """A run also stores finer plans that it may need, so only the catalog knows its own."""
+        plan, now = self._runs.plan(self._runs.get(run)), time.monotonic()
         self._history.add(Planned(now, now, run, plan.layout.plane_count, plan.slots))
         return plan
 

@@ -31,7 +31,6 @@ from skyfacet.client.connection import Connection
 from skyfacet.client.models import Model, upload_model
 from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.store import Store
 from tests.faults.data import POINTING, Shape, observe
 from tests.faults.history import ClosedError, History, Recorder, Trouble, suspensions
 from tests.faults.witness import Witness
@@ -47,10 +46,16 @@ class Workload:
     """`start`, apply faults, stop applying them, `settle`."""
 
     def __init__(
-        self, locate: Locator, store: Store, history: History, shape: Shape, users: int, seed: int
+        self,
+        locate: Locator,
+        witness: Witness,
+        history: History,
+        shape: Shape,
+        users: int,
+        seed: int,
     ) -> None:
         self.locate, self.history, self.shape = locate, history, shape
-        self.witness = Witness(store, history)
+        self.witness = witness
         self.awaited: set[str] = set()
         """The runs that were accepted, and that their users have not yet seen end."""
         self.in_use: set[str] = set()

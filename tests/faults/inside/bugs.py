@@ -17,6 +17,7 @@ from skyfacet.service import views
 from skyfacet.state import predictions
 from skyfacet.state.checkpoints import Ledger
 from skyfacet.state.commits import DeposedError, FencedRun
+from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
 from skyfacet.store import Bytes
@@ -41,7 +42,12 @@ def no_ledger_check(_: Any) -> None:
 
 
 def publish_before_durable(store: Any) -> None:
+    """Tiles are written late, and the coordinator does not look for them."""
     _write_behind(store, "/tiles/")
+    confirm = IdentifiedStore.confirm
+    IdentifiedStore.confirm = lambda self, keys: confirm(
+        self, [key for key in keys if "/tiles/" not in key]
+    )
 
 
 def acknowledge_before_durable(store: Any) -> None:
