@@ -43,6 +43,8 @@ log = logging.getLogger("launcher")
 
 SLACK_GB = 2.0
 
+_KERNEL = Path("/proc/sys/fs")
+
 _COUNTS = "skyfacet/count/"
 """In the monitors' own keys: the count on each OSD's disk, by the OSD's UUID."""
 
@@ -442,12 +444,24 @@ def _enter(directory: Path, host: str, settings: str, keys: Path) -> CephSite:
         "osd_memory_target": int(site.osd_memory_gb * 1e9),
         "bluestore_block_size": int(site.disk_gb * 1e9) // 2**20 * 2**20,
         "bluestore_block_preallocate_file": str(site.reserve_disk).lower(),
+        "bdev_aio_max_queue_depth": _queue_depth(),
     }
     lines = ["[global]", *(f"{name} = {value}" for name, value in values.items())]
     lines += ["[client]", f"keyring = {ceph_keys.admin_keyring(Keys(keys))}"]
     lines += ["admin_socket =", "public_addr =", "cluster_addr ="]
     Path("ceph.conf").write_text("\n".join(lines) + "\n")
     return site
+
+
+def _queue_depth() -> int:
+    """Return Ceph's usual depth, or less if the machine's slots for asynchronous I/O are scarce.
+
+    An OSD reserves two queues, and cannot start without them. All programs share the slots.
+    """
+    with suppress(OSError):
+        most, taken = (int((_KERNEL / name).read_text()) for name in ("aio-max-nr", "aio-nr"))
+        return max(128, min(1024, (most - taken) // 64))
+    return 1024
 
 
 def _fetch_key(admin: Connection, entity: str, keyring: Path, **grants: str) -> None:
@@ -490,7 +504,7 @@ def _make_osd(admin: Connection, data: Path, site: CephSite) -> None:
         _run("ceph-osd", "--conf=ceph.conf", f"--id={number}", "--mkfs", *options)
     except subprocess.CalledProcessError:
         shutil.rmtree(new)
-        sys.exit(no_room)
+        sys.exit(f"{no_room} If it has room, Ceph's own errors above give the cause.")
     _publish(new, data)
 
 
