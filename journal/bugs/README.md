@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 167 bugs, 147 are fixed, 18 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -11,11 +11,11 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | bug | state |
 |---|---|
 | [An export left a compressed or a joined set impossible to open](dysco-set-destroyed.md) | fixed |
-| [An export damaged a set that another program had open](set-open-elsewhere.md) | fixed |
+| [An export damaged a set that another program had open](set-open-elsewhere.md) | **partly fixed** |
 | [A killed export could leave a set that would not open, or that hung every later export](killed-export-hangs.md) | fixed |
 | [An export onto a full disk aborted, and kept the room that it had taken](full-disk-aborts.md) | fixed |
 | [Any user could destroy any stored observation](regroup-deletes-anothers-observation.md) | fixed |
-| [The kept weights and flags were trusted after another program had written](user-flags-taken-back.md) | **partly fixed** |
+| [The kept weights and flags were trusted after another program had written](user-flags-taken-back.md) | fixed |
 | [An export took the wrong column for the one that had been ingested](ingested-column-overwritten.md) | fixed |
 | [An export deleted another program's calibrated data](calibrated-column-replaced.md) | fixed |
 | [A command wrote over a file that it had been given to read](outputs-overwrite-inputs.md) | fixed |
@@ -23,17 +23,17 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [One machine with an old disk voted or answered, and acknowledged data were lost](old-osd-disk-loses-data.md) | fixed |
 | [A frozen node woke, and carried out requests that had been refused or reversed](refused-delete-happens-later.md) | **partly fixed** |
 | [One bad write spoilt a regrouped copy, a prediction or an accepted chunk, or failed a run](regroup-seals-a-damaged-copy.md) | fixed |
-| [A node with an old copy of the store acknowledged data that the cluster never had](old-copy-of-the-store-takes-data.md) | **partly fixed** |
+| [A node with an old copy of the store acknowledged data that the cluster never had](old-copy-of-the-store-takes-data.md) | fixed |
 | [A new catalog adopted another's store, and its sweep deleted a complete run there](second-catalog-sweeps-store.md) | fixed |
 | [A Ceph store that filled while its monitors had no quorum never answered again](overfilled-store-never-answers.md) | fixed |
 | [`site status` succeeded while Ceph lacked copies, or held nothing at all](status-succeeds-without-the-copies.md) | fixed |
 | [With SeaweedFS, `site status` succeeded whatever had been lost](seaweed-status-hides-lost-copies.md) | fixed |
 | [A scrub said that all was whole, although a declaration was lost or a record was unreadable](scrub-misses-objects.md) | fixed |
-| [Ingesting again did not mend a lost chunk, as the runbook said that it would](ingest-again-does-not-mend.md) | **partly fixed** |
+| [Ingesting again did not mend a lost chunk, as the runbook said that it would](ingest-again-does-not-mend.md) | fixed |
 | [A suspended run slept for ten minutes after its lost chunk had been sent again](mended-run-sleeps-ten-minutes.md) | fixed |
 | [One node that misread got sound checkpoints discarded](one-bad-read-discards-checkpoints.md) | fixed |
 | [One slow clock got a new observation deleted as old](slow-clock-gets-new-data-deleted.md) | fixed |
-| [An upgrade stranded all that an earlier version had stored](upgrade-strands-all-data.md) | **partly fixed** |
+| [An upgrade stranded all that an earlier version had stored](upgrade-strands-all-data.md) | fixed |
 | [A new home was not synced before chunks in it were acknowledged](new-home-is-not-synced.md) | fixed |
 
 ## Wrong answers
@@ -45,14 +45,14 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [A run took Stokes I from new data and Stokes Q from deleted data](stale-stokes-sibling.md) | fixed |
 | [Cleaning several observations together wrote no images](several-observations-no-images.md) | fixed |
 | [Only the first of two fields that were calibrated together was corrected](second-field-uncorrected.md) | fixed |
-| [A bright source beside the image made self-calibration move the whole sky](edge-source-moves-the-sky.md) | **partly fixed** |
+| [A bright source beside the image made self-calibration move the whole sky](edge-source-moves-the-sky.md) | fixed |
 | [A thinned self-calibration was never compared with cleaning alone](thinned-run-ruins-calibrated-data.md) | fixed |
-| [Self-calibration rejected spectral lines and flares as outliers](outliers-erase-sources.md) | **partly fixed** |
-| [Multiscale cleaning took the cut sidelobes of points for a diffuse source](invented-diffuse-source.md) | **partly fixed** |
+| [Self-calibration rejected spectral lines and flares as outliers](outliers-erase-sources.md) | fixed |
+| [Multiscale cleaning took the cut sidelobes of points for a diffuse source](invented-diffuse-source.md) | fixed |
 | [Solves used the baselines that the image's uv limits left out](solves-ignore-uv-limits.md) | fixed |
 | [Good gains were given up because the model's total flux had fallen](good-gains-thrown-away.md) | fixed |
 | [A pause made the estimate of the thermal noise several times too low](pause-spoils-thermal-noise.md) | fixed |
-| [Interference was counted as thermal noise, and bursts on redundant baselines were kept](interference-counted-as-thermal.md) | **partly fixed** |
+| [Interference and far sources were counted as thermal noise, and some bursts were kept](interference-counted-as-thermal.md) | **partly fixed** |
 | [Flagging a joined set did not change its next image](joined-set-stale.md) | fixed |
 | [An ingest with one of an H5parm's solution sets was reused for another](other-table-stale.md) | fixed |
 | [A flagged file whose times were put back was not ingested again](times-kept-stale.md) | fixed |
@@ -67,15 +67,15 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [A cube of close planes lost the highest terms of its spectrum](narrow-cube-loses-terms.md) | fixed |
 | [Up to a fifth of a subtracted source stayed in the image](subtracted-list-is-not-subtracted.md) | fixed |
 | [A source list was predicted wrongly on long flagged baselines](list-wrong-on-flagged-baselines.md) | fixed |
-| [A power law over a wide band was predicted from a fit that was known to miss](power-law-over-a-wide-band.md) | **partly fixed** |
+| [A power law over a wide band was predicted from a fit that was known to miss](power-law-over-a-wide-band.md) | fixed |
 | [Phase centres that nearly agreed were taken to be the same](nearly-the-same-centre.md) | fixed |
 | [The model of a wholly flagged sub-band spoiled the other sub-bands](flagged-sub-band-model.md) | fixed |
 | [A source list's unknown columns were dropped](list-columns-ignored.md) | fixed |
 | [A model that was turned about the pole was predicted as if it were not](polar-model-turned.md) | fixed |
 | [A rectangular dirty image was predicted with the hidden pixels around it](rectangle-as-a-model.md) | fixed |
-| [A result that is much smaller than its input misses 1e-6](source-outside-the-image.md) | **open** |
+| [A result that is much smaller than its input missed 1e-6](source-outside-the-image.md) | **partly fixed** |
 | [An earlier run's gains and images were left beside a new image](stale-gains-file.md) | fixed |
-| [The catalogue merged sources that lay behind diffuse emission](catalogue-merges-sources.md) | **partly fixed** |
+| [The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped](catalogue-merges-sources.md) | **partly fixed** |
 | [A window that was not solved on got its neighbours' gains](unsolved-window-corrected.md) | **partly fixed** |
 | [An H5parm gave two antennas of one name the same gains](repeated-antenna-names.md) | fixed |
 | [An ICRS phase centre was written as FK5](icrs-called-fk5.md) | fixed |
@@ -84,7 +84,8 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [An incomplete copy of an MSv4 was imaged as if it were whole](msv4-missing-chunk.md) | **partly fixed** |
 | [Self-calibration ignored `--no-multiscale`](cycle-option-ignored.md) | fixed |
 | [An export to a Measurement Set ignored a product that the run did not have](product-typo-ignored.md) | fixed |
-| [Which outliers are rejected depends on the gridders' memory](outliers-depend-on-memory.md) | **open** |
+| [Refined gains depended on the cluster if the band was stored in several sub-bands](gains-depend-on-the-plan.md) | fixed |
+| [Which outliers were rejected depended on the gridders' memory](outliers-depend-on-memory.md) | **partly fixed** |
 | [Very small weights failed a run, or spoilt its image in silence](imaging-weights-in-float32.md) | fixed |
 | [Progress overstated what was saved after a checkpoint was lost](progress-overstates.md) | **partly fixed** |
 | [Progress went back, unexplained, after the catalog was restored](restore-takes-progress-back.md) | **partly fixed** |
@@ -98,7 +99,7 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [A local stranger who took an API's port was sent the token](squatted-port-gets-the-token.md) | fixed |
 | [A home that the user made stayed open, and a stranger's was accepted](home-is-left-open.md) | fixed |
 | [A revoked token could still make itself a new one](revoked-token-lives-on.md) | fixed |
-| [The steps for leaked keys shut the owner out of the store, and left the thief in](rotating-leaked-keys-stops-the-store.md) | **partly fixed** |
+| [The steps for leaked keys shut the owner out of the store, and left the thief in](rotating-leaked-keys-stops-the-store.md) | fixed |
 | [A client that was given `https` sent its token in the clear](https-client-talks-in-the-clear.md) | fixed |
 | [A run of thousands of facets had every coordinator killed](many-facets-stop-the-cluster.md) | fixed |
 | [One user filled etcd with history, and then not even an admin could cancel](one-user-fills-etcd.md) | fixed |
@@ -113,7 +114,7 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [Brief pauses kept a large run from ever making way](brief-pauses-defeat-preemption.md) | fixed |
 | [One user's listings took gigabytes of an API and of etcd](listings-have-no-budget.md) | fixed |
 | [A regrouping's copy could be forgotten while its run went on writing](abandoned-copies-evade-the-quota.md) | fixed |
-| [A regrouping left its receipts in the catalog, uncounted](regroup-receipts-fill-catalog.md) | **partly fixed** |
+| [Receipts stayed in the catalog, uncounted](regroup-receipts-fill-catalog.md) | fixed |
 | [The API gave one user another's control characters](api-passes-control-characters.md) | fixed |
 
 ## Runs that failed or never ended
@@ -121,9 +122,9 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | bug | state |
 |---|---|
 | [One sick node failed runs that the others could have finished](one-bad-node-convicts-a-unit.md) | fixed |
-| [One node that could not write stopped every run](one-node-cannot-write.md) | **partly fixed** |
+| [One node that could not write stopped every run](one-node-cannot-write.md) | fixed |
 | [Four outside kills failed a healthy clean](four-kills-fail-a-clean.md) | fixed |
-| [A store that hung for hours failed a run](hung-store-fails-a-run.md) | **partly fixed** |
+| [A store that hung for hours failed a run](hung-store-fails-a-run.md) | fixed |
 | [An error in a routine call to a worker failed a run, or ended every coordinator](worker-error-fails-a-finished-run.md) | fixed |
 | [Flagged channels and one outlying antenna failed an accepted run](flagged-sub-band-fails-the-run.md) | fixed |
 | [Wild coordinates in flagged rows stopped the imaging](wild-flagged-rows.md) | fixed |
@@ -158,22 +159,41 @@ Of 147 bugs, 116 are fixed, 28 partly fixed and 3 open. [The known issues](../..
 | [A new coordinator adopted a facet that held less than its checkpoint](adopted-facet-behind-its-checkpoint.md) | fixed |
 | [`backup --from-disk` read a disk that was known to be old](backup-reads-a-condemned-disk.md) | fixed |
 | [An array of unlike dishes got the beam of its smallest](beam-of-mixed-dishes.md) | fixed |
+| [A cancelled regrouping still sealed its copy](cancelled-regrouping-seals-its-copy.md) | fixed |
 | [Cleaning from a model of sub-bands restored one model with the residual of another](converted-model-with-old-residual.md) | fixed |
-| [The coordinator's own commits could fill etcd, after which an admin could not cancel](coordinator-fills-etcd.md) | **partly fixed** |
+| [The coordinator's own commits could fill etcd, after which an admin could not cancel](coordinator-fills-etcd.md) | fixed |
+| [An observation without contents was imaged with its own regrouped copy](copy-without-contents-counts-twice.md) | fixed |
 | [The mark of corrected data belonged to a column, and survived its rewriting](correction-keyword-outlives-its-data.md) | **partly fixed** |
-| [A run failed, and did not wait for its missing chunk, because a gridder stopped at the wrong moment](death-hides-a-missing-chunk.md) | **partly fixed** |
+| [Ctrl-C could hang a command that had no service](ctrl-c-hangs.md) | **partly fixed** |
+| [A run failed, and did not wait for its missing chunk, because its last trial failed for another reason](death-hides-a-missing-chunk.md) | fixed |
+| [A command from another machine waited for as long as its user sent others](distant-command-starves.md) | fixed |
+| [Queued runs said that the catalog had been restored, when it had not](false-restore.md) | fixed |
+| [On crowded cores, one user's flood of connections stalled another's requests](flood-of-connections-stalls-requests.md) | fixed |
 | [An ingest onto a full store never said that it was full](full-store-is-not-reported.md) | fixed |
 | [A listed Gaussian far from the phase centre was too wide towards it](gaussian-not-foreshortened.md) | fixed |
 | [The new safeguards threw away the gains of data with large phase errors](large-phase-errors-left-uncorrected.md) | fixed |
 | [An error of the leader's machine, or one slow node, failed a sound run](leader-fails-a-run-on-its-own-word.md) | fixed |
+| [Self-calibration can lower the residual and still give a worse image](lower-residual-worse-image.md) | **open** |
 | [Ceph's manager outlived `serve`](manager-outlives-serve.md) | fixed |
+| [A longer clean made useless gains look good](more-rounds-pass-for-gains.md) | fixed |
+| [A residual failed if a chunk had only one or two samples](noise-of-a-tiny-chunk.md) | fixed |
+| [An OSD could not start beside many others, and blamed its disk](osds-use-up-the-aio-slots.md) | fixed |
+| [The page of a run in sub-bands, or of one whose observation was deleted, answered 500](page-of-a-run-answers-500.md) | fixed |
 | [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | **partly fixed** |
+| [A leader that misread discarded sound checkpoints while the other nodes were drained](patrol-trusts-a-lone-leader.md) | fixed |
 | [What was peeled from Stokes V was written as Stokes I](peeled-as-stokes-i.md) | fixed |
+| [A thinned self-calibration could store one image more than it had reserved](psf-holds-old-images.md) | fixed |
+| [A chunk was acknowledged while only a spoilt copy of it was durable](read-back-sees-a-rivals-write.md) | fixed |
+| [A node that had passed one probe of the store passed all later ones without writing](repeated-probe-writes-nothing.md) | fixed |
 | [Sealing a regrouped copy began again at every outage](sealing-a-copy-starts-again.md) | fixed |
 | [`serve` under another machine's name took that machine's OSD out of the store](serve-under-another-name.md) | fixed |
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
+| [A slow node that spoilt its writes destroyed a chunk that another had acknowledged](slow-spoilt-put-replaces-a-chunk.md) | fixed |
 | [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | **partly fixed** |
-| [With a starting model, the gains can move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | **open** |
-| [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | **partly fixed** |
+| [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | **partly fixed** |
+| [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
+| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | **open** |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
+| [Gridders took more memory than their plan](workers-pass-their-plan.md) | fixed |
+| [A monitor that once started with the wrong keys refused the right ones for ever](wrong-keys-spoil-a-monitor.md) | fixed |
