@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skyfacet.data.chunks import Sampling
+from skyfacet.data.levels import row_levels
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.science.calibration.outliers import find_outliers
@@ -138,24 +139,26 @@ class Data:
             np.zeros((3, len(samples)), bool),
             samples["weight"] * nights.on_grid(samples),
         )
-        for own in self._neighbourhoods(samples):
+        for own, levels in self._neighbourhoods(samples):
             sky = None if model is None else model[own]
             data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
             times = nights.DUMPS[samples["dump"][own[:, 0]]]
             pairs = np.column_stack([samples[each][own[:, 0]] for each in "pq"])
+            labels = times, pairs, levels.copy
             usual, more, fewer = (
                 np.array([each.samples, each.samples | each.rows[:, None]]).reshape(2, -1)
                 for factor in (1, 1 - _DOUBT, 1 + _DOUBT)
-                for each in [find_outliers(*data, self.outliers * factor, times, pairs)]
+                for each in [find_outliers(*data, self.outliers * factor, *labels)]
             )
             found[:, own.ravel()] = [*usual, (more != fewer).any(axis=0)]
         return Outliers(*found)
 
-    def _neighbourhoods(self, samples: nights.Samples) -> Iterator[np.ndarray]:
-        """Yield the places among the samples of each neighbourhood's [row, channel]."""
+    def _neighbourhoods(self, samples: nights.Samples) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Yield each neighbourhood's [row, channel] places among the samples, and its levels."""
         for own in np.split(np.arange(len(samples)), np.flatnonzero(np.diff(samples["chunk"])) + 1):
             own = own.reshape(-1, len(np.unique(samples["channel"][own])))
             uvw, frequencies = samples["metres"][own[:, 0]], samples["frequency"][own[0]]
             sampling = Sampling(uvw, frequencies, np.arange(len(own)))
+            levels = row_levels(uvw, samples["value"][own], samples["weight"][own])
             for region in neighbourhoods(sampling, ImageGeometry(self.size, nights.PIXEL)):
-                yield own[region]
+                yield own[region], levels[region[0]]

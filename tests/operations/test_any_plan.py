@@ -103,11 +103,40 @@ def test_the_rounding_of_the_model_changes_no_outlier():
     np.testing.assert_array_equal(low, high)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
 def test_a_bad_row_is_rejected_although_its_chunk_is_one_dump_of_a_large_image():
     chunk = tracks_with_a_long_burst().take(slice(45))
     chunk.visibilities[::9] *= 30
     assert rejected(chunk, 16384)[::9].all()
+
+
+@pytest.mark.parametrize("most_rows", [0, 10])
+def test_rows_with_few_neighbours_are_judged_alike_however_their_chunk_is_cut(most_rows):
+    chunk, image = tracks_with_a_long_burst().take(slice(45)), ImageGeometry(16384, 2e-5)
+    chunk.visibilities[::9] *= 30
+    sampling, whole = chunk.sampling, rejected(chunk, 16384)
+    found = footprints(sampling.uvw, [sampling.frequencies])
+    split = SplitChunks.cut(found, lambda _: sampling, lambda at: at["rows"] > most_rows, 0, image)
+    assert len(split.parts) > 2
+    for part in map(split.__getitem__, range(len(split.parts))):
+        own = rejected(part.cut(chunk), 16384)
+        np.testing.assert_array_equal(own, whole[part.select(sampling)])
+
+
+def test_a_lone_row_is_kept_if_the_model_or_its_nearest_rows_explain_it():
+    chunk = tracks_with_a_long_burst().take(slice(45))
+    model = np.zeros_like(chunk.visibilities)
+    model[::9] = 100
+    chunk.visibilities[:] += model
+    chunk.visibilities[np.hypot(*chunk.sampling.uvw[:, :2].T) < 1100] += 50
+    assert rejected(chunk, 16384, model=model).mean() < 0.01
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
+def test_a_lone_bad_row_is_rejected_although_the_sky_is_brighter_than_it():
+    chunk = tracks_with_a_long_burst().take(slice(45))
+    chunk.visibilities[::9] *= 30
+    chunk.visibilities[:] += 100
+    assert rejected(chunk, 16384, model=100)[::9].all()
 
 
 @pytest.mark.parametrize("size", [64, 2048, 32768])

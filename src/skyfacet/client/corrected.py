@@ -123,10 +123,10 @@ def with_outliers_marked(
             sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
             first = imaged.sampling.first_channel - data.sampling.first_channel
             selected = rejected[:, first : first + sky.shape[1]]
-            places = [part.select(imaged.sampling) for part in parts[index]]
-            for place in places or [(np.arange(len(sky)), slice(None))]:
+            places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
+            for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
                 subtracted = sky[place] if last.has_model else None
-                left = subtraction.residuals(imaged.take(*place), subtracted).chunk
+                left = subtraction.residuals(piece, subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 

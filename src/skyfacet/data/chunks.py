@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
+from skyfacet.data.levels import row_levels
 from skyfacet.data.noise import NoiseSums
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
@@ -111,6 +112,7 @@ class Chunk:
     whole: "Tally | None" = None  # the `tally` of the chunk that it was cut from, if it was
     factors: NDArray[np.complex64] | None = None
     """Gain corrections, as [row], that are yet to be applied. Gridding applies them as it goes."""
+    levels_in_whole: NDArray[np.float32] | None = None  # its rows' `levels` there, if it was cut
 
     def with_gain_factors_applied(self) -> "Chunk":
         """Return the chunk with its pending gain corrections (`factors`) applied to its
@@ -136,6 +138,13 @@ class Chunk:
     def weight_sum(self) -> float:
         repeats = self.sampling.shape[1] // self.weights.shape[1]
         return float(self.weights.sum(dtype=np.float64)) * repeats
+
+    @cached_property
+    def levels(self) -> NDArray[np.float32]:
+        """The `row_levels` that its rows have in the whole chunk, which no cut changes."""
+        if self.levels_in_whole is not None:
+            return self.levels_in_whole
+        return row_levels(self.sampling.uvw, self.visibilities, self.weights)
 
     def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Chunk":
         """Return some rows, in a range of consecutive channels, as a chunk of their own."""

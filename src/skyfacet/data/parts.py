@@ -60,14 +60,15 @@ class ChunkPart:
         The tallies of a chunk's parts add up to exactly the chunk's. Each counts the visibilities
         that it really has, so a manifest would show a sample that is in two parts or in none.
         """
-        part = whole.take(*self.select(whole.sampling))
+        rows, channels = self.select(whole.sampling)
+        part = whole.take(rows, channels)
         tally = Tally(visibilities=part.visibilities.size)
         if self.leading:
             # A chunk of a view may count as more visibilities than are left in it.
             tally += replace(
                 whole.tally, visibilities=whole.tally.visibilities - whole.visibilities.size
             )
-        return replace(part, whole=tally)
+        return replace(part, whole=tally, levels_in_whole=whole.levels[rows])
 
 
 ChunkOrPart = int | ChunkPart

@@ -2,10 +2,11 @@
 
 An outlier's residual is set to 0, as though the sample agreed with the model, and its weight stays.
 So the PSF, the density and the counts are those of the stored weights, exactly. The decision
-depends only on one block of one neighbourhood and its model, so neither a fault nor the plan
-changes it. See docs/calibration.md.
+depends only on the stored chunk, and on the model of one block of one neighbourhood, so neither a
+fault nor the plan changes it. See docs/calibration.md.
 """
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,10 +14,9 @@ import scipy
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-_NEIGHBOURS = 31  # rows of nearly the same length, which see about as much unmodelled sky
-_CHANNELS_FOR_MEDIAN = 128
+from skyfacet.data.levels import NEAREST, NEIGHBOURS, row_medians
 
-_NEAREST = 7  # rows in the uv plane, which a ridge of real sky would raise too
+_CHANNELS_FOR_MEDIAN = 128
 
 _LONG_BURST = 4  # dumps, which are most of the nearest rows
 _NO_GAP = 1.5  # dumps: the sky may change freely during a longer pause
@@ -43,6 +43,7 @@ def find_outliers(
     threshold: float,
     times: NDArray[np.float64] | None = None,
     antennas: NDArray[np.integer] | None = None,
+    levels: Callable[[], NDArray[np.float32]] | None = None,
 ) -> Outliers:
     """Find samples that stand out from their row, and rows that stand out from their neighbours.
 
@@ -54,10 +55,11 @@ def find_outliers(
         threshold: In medians of |residual| sqrt(weight).
         times: [row], by which the redundant baselines of one dump are recognised.
         antennas: [row, 2], by which a baseline is followed through a long burst.
+        levels: Gives these rows' `Chunk.levels`, by which they are judged too if they are few.
     """
     sizes = np.abs(residuals) * np.sqrt(weights)
     stride = -(-sizes.shape[1] // _CHANNELS_FOR_MEDIAN)
-    medians = _row_medians(sizes[:, ::stride], weights[:, ::stride] > 0)
+    medians = row_medians(sizes[:, ::stride], weights[:, ::stride] > 0)
     typical, high = np.full((2, len(sizes)), np.inf, np.float32)
     weighted = np.flatnonzero(medians > 0)
     places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
@@ -67,18 +69,21 @@ def find_outliers(
         voters = weighted[middles]
         order = np.lexsort((voters, np.hypot(*places[voters].T)))
         voters, ranks = voters[order], np.argsort(order)[groups]
-        for levels, percentile in ((typical, 50), (high, 75)):
-            near = scipy.ndimage.percentile_filter(medians[voters], percentile, _NEIGHBOURS)
-            levels[weighted] = near[ranks]
+        for level, percentile in ((typical, 50), (high, 75)):
+            near = scipy.ndimage.percentile_filter(medians[voters], percentile, NEIGHBOURS)
+            level[weighted] = near[ranks]
     samples = sizes > threshold * np.maximum(medians, typical)[:, None]
     rows = (medians > threshold * high) & (model is not None)
     if model is not None and len(suspects := np.flatnonzero(rows)):
-        count = min(_NEAREST, len(voters))
+        count = min(NEAREST, len(voters))
         _, nearest = scipy.spatial.KDTree(places[voters]).query(
             places[suspects], range(1, count + 1)
         )
         rows[suspects] = medians[suspects] > threshold * np.median(medians[voters][nearest], axis=1)
     if model is not None:
+        if levels and 0 < len(weighted) < NEIGHBOURS:
+            data = np.abs(np.where(weights > 0, residuals + model, 0)) * np.sqrt(weights)
+            rows |= _loud_in_chunk(medians, row_medians(data, weights > 0), levels(), threshold)
         lasting = np.zeros_like(rows)
         if times is not None and antennas is not None and len(weighted):
             tracks = antennas[weighted], times[weighted]
@@ -90,6 +95,24 @@ def find_outliers(
         samples[suspects] |= used & too_large[:, None]
         rows[suspects] |= too_large  # a lesser one may be a jump in a gain, which images must show
     return Outliers(samples, rows)
+
+
+def _loud_in_chunk(
+    residuals: NDArray[np.float32],
+    corrected: NDArray[np.float32],
+    levels: NDArray[np.float32],
+    threshold: float,
+) -> NDArray[np.bool_]:
+    """Return which rows stand out from the stored data of their whole chunk, as do their residuals.
+
+    The first two arguments are the rows' medians. The neighbours' gains are not known, so a gain
+    that makes a row larger is taken to do the same to them, and one that makes it smaller is not.
+    """
+    stored, usual = levels.astype(np.float64).T
+    loud = stored > threshold * usual
+    scales = np.maximum(corrected[loud] / stored[loud], 1)
+    loud[loud] = residuals[loud] > threshold * usual[loud] * scales
+    return loud
 
 
 def _long_bursts(
@@ -137,7 +160,7 @@ def _redundant_groups(
     The redundant baselines of one dump make a group, which counts as one neighbour, or else they
     would all vouch for a burst that they share. That takes enough other dumps to compare them with.
     """
-    if times is None or len(np.unique(times)) < _NEAREST:
+    if times is None or len(np.unique(times)) < NEAREST:
         return np.arange(len(places)), np.arange(len(places))
     u, v = np.round(places / _SAME_BASELINE).T
     keys = np.array([np.where(v == 0, np.abs(u), u), v, times])
@@ -146,9 +169,3 @@ def _redundant_groups(
     groups, starts = np.empty_like(order), np.flatnonzero(begins)
     groups[order] = np.cumsum(begins) - 1
     return groups, order[starts + np.diff(starts, append=len(order)) // 2]
-
-
-def _row_medians(values: NDArray[np.float32], used: NDArray[np.bool_]) -> NDArray[np.float32]:
-    """Return the median of each row's used values, or 0 if it has none. The others must be 0."""
-    middles = values.shape[1] - 1 - (np.maximum(np.count_nonzero(used, axis=1), 1) - 1) // 2
-    return np.sort(values, axis=1)[np.arange(len(values)), middles]

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -94,7 +95,8 @@ class Subtraction:
             if outliers is not None:
                 uvw, antennas = block.sampling.uvw, block.sampling.antennas
                 labels = block.sampling.times, None if self.by_parts else antennas
-                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels)
+                levels = None if self.by_parts else partial(_levels_of, stored, rows)
+                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels, levels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
                 own = residuals, weights, sky, corrected, heard
@@ -126,3 +128,7 @@ class Subtraction:
         if reach.max() * sampling.frequencies.max() >= 0.5:
             return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
         return np.ascontiguousarray(np.broadcast_to(block.weights, sampling.shape))
+
+
+def _levels_of(stored: Chunk, rows: NDArray[np.int64] | slice) -> NDArray[np.float32]:
+    return stored.levels[rows]
