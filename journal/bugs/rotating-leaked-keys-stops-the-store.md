@@ -39,3 +39,4 @@ A second review found that the rewriting [could not be taken back](wrong-keys-sp
 from before, and is now refused by each monitor as well. The third test searched whole entries of Paxos, in which part of a CRUSH map looks like a key, so it could fail by chance. It now searches only what they write under `auth`. This review did not present an old ticket to an OSD either.
 
 A third review read the narrowed search. It still takes every value that an entry writes under `auth`, and must still find at least 15 secrets beforehand, so it is as strict.
+A fourth agreed for those values, but an old secret elsewhere in an entry would have passed. The test now also searches the whole log for the old secrets' own bytes, which cannot match by chance. It fails if the log is not rewritten.

@@ -24,8 +24,8 @@ holder of it. A launcher notes on the disk that its OSD has ended, and a disk wi
   OSDs that wait for each other are let in by one command, once all their daemons are ready, and before any that had fallen behind them.
 
 With a code, it is not enough that all come up together, since Ceph would take a write that one lacks for unfinished, and undo it. But as soon as every part has a write, each OSD notes on its disk that
-it is final. So each held OSD's launcher reads its logs before the daemon starts (`site/ceph_logs.py`), and those that wait for each other compare them. One that lacks a write which all the others call final
-is an old disk, and is replaced. There must be at least as many of those others as the code has parts of data, because Ceph may let an OSD that is catching up call any write final.
+it is final. So each held OSD's launcher reads its logs before the daemon starts (`site/ceph_logs.py`), and those that wait for each other compare them. One that lacks a write which others call final
+is an old disk, and is replaced. There must be at least as many of those others as the code has parts of data, and one must have all its objects, because Ceph may let an OSD that is catching up call any write final.
 
 A lone monitor now has the OSDs as its witnesses. One that finds an earlier count there than the monitor had confirmed stops, and so keeps its objects from a cluster whose maps have forked.
 The count is kept under two keys in turn, since a request that was under way is sent again to the monitor that comes back.
@@ -36,7 +36,9 @@ The count is kept under two keys in turn, since a request that was under way is 
 `tests/site/test_ceph_disks.py::test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget`,
 `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code`,
 `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut`,
-`tests/site/test_ceph_disks.py::test_only_the_lack_of_a_write_that_all_the_others_call_final_shows_a_rollback`,
+`tests/site/test_ceph_disks.py::test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback`,
+`tests/site/test_ceph_disks.py::test_an_osd_whose_logs_cannot_be_read_withdraws_those_of_its_last_start`,
+`tests/site/test_ceph_disks.py::test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor`,
 `tests/site/test_ceph_disks.py::test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback`,
 `tests/site/test_ceph_disks.py::test_after_a_power_cut_the_osds_wait_for_a_lost_one_until_it_is_given_up` and
 `tests/site/test_ceph_disks.py::test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back`.
@@ -55,6 +57,12 @@ With a code, a held OSD first reads its logs, which took 1.6 s for 1,850 entries
 **Review.** An independent review cut the power of one machine, of two, and of all, also with one late, with one lost earlier, and twice running. It did so with three copies and with a code on five OSDs, and the site came back
 unaided each time, in 8 to 18 s. It added the comparison of logs, which blamed no OSD in five power cuts, three of them in the middle of writes. It found that a count which was under way could hide a lone monitor's rollback, which
 could also have failed that test by chance. The replaced test is as strict: it makes the same demands of the old OSD, and one more of the lagging one. The argument about a lone etcd member holds.
+
+A second review attacked the comparison, and mended four faults. Two OSDs that were rolled back together excused each other, and all 20 of the last objects were lost. OSDs that were all catching up could outvote a sound one, which was
+shown only with made-up logs. A machine without `ceph-kvstore-tool` could not start a held OSD. And a replacement that lost its power in its first second took a lone monitor for rolled back. The test of the rule keeps all its clauses.
+Three power cuts in the middle of writes, two of them with an OSD still to be filled, then blamed nobody. With three of five OSDs of a 2+2 code rolled back, all three waited, no disk was set aside, and
+`--trust-disk` brought back every object from before the snapshots. A blamed disk is renamed only once the others have every placement group, and is deleted only once every group is clean. With copies, no log is read.
+Merging placement groups, which Skyfacet never does, was not tried.
 
 **Why it stays open.** Three cases are left.
 

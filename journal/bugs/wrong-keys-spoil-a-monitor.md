@@ -12,3 +12,6 @@ monitor's folder, and the next start finishes them if this one is cut short.
 **Test.** `tests/site/test_rotation.py::test_a_monitor_that_began_to_take_the_wrong_keys_works_again_with_the_right_ones`
 
 **Cost.** None.
+
+**Review.** An independent review replaced a site's keys, started its monitor with the stolen ones again, and then with the new ones. With the new ones, no stolen key worked and no old secret was on the disk.
+A monitor that is given the stolen keys accepts the stolen `mon.`, as it always would, and has the old secrets of its tickets for as long as it keeps those keys. What a thief changes then is not undone by going back to the new keys, so replace the keys once more.

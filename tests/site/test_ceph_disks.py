@@ -2,13 +2,14 @@
 
 import itertools
 import os
+from contextlib import ExitStack
 from unittest.mock import Mock
 
 import psutil
 import pytest
 
 from skyfacet.site.ceph import OsdLauncher, _make_osd
-from skyfacet.site.ceph_admission import starting_together
+from skyfacet.site.ceph_admission import Admission, starting_together
 from skyfacet.site.ceph_logs import Log, forgetful
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk
@@ -156,9 +157,14 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_par
         assert list(find_damage(open_store(ceph.url), refs)) == []
 
 
-def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut(tmp_path):
+@pytest.mark.parametrize("rolled_back", [1, 2])
+def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut(
+    tmp_path, rolled_back
+):
     with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
-        with ceph.osds[0].last_moments_lost():
+        with ExitStack() as snapshots:
+            for osd in ceph.osds[:rolled_back]:
+                snapshots.enter_context(osd.last_moments_lost())
             refs = put_objects(ceph)
             ceph.admin.monitor_command("osd set", key="nodown")  # they all end at once
             for osd in ceph.osds:
@@ -169,7 +175,7 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cu
         assert list(find_damage(open_store(ceph.url), refs)) == []
 
 
-def test_only_the_lack_of_a_write_that_all_the_others_call_final_shows_a_rollback():
+def test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback():
     def old(*logs: Log) -> set[int]:
         return forgetful({osd: {"1.0": log} for osd, log in enumerate(logs)}, data_parts=2)
 
@@ -178,6 +184,10 @@ def test_only_the_lack_of_a_write_that_all_the_others_call_final_shows_a_rollbac
     assert not old(short, unsure, unsure, unsure)  # the power failed during the write
     assert not old(short, sure, unsure, unsure) and not old(short, sure)  # one is being filled
     assert not old(short._replace(started=3), sure, sure, sure)  # it was away
+    assert old(short, short, sure, sure) == {0, 1}
+    filling = sure._replace(is_filling=True)
+    assert not old(short, filling, filling) and not old(short, filling, filling, unsure)
+    assert old(short, filling, sure) == {0}
 
 
 @pytest.mark.parametrize("remedy", ["an empty disk", "the runbook's command"])
@@ -242,6 +252,46 @@ def test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback(
     admission, ended = Mock(review=lambda _: False), Mock(wait=lambda _: False)
     OsdLauncher(site, "a", admin)._keep_count(admission, ended)
     assert next(requests) > request_number
+
+
+def test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor(tmp_path, monkeypatch):
+    keys = dict[str, str]()
+
+    def monitor_command(prefix, key="", val=""):
+        if prefix == "config-key set":
+            keys[key] = val
+            raise SystemExit  # the power fails after its first count
+        return {"fsid": "same", "osds": []} if prefix == "osd dump" else dict(keys)
+
+    def make_osd(_admin, data, _site):
+        data.mkdir()
+        for name, text in {
+            "kv_backend": "",
+            "ceph_fsid": "same",
+            "fsid": "",
+            "whoami": "0",
+        }.items():
+            (data / name).write_text(text)
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("skyfacet.site.ceph._make_osd", make_osd)
+    for name in ("_fetch_key", "_take_place", "Admission", "signal"):
+        monkeypatch.setattr(f"skyfacet.site.ceph.{name}", Mock())
+    site, admin = CephSite(["a"], ["a", "b", "c"], 2), Mock(monitor_command=monitor_command)
+    make_osd(admin, tmp_path / "data", site)
+    Disk.of_ceph(tmp_path).count_up(witnessed=100)
+    launcher = OsdLauncher(site, "a", admin)
+    launcher.prove_or_replace_disk(trust_disk=False)
+    with pytest.raises(SystemExit):
+        launcher.run()
+    assert not OsdLauncher(site, "a", admin)._monitor_has_forgotten()
+
+
+def test_an_osd_whose_logs_cannot_be_read_withdraws_those_of_its_last_start(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path))
+    site, admin = CephSite(["a"], ["a", "b", "c", "d"], 2, "2+2"), Mock()
+    Admission(site, "a", admin, 7, Disk.of_ceph(tmp_path)).begin(is_held=True)
+    admin.monitor_command.assert_called_with("config-key set", b"{}", key="skyfacet/logs/7")
 
 
 def test_osds_that_were_all_copied_wait_until_an_operator_vouches_for_them(tmp_path):

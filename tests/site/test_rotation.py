@@ -131,6 +131,9 @@ def test_no_secret_that_signed_a_ticket_outlives_the_steps(tmp_path):
         restart_with_new_keys(ceph)
         _wait_for(lambda: is_needed(ceph.site.monitor_addresses, ceph.keys), "No quorum")
         assert not before & secrets_of(ceph.monitors[0])
+        tool = "ceph-kvstore-tool", "rocksdb", str(ceph.monitors[0].directory / "data/store.db")
+        log = b"".join(entry for _, entry in ceph_database.values(tool, "paxos"))
+        assert [secret for secret in before if secret in log] == []
 
 
 def test_a_monitor_that_began_to_take_the_wrong_keys_works_again_with_the_right_ones(

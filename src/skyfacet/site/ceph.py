@@ -311,7 +311,7 @@ class OsdLauncher:
         counter = threading.Thread(target=self._keep_count, args=[admission, ended], daemon=True)
         try:
             with suppress(KeyboardInterrupt):
-                self._count(is_at_rest=False)
+                self._count(is_at_rest=False, witnessed=self._witnessed)
                 counter.start()
                 with _daemon("ceph-osd", self._number, *options) as daemon:
                     while daemon.poll() is None and counter.is_alive():

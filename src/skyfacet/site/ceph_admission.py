@@ -137,7 +137,7 @@ class Admission:
         logs = {}
         try:
             logs = ceph_logs.read(self._disk.folder)
-        except (ValueError, subprocess.CalledProcessError) as error:
+        except (OSError, ValueError, subprocess.CalledProcessError) as error:
             log.warning("osd: Its logs cannot be compared with the others': %s", error)
         value = msgspec.json.encode(logs)
         self._admin.monitor_command("config-key set", value, key=f"{_LOGS}{self._number}")

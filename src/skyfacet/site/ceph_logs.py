@@ -25,6 +25,7 @@ class Log(NamedTuple):
     started: int  # the epoch in which the group last became active with this OSD
     last: Version
     final: Version  # nothing up to this will be undone
+    is_filling: bool = False  # it lacks objects, and so may call any write final at once
 
 
 def read(folder: Path) -> dict[str, Log]:
@@ -47,9 +48,9 @@ def read(folder: Path) -> dict[str, Log]:
 
 
 def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int]:
-    """Return the OSDs that lack a write which all the others that were active with them call final.
+    """Return the OSDs that lack a write which others that were active with them call final.
 
-    One witness is not enough, since an OSD that is being filled calls every write final at once.
+    There must be enough of those to go on without it, and one must not be filling.
     """
     groups = defaultdict[str, dict[int, Log]](dict)
     for osd, found in logs.items():
@@ -60,8 +61,8 @@ def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int
         started = max(log.started for log in parts.values())
         active = {osd: log for osd, log in parts.items() if log.started == started}
         for osd, log in active.items():
-            finals = [each.final for other, each in active.items() if other != osd]
-            if len(finals) >= data_parts and log.last < min(finals):
+            witnesses = [each for each in active.values() if log.last < each.final]
+            if len(witnesses) >= data_parts and not all(each.is_filling for each in witnesses):
                 old.add(osd)
     return old
 
@@ -79,12 +80,18 @@ def _decode(part: Mapping[str, bytes]) -> tuple[str, Log] | None:
         raise ValueError(f"an encoding has version {info[0]}, and not {_INFO_VERSION}")
     at = after_frame(after_frame(after_frame(59)))  # an object's name, statistics and history
     at += 4 + 16 * number(at)  # purged snapshots
-    if info[after_frame(at + 12)] == _NO_SHARD:
+    shard = after_frame(at + 12)
+    if info[shard] == _NO_SHARD:
         return None
+    # Backfill has reached the greatest object: one with no name, and this flag after its hash.
+    is_backfilled = number(shard + 7) == number(shard + 11) == 0 and info[shard + 27]
     pool, seed = struct.unpack_from("<QI", info, 7)
-    last = max(_version(info, 23), _version(part.get("_fastinfo", bytes(18)), 6))
+    recent = part.get("_fastinfo", bytes(30))
+    last, complete = _version(info, 23), _version(info, 35)
+    if _version(recent, 6) > last:
+        last, complete = _version(recent, 6), _version(recent, 18)
     final = _version(part.get("can_rollback_to", bytes(12)), 0)
-    return f"{pool}.{seed:x}", Log(number(at), last, final)
+    return f"{pool}.{seed:x}", Log(number(at), last, final, complete < last or not is_backfilled)
 
 
 def _version(value: bytes, at: int) -> Version:
