@@ -45,3 +45,4 @@ The largest neighbourhoods are estimated to need 1.7 times the room of the small
 The export of an earlier run flagged by the new rule, so it could flag what the run had kept: 4,804 samples in place of 492, in a chunk with a long burst. A step now records its rule in `by_parts`, and an export uses that one (`test_the_outliers_of_an_earlier_versions_run_are_found_again_by_its_own_rule`). A run that resumes after the upgrade keeps its plan, and a part that is smaller than a neighbourhood is judged by itself, as before. Only a step that was under way mixes the two rules. The earlier rule is that of 079fca2, which differs from that of 30df955 where baselines are redundant.
 
 The test that replaced the expected failure is as strict, and the change to `tests/simulation/chains.py` only cuts parts as a gridder does. The audit's judge shares `neighbourhoods` and `row_levels` with the product, as it already shared `find_outliers`, and its tolerances are unchanged.
+Another review confirmed that by reading. The test of a bad row in a large image lost only its mark of expected failure.
