@@ -86,7 +86,7 @@ def survivors(home: Path, seconds: float) -> list[str]:
     while True:
         everyone = psutil.process_iter(["environ", "cmdline", "status"])
         found = [
-            " ".join(each.info["cmdline"])[:80]
+            " ".join(each.info["cmdline"] or ())[:80]  # None if it has just ended
             for each in everyone
             if each.info["status"] != "zombie"
             and (each.info["environ"] or {}).get("SKYFACET_HOME") == str(home)

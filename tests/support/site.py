@@ -67,6 +67,7 @@ class RunningSite:
         return self
 
     def __exit__(self, *_: object) -> None:
+        os.environ.pop("SKYFACET_CA_FILE", None)  # or later tests would need a file that has gone
         for server in self.nodes + self.machines:
             server.kill()
 
