@@ -64,3 +64,4 @@ out of the steps that cannot use it, since a run of 256 sub-bands had come withi
 **A check that the fix blinded.** The campaigns' witness took a run's only stored plan for its own, and recorded nothing if there were several. An invert now stores its finer plans too,
 so its progress was no longer compared with its checkpoints. `test_a_seeded_bug_is_caught[progress-from-memory]` failed for that reason. The witness now asks the catalog which plan is in use.
 An independent review read that change, and found it stricter, since the witness no longer passes over such runs. Giving the rows of `tests/coordinator/test_cancelling.py` several antennas changed no value or limit.
+[The audit](../promises-audit.md) agrees that the witness's change is sound. It notes that the witness keeps one plan for each run, so it could not judge an image that was repeated, which its data of pure noise do not call for.
