@@ -75,13 +75,13 @@ Of the 138 scripts of known bugs that need no site, 137 printed OK. The other is
 | P7 Overload is refused politely; P11 Memory is bounded | kept | 079fca2 | `benchmarks.overload`: all 528 accepted runs of 40 users were right, all 600 refusals had `Retry-After`, and no process passed its budget. The images were small. |
 | P12 A slow facet worker stalls nobody | kept | 079fca2 | Two new runs completed in 13 s beside a facet worker at a tenth of its speed. |
 | P13 Skewed data keep gridders busy; P14 The exchange is cheap to schedule | kept | 079fca2 | At a small size only. With a density ratio of 15,000, each of four gridders used 0.6 or 0.7 s. Scheduling took 12% of the CPU time with 4 facets, and 19% with 64. |
-| P45 Source lists | kept | 079fca2 | Seven runs' lists, summed directly, were within 1.7e-7 of their models: spectra, multiscale, a pole, a rectangle, another centre and self-calibration. Each could be given back as a model. That check passed again at 2ef13c1. |
-| P52 Another centre | kept | 079fca2 | Images and predictions about five centres, out to the opposite point of the sky, were within 2.1e-7 of direct sums. That check passed again at 2ef13c1. |
-| P62 Changed files are ingested anew | kept | 079fca2 | A job imaged a file as it stood after each of a series of edits, exports and renamings. That check passed again at 2ef13c1. |
-| P73 FITS and Zarr exports | kept | 079fca2 | Twelve exports were killed while writing, and one met a limit on size. Folders that were empty, full, linked or made meanwhile were left alone. That check passed again at 2ef13c1. |
-| P88 Tokens are needed | kept | 079fca2 | All 1,296 requests to 72 paths without a valid token got 401. That check passed again at 2ef13c1. |
-| P91 Every port is locked | kept | 079fca2 | All 16 sockets of `up` were on loopback. A site's ports were not probed again; `tests/site/test_strangers.py` does that. That check passed again at 2ef13c1. |
-| P94 No user's path is opened | kept | 079fca2 | No process of `up`, under strace, touched a user's file during ingests, exports and 660 requests that named one. That check passed again at 2ef13c1. |
+| P45 Source lists | kept | 2ef13c1 | Seven runs' lists, summed directly, were within 1.7e-7 of their models: spectra, multiscale, a pole, a rectangle, another centre and self-calibration. Each could be given back as a model. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
+| P52 Another centre | kept | 2ef13c1 | Images and predictions about five centres, out to the opposite point of the sky, were within 2.1e-7 of direct sums. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
+| P62 Changed files are ingested anew | kept | 2ef13c1 | A job imaged a file as it stood after each of a series of edits, exports and renamings. |
+| P73 FITS and Zarr exports | kept | 2ef13c1 | Twelve exports were killed while writing, and one met a limit on size. Folders that were empty, full, linked or made meanwhile were left alone. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
+| P88 Tokens are needed | kept | 2ef13c1 | All 1,296 requests to 72 paths without a valid token got 401. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
+| P91 Every port is locked | kept | 2ef13c1 | All 16 sockets of `up` were on loopback. A site's ports were not probed again; `tests/site/test_strangers.py` does that. That count is of 079fca2, and the check of `up` passed at 2ef13c1. |
+| P94 No user's path is opened | kept | 2ef13c1 | No process of `up`, under strace, touched a user's file during ingests, exports and 660 requests that named one. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
 | P99 Commands with no service | kept | 079fca2 | Two commands outlived the one that had started their cluster, whether it ended, was interrupted or was killed. Their images were right, and no process was left. |
 | P41 Faults change no decision; P65 Needed things are not deleted; P80 `scrub` and `verify`; P89 Only owners change things; P90 Revoking; P97 Bad input to commands; P98 Jobs exit 0 only when complete; P102 The client tries another node | kept | 9320938 | The campaign. Ctrl-C during a job was tried only for P99. |
 | P100 `up` cleans up | kept | 8581662 | The campaign on `up`. |
