@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 167 bugs, 147 are fixed, 18 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -186,6 +186,7 @@ Of 167 bugs, 147 are fixed, 18 partly fixed and 2 open. [The known issues](../..
 | [A chunk was acknowledged while only a spoilt copy of it was durable](read-back-sees-a-rivals-write.md) | fixed |
 | [A node that had passed one probe of the store passed all later ones without writing](repeated-probe-writes-nothing.md) | fixed |
 | [Sealing a regrouped copy began again at every outage](sealing-a-copy-starts-again.md) | fixed |
+| [SeaweedFS could not copy a volume that was being written when its disk filled](seaweed-repair-after-a-full-disk.md) | **open** |
 | [`serve` under another machine's name took that machine's OSD out of the store](serve-under-another-name.md) | fixed |
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
