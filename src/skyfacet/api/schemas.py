@@ -373,6 +373,9 @@ class PlanRequest(RequestBody):
     image: ImageGeometry
     options: RunOptions = Field(default_factory=RunOptions)
     weighting: Weighting = NATURAL
+    # Gives the PSF and the beam. It is off because that takes a pass of its own. Turn it on to
+    # deconvolve elsewhere; a run that cleans makes it anyway. It has no gain to measure. See
+    # journal/weighting.md.
     psf: bool = Field(default=False, description="Make the product `psf` too, and fit its beam.")
     subtract: Identifier | None = Field(
         default=None,

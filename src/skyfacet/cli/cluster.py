@@ -31,6 +31,9 @@ CacheFolder = Annotated[
     Path | None,
     typer.Option(help="For that cache, on a fast local disk. Default: in the scratch folder."),
 ]
+# Keeps tokens and data from those who can read the network. It is off because it needs a
+# certificate, and `up` listens only on loopback. Turn it on for every node that other machines
+# reach. Its cost to the API was not measured. See journal/security.md.
 TlsCert = Annotated[
     Path | None, typer.Option(metavar="PEM", help="Serve the API by TLS, with this certificate.")
 ]
@@ -101,7 +104,13 @@ def page() -> None:
 def scrub(
     catalog: Annotated[str, typer.Option(help=_CATALOG_HELP)],
     store: Annotated[str, typer.Option(help=_STORE_HELP)],
+    # Finds damaged objects, and not only missing ones. It is off because one machine must then read
+    # the whole store, which was not timed. Turn it on after trouble with a disk, and now and then
+    # for a store that does not check itself. See journal/bugs/scrub-misses-objects.md.
     read_all: Annotated[bool, typer.Option(help="Also check every byte's checksum.")] = False,
+    # Lets a cluster work again with an old copy of its store. It is off because all that was stored
+    # since the copy is then given up. Give it only when the store is lost for good. It has no gain
+    # to measure. See journal/bugs/old-copy-of-the-store-takes-data.md.
     trust_store: Annotated[
         bool, typer.Option(help="First take this old copy for the store, which has been lost.")
     ] = False,

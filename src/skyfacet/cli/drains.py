@@ -13,6 +13,9 @@ NodeName = Annotated[str, typer.Argument(metavar="NODE", help="As `skyfacet node
 def drain(
     node: NodeName,
     wait: Annotated[bool, typer.Option("--wait", help="Until it can be stopped.")] = False,
+    # Saves a node's work even if the others cannot take it over. It is off because runs may then
+    # wait. Give it to stop a whole cluster, or a node that must go. Its gain was not measured. See
+    # journal/operators.md.
     force: Annotated[
         bool, typer.Option("--force", help="Even if the other nodes cannot take over.")
     ] = False,

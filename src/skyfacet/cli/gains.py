@@ -24,12 +24,19 @@ Table = Annotated[
     ),
 ]
 Plot = Annotated[Path | None, typer.Option(metavar="GAINS.png", help="Plot the gains.")]
+# With 2,000 antennas, three passes left errors of 0.026, 0.0041 and 0.0015 in a gain. It is off
+# because each pass reads all the data. Turn it on if they have delays or a bandpass ripple.
+# Self-calibration refines by itself. See journal/gain-chain.md.
 Passes = Annotated[
     int,
     typer.Option(
         "--refine", min=0, max=16, help="Further passes, for delays, a bandpass and directions."
     ),
 ]
+# Directions and regions remove the artefacts of bright sources whose gains differ from the field's.
+# That gain was not measured alone. They are off in a solve because 8 directions took a pass from 41
+# to 101 ns a visibility beside gridding, with 32 channels in a chunk. Turn them on for an
+# ionosphere or pointing errors. See journal/gain-chain.md.
 Directions = Annotated[
     int, typer.Option(min=0, help="This many of the brightest sources get gains of their own.")
 ]
@@ -37,7 +44,14 @@ Regions = Annotated[
     str | None,
     typer.Option(metavar="FILE.reg", help="The sources in each DS9 region get gains of their own."),
 ]
+# It placed sources of 130 to 1,700 sigma within a pixel, in 0.4 s a search. Its gain to an image
+# was not measured alone. It is off in a solve because it needs several passes, and adds to the
+# user's model. Turn it on if the sidelobes of a source outside cross the image. See
+# journal/gain-chain.md.
 Search = Annotated[bool, typer.Option(help="Find and subtract bright sources outside the image.")]
+# Keeps unflagged interference out of the gains and the residual. That gain was not measured alone.
+# It is off in a solve because it dims sky that the model lacks by 0.5%. Turn it on for data with
+# interference. See journal/gain-chain.md.
 Outliers = Annotated[
     float, typer.Option(min=0, help="Reject residuals above this many medians, such as 3.6.")
 ]

@@ -84,6 +84,9 @@ def simulate(
         Path | None, typer.Option(help="Write a Measurement Set, and ingest that.")
     ] = None,
     model: Annotated[Path | None, typer.Option(help="Write the true sky as FITS.")] = None,
+    # Takes no room in the store. It is off except for `karoo`, because every pass then pays to
+    # generate its chunks, which for `karoo` come at 105 million visibilities a second on a core.
+    # Turn it on for a simulation that is too large to store. See journal/simulator-speed.md.
     streamed: Annotated[
         bool | None,
         typer.Option(

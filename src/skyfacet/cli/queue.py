@@ -52,6 +52,9 @@ def delete(
         str | None,
         typer.Option(metavar="AGE", help="All your ended runs and models older than this: 30d."),
     ] = None,
+    # Frees the room of old observations too, which was not measured. It is off because an
+    # observation may be the only copy of its data. Give it when they can be ingested again, after a
+    # --dry-run. See journal/bugs/slow-clock-gets-new-data-deleted.md.
     with_observations: Annotated[
         bool, typer.Option("--with-observations", help="Let --older-than take observations too.")
     ] = False,

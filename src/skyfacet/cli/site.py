@@ -51,7 +51,14 @@ def serve(
     site: Path,
     host: str,
     directory: Path,
+    # Makes a new, empty cluster, which no other start does. It is off so that lost disks are never
+    # taken for a new site. Give it at the first start only. It has no gain to measure. See
+    # journal/bugs/old-osd-disk-loses-data.md.
     bootstrap: Annotated[bool, typer.Option(help="Only at a new cluster's first start.")] = False,
+    # Serves a disk that no witness can prove to be current, and so ends a wait for machines that
+    # are gone. The time saved was not measured. It is off because an old disk undoes acknowledged
+    # writes. Give it only as docs/runbook.md says, when nothing newer is left. See
+    # journal/bugs/old-osd-disk-loses-data.md.
     trust_disk: Annotated[bool, typer.Option(help="Only as the runbook says.")] = False,
 ) -> None:
     """Keep HOST's servers running, with their data in DIRECTORY. They die with this process."""
@@ -96,6 +103,10 @@ def status(site: Path) -> None:
 @commands.command()
 def repair(
     site: Path,
+    # Drops SeaweedFS's names of objects that were deleted after the backup, for which readers would
+    # retry for ever. It is off because only a restore leaves such names, and no node may be
+    # running. Give it once after each restore. Its time was not measured. See
+    # journal/etcd-restarts.md.
     after_restore: Annotated[bool, typer.Option(help="Once, before any node starts.")] = False,
 ) -> None:
     """Restore every object's copies, after a machine has lost or rolled back its disk."""
@@ -114,6 +125,9 @@ def backup(
         Path | None,
         typer.Option(help="With no quorum: the DIRECTORY of a stopped `serve` on this machine."),
     ] = None,
+    # Gets a backup from a disk that is known to be old. It is off because that backup lacks
+    # acknowledged commits. Give it only if nothing newer is left. It has no gain to measure. See
+    # journal/bugs/backup-reads-a-condemned-disk.md.
     trust_disk: Annotated[
         bool, typer.Option(help="With --from-disk: read it even if it is known to be old.")
     ] = False,

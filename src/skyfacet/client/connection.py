@@ -68,6 +68,9 @@ class RetryPolicy:
 
     timeout: float  # for an answer to begin; it doubles each time that it runs out
     patience: float  # seconds of trying, in multiples of the connection's patience
+    # Shares bulk data among the nodes' links, by a gain that was not measured alone. It is off
+    # because a small request is best sent to a node that is known to answer. Turn it on for
+    # requests that carry chunks or tiles. See journal/many-senders.md.
     spread: bool = False  # take the nodes in turn, instead of staying with one that answers
 
 

@@ -37,6 +37,8 @@ from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
+# `serve` passes this on. cli/site.py says what it gains, why it is off and when to give it. See
+# journal/bugs/old-osd-disk-loses-data.md.
 TrustDisk = Annotated[bool, typer.Option(help="Only as the runbook says.")]
 
 log = logging.getLogger("launcher")
@@ -114,6 +116,8 @@ def monitor(
     host: str,
     settings: str,
     keys: KeysFolder,
+    # `serve` passes this on. cli/site.py says what it gains, why it is off and when to give it. See
+    # journal/bugs/old-osd-disk-loses-data.md.
     bootstrap: Annotated[bool, typer.Option(help="Only at a new cluster's first start.")] = False,
     trust_disk: TrustDisk = False,
 ) -> None:

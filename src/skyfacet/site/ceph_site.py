@@ -55,6 +55,9 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     disk_gb: float
     redundancy: str = "3"
     pool: str = "skyfacet"
+    # Encrypts data on the network. It is off for its cost: a prototype took about a quarter more
+    # processor time, and this code was not timed. Turn it on if strangers can read or alter the
+    # network's packets. See journal/ceph.md, and docs/ceph.md for the figure.
     encrypt: bool = False
     osd_memory_gb: float = 2.0
     rebuild_after_seconds: int = 30

@@ -232,6 +232,8 @@ def main(
     index: int,
     members: list[str],
     keys: Annotated[Path, typer.Option(help="The folder made by `skyfacet site keys`.")],
+    # `serve` passes these two on. cli/site.py says what each gains, why it is off and when to give
+    # it. See journal/bugs/old-osd-disk-loses-data.md.
     bootstrap: Annotated[bool, typer.Option(help="Only when making a new cluster.")] = False,
     trust_disk: Annotated[bool, typer.Option(help="Only as the runbook says.")] = False,
 ) -> None:

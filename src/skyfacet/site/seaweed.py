@@ -66,6 +66,9 @@ def volume(
     masters: Masters,
     keys: KeysFolder,
     most_volumes: int = 0,
+    # Lets a server run where writes cannot be made synchronous, as on a tmpfs. Any gain in speed
+    # was not measured. It is off because a power cut could lose acknowledged objects, so turn it on
+    # only in tests. See journal/audit.md.
     allow_unsynced: Annotated[bool, typer.Option(help="For tests, on any file system.")] = False,
 ) -> None:
     """Keep objects. By default it makes as many volumes as its disk has room for."""

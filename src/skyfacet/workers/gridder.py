@@ -139,6 +139,10 @@ class Gridder(WorkerActor[_State]):
         "adopted": 4,
         "log": 2,
     }
+    # The page cache would speed up reading a prediction straight back. It is off because a gridder
+    # writes much and reads none of it: past the cache, files of 2.4 MB were written at 1,412 and
+    # 1,505 MB/s, against 1,072 and 928. Turn it on only for a worker that reads what it wrote. See
+    # journal/predict-waits.md.
     CACHE_PUTS = False
 
     def __init__(self, store: Store, memory: int) -> None:

@@ -52,9 +52,16 @@ class Calibration:
         float, Option("Solve without shorter baselines, such as 2klambda.", wavelengths, "UV")
     ] = 0.0
     normalise: Annotated[bool, Option("Keep the data's flux scale, and not the model's.")] = True
+    # On the whole `demo` it cut the worst flux error from 4.8% to 0.79%. It is off because it hurts
+    # where there are barely enough baselines: one dump of 32 antennas ended at 14 times the noise,
+    # against 2.0. Turn it on if the model lacks extended flux, as self-calibration does for itself.
+    # See journal/balanced-solves.md.
     balanced: Annotated[
         bool, Option("Let no baseline count for more than the median: for extended skies.")
     ] = False
+    # Keeps amplitudes from scaling the data down to a model that lacks flux. That gain was not
+    # measured apart from the other safeguards. It is off because a single solve trusts the user's
+    # model. Self-calibration turns it on, since its models are shallow. See journal/do-no-harm.md.
     cautious: bool = False  # amplitudes are applied only if the data support them: see `safeguards`
 
     def __post_init__(self) -> None:
@@ -92,6 +99,8 @@ class Refinement:
     """The settings of a solve that improves a whole chain of gains by one step: see `chain`."""
 
     bandpass: bool = True
+    # These three are off unless a user or a cycle asks for them. cli/gains.py says what each gains,
+    # and when to turn it on. See journal/gain-chain.md.
     directions: int = 0  # this many of the model's brightest sources get gains of their own
     regions: tuple[SkyCircle, ...] = ()  # and so do the sources in each of these
     search: bool = False  # for bright sources outside the image

@@ -34,6 +34,9 @@ class Cleaning:
     gain: Annotated[float, Option("How much of a peak a minor iteration takes away.")] = 0.1
     mgain: Annotated[float, Option("How much of the peak a major cycle takes away.")] = 0.8
     threshold: Annotated[float, Option("Stop at this peak, such as 0.5mJy.", flux, "FLUX")] = 0.0
+    # These two clean down to the noise without fitting it. Their gain was not measured alone. They
+    # are off so that the options mean what WSClean's do. Turn them on for a deep clean, as
+    # self-calibration does with 1 and 5. See journal/cleaning.md.
     auto_threshold: Annotated[
         float | None, Option("Stop at this many times the noise.", metavar="SIGMAS")
     ] = None
@@ -41,6 +44,9 @@ class Cleaning:
         float | None,
         Option("Clean fainter peaks only where the model has flux.", metavar="SIGMAS"),
     ] = None
+    # Models diffuse emission, by a gain that was not measured alone. It is off because a box of
+    # 1,536 pixels took radler 18 s and 106 bytes a pixel, against 3.4 s and 44. Turn it on for
+    # extended sources. See journal/cleaning.md.
     multiscale: Annotated[
         bool | None, Option("Clean with extended components. Default: only selfcal does.")
     ] = None
@@ -52,6 +58,9 @@ class Cleaning:
     sub_bands: Annotated[
         int | None, Option("Sub-bands to fit those terms to. Default: twice the terms.")
     ] = None
+    # With constant gains on 20 antennas, eight rounds afresh left 1.2 and 2.4 times the noise,
+    # where two rounds on one model left 3.4 and 7.1. It is off because it only undoes what wrong
+    # gains put in a model. Turn it on for a cycle whose gains still change. See journal/selfcal.md.
     afresh: bool | None = None
     """Whether each round puts the model back and finds it again, without its mistakes. As with
     `multiscale`, None leaves the choice to self-calibration, and is otherwise False."""

@@ -249,6 +249,9 @@ def get_chunk_checksum(
     name: str,
     index: Index,
     id: ObservationId = None,
+    # Finds a chunk that the store has lost or damaged. It is off because it reads the whole chunk,
+    # which was not timed. An ingest that is repeated turns it on, to mend such chunks. See
+    # journal/bugs/ingest-again-does-not-mend.md.
     stored: Annotated[bool, Query(description="Read it, and answer 404 if it is damaged.")] = False,
 ) -> Checksum:
     """Get an accepted chunk's checksum, by which a resumed ingest notices a changed source."""
