@@ -87,6 +87,10 @@ class Cycle:
     fused: bool = True  # the residual pass solves too, and so applies the gains of the one before
     adaptive: bool = True  # intervals are joined for as long as the signal to noise is low
     thin: bool = True  # it reads only a part of large data: see `thinning`
+    # On 20 antennas with constant gains it took the residual from 1.13 to 2.50 times the noise down
+    # to 0.98 to 1.02. It is off because its sums take 64 bytes a baseline in place of 24. Turn it
+    # on for a cycle that solves from the start, as the default ones do, with up to 512 antennas.
+    # See journal/centring.md.
     centred: bool = False  # a solve from the start puts the sky where it truly lies: see `centring`
     refined: bool = True  # each solve improves a chain of gains, and does not begin again
 
