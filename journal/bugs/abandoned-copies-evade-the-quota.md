@@ -2,6 +2,8 @@
 
 Scripts: `security/abandoned-copies-evade-the-quota`, `state/freed-copy-escapes-quota`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With a quota of 316 MB a user held 693 MB, by abandoning the copies of paused regroupings. Freeing a copy with
 `if_empty` left objects that nothing named.
 

@@ -2,6 +2,8 @@
 
 Scripts: none. It showed in `python -m tests.simulation --seed 880001 --faults 60000 --episode 219 --trace` at 30df955. State: fixed.
 
+Found by: the project's simulation of faults.
+
 **How it showed.** The judge said that a solve "had checkpoints, but started again from nothing". The system was wrong, though not quite as those words say.
 
 **Cause.** One coordinator retired a facet worker that held the solve's only facet, still empty. It began a new job on another worker, and saved 2 of 16 units.

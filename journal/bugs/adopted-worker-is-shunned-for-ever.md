@@ -2,6 +2,8 @@
 
 Scripts: `cluster/adopted-worker-is-shunned-for-ever`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After the faults had stopped, every predict waited for the network.
 
 **Cause.** A coordinator had told the workers to give one up, and died before the roster said so. They never forgot that.

@@ -2,6 +2,8 @@
 
 Scripts: `promises/api-passes-control-characters`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `GET /observations` returned a field's name with ESC, BEL, CSI and a right-to-left override.
 
 **Cause.** Only the Python client replaced them.

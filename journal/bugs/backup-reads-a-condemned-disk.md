@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found by reading. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** The runbook says that such a backup lacks only the last commits. Made from a disk that its launcher had found to be old, it could lack
 any number, and restoring it replaced the newer disks of the other members.
 

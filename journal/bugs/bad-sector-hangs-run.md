@@ -2,6 +2,8 @@
 
 Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With EIO on one object, a run waited for the store for ever, `scrub` stopped and named nothing, and the chunk could not be sent again.
 
 **Cause.** Every store turned every error into `UnavailableError`. Ceph does not even answer a request for an object whose copies are all bad.

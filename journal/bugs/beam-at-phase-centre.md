@@ -2,6 +2,8 @@
 
 Scripts: `science/beam-at-phase-centre`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** In a set whose phase centre had been shifted, two sources of 1 Jy were corrected to 0.54 and 1.86 Jy.
 
 **Cause.** Ingest read only the phase centre.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** By reading: ingest kept the smallest diameter in the table of antennas, even of an antenna with no data, and `auto` made an Airy beam of it.
 **Cause.** One diameter served both to suggest a size and to correct for the beam.
 **Fix.** Only antennas with data count. If their diameters differ by over 1%, `auto` writes no corrected image, and `airy` asks for a cube or a diameter.

@@ -2,6 +2,8 @@
 
 Scripts: `state/branch-from-diverged-run-500`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The request ended in `StopIteration`.
 
 **Cause.** A new PSF was filed under the discarded cycle, so that it seemed finished although it had no model.

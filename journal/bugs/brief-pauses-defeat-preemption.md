@@ -2,6 +2,8 @@
 
 Scripts: `security/brief-pauses-defeat-preemption`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** An owner who paused for half a second in every three kept a small run queued for as long as he liked.
 
 **Cause.** A pause erased the run's tenure, although it kept its memory.

@@ -2,6 +2,8 @@
 
 Scripts: `files/calibrated-column-replaced`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `selfcal --to-ms` replaced any `CORRECTED_DATA`, and kept no copy. `export --column` named the output, where every other command's `--column` names the input.
 
 **Cause.** Nothing told Skyfacet's columns from other programs'.

@@ -2,6 +2,8 @@
 
 Scripts: none, since the audit found it. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** A regrouping was cancelled while its copy was open. The copy was then sealed, and kept its name and its share of the quota. It was whole and right.
 
 **Cause.** The seal expected nothing of the run. The sweep also seals any whole copy that it finds, in case [a restored catalog](restored-run-waits-for-ever.md) has forgotten it.

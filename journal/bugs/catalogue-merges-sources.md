@@ -2,6 +2,8 @@
 
 Scripts: `science/catalogue-merges-sources`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Of 16 points of 15 to 45 sigma behind a faint halo, the catalogue had 4. The others' flux went to the halo's row. An independent review then found that bright sources whose wings overlap shared their flux wrongly, or left those wings as a third row.
 
 **Cause.** Components that touch were one source, and a halo's touch everything. Only cores above 50 sigma were split off. Cutting a source out along a circle or a valley cannot share pixels that belong to two.

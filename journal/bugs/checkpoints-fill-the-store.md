@@ -2,6 +2,8 @@
 
 Scripts: `second-look/checkpoints-fill-the-store`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With room for 4.4 times its result, an invert stood at 16%. It completed if no checkpoint fell due.
 
 **Cause.** A checkpoint was repeated until it fitted, and nothing kept room for the result, whose commit alone frees the checkpoints.

@@ -2,6 +2,8 @@
 
 Scripts: none, since an independent review found it. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** A model of six planes left nothing above the threshold. A source of 1.4 Jy was restored as 1.15 Jy in its sub-band.
 
 **Cause.** The first round of minor cycles turns steps or logarithmic terms into an ordinary polynomial. If it found no components, the model was taken to be unchanged, and its residual was not made again.

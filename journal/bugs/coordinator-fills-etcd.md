@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** An independent review filled three small etcd members with keys like a predict's receipts. Nothing could be discarded, so an admin's cancel was refused until the client gave up.
 It also found, by reading, that a tiny `--checkpoint-seconds` had a record of over 1 MB rewritten as fast as etcd would take it, and that each pause rewrote the record once for every facet.
 

@@ -2,6 +2,8 @@
 
 Scripts: none, since the audit found it. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** An archive pushed an observation without `contents`, and regrouped it. An image of both and a third counted 1,800 visibilities where there were 1,200.
 
 **Cause.** [Repeats](overlapping-files-count-twice.md) are found by times and antennas, which such an observation need not have.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: partly fixed.
 
+Found by: reading the code.
+
 **How it showed.** By reading. A residual without gains for a second field dropped the keyword, so the first field's corrected data were read with the original weights and flags. The keyword also stayed when another program rewrote the column, whose calibration was then refused. An independent review then showed that when another program put corrected data in less than half of the ingested column, those rows were read with their original weights. When it was more than half, the other rows were read with scaled ones.
 
 **Cause.** `SKYFACET_CORRECTED_FROM` was one name for a whole column, with nothing to tie it to the values. The weights were then chosen for a whole field, from a sample of its rows.

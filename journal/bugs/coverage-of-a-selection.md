@@ -2,6 +2,8 @@
 
 Scripts: `security/coverage-of-a-selection`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `GET /runs/ID/coverage` failed for 3 of 3 such runs, so their pages showed no maps.
 
 **Cause.** It opened the run's own observation, which for a view has no table.

@@ -2,6 +2,8 @@
 
 Scripts: `security/crafted-solve-wedges-the-facet-worker`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After nine cancelled solves of data with a channel at 1e-300 Hz, another user's invert could not load its
 facets.
 

@@ -2,6 +2,8 @@
 
 Scripts: none. State: partly fixed.
 
+Found by: an independent review.
+
 **How it showed.** Of about 35 presses of Ctrl-C in an independent review, one hung for over 30 s. The command was waiting for its own API's thread, which was waiting on an import. Another ended in a segmentation fault.
 
 **Cause.** The command waited for that thread with no limit. An import that Ctrl-C interrupts can leave a lock held, which the thread then never gets.

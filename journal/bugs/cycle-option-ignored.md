@@ -2,6 +2,8 @@
 
 Scripts: `science/cycle-option-ignored`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `--no-multiscale` and `--cycle N:multiscale=false` were accepted, and changed nothing. In a field over 20 degrees, the same was true of `afresh` and `negative` in the middle cycles.
 
 **Cause.** The service set its own choices after it had read the options, and could not tell a user's False from the default.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's own tests.
+
 **How it showed.** `tests/faults/test_campaigns.py::test_the_audit_finds_the_promises_kept` failed once, on a crowded machine. A chunk was withheld, so a unit
 failed its trials with that error. A drained node was stopped during the last trial, and the run failed with "Its gridder dies, perhaps for lack of memory".
 An independent review then found that any later error, such as one node's lack of memory, hid the missing chunk in the same way.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** An independent review sent a pause over a link with a round trip of 80 ms, while a script of the same user sent a command every 50 ms. The pause was probed again and again until the script stopped, 15 s later.
 Its client never timed out, since each probe is a byte of the answer.
 

@@ -2,6 +2,8 @@
 
 Scripts: `files/dysco-set-destroyed`, `files/joined-set-destroyed`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `selfcal obs.ms --to-ms obs.ms` exited 0 on a set that Dysco had compressed, or that `msconcat` had joined. No program could open the set afterwards.
 
 **Cause.** The export renamed `WEIGHT_SPECTRUM` and `FLAG` whatever their storage manager. Dysco knows its weights by name, and a joined set forwards its columns by name.

@@ -2,6 +2,8 @@
 
 Scripts: `science/edge-source-moves-the-sky`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** On data with no errors, a source of 5 Jy that lay 9 pixels beyond the edge moved every source by 103 arcseconds. The residual was at the noise, and there was no warning.
 
 **Cause.** A shift of the sky is exactly a set of antenna phases. The first solve found those that brought the source into the image, and they were so large and significant that they counted as clear errors, after which nothing was checked.

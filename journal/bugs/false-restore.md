@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** In the audit of this round, a leader that was frozen for 10 s, or many nodes that started at once, put that warning on every run in the queue. A run with that warning fails at a missing object, where it should wait.
 
 **Cause.** A node read the name of the store's mark, and then looked for it. If two more marks came in between, it had gone, and the store seemed to be ahead of the catalog.

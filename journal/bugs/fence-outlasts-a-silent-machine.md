@@ -2,6 +2,8 @@
 
 Scripts: `site/fence-outlasts-a-silent-machine`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With one of three OSDs fenced and another silent, every put failed for the 102 s that we watched.
 
 **Cause.** Ceph marks an OSD down only when two others report it, and one was left. The watcher looked only for OSDs that were marked down, and for three states of a placement group.

@@ -2,6 +2,8 @@
 
 Scripts: `site/five-members-cannot-refill-one`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The empty member logged only "503 Service Unavailable". The catalog then stopped when a third member did, although three machines were healthy.
 
 **Cause.** etcd refuses to add a member, even a learner, while any voter is silent.

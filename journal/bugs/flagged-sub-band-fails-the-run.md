@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/flagged-sub-band-fails-the-run`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `invert --channels-out 16` failed with "the chunks lie outside the footprints that the plan was made from".
 
 **Cause.** The planner left out the rows that had no weight in the selected channels. The gridders skip only rows whose stored bit

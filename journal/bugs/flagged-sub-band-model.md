@@ -2,6 +2,8 @@
 
 Scripts: `files/flagged-sub-band-model`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** WSClean's plane of NaN was refused with the advice to set it to 0. The spectrum then passed through that zero, and the unflagged channels were off by 1.5.
 
 **Cause.** Every plane was taken for a measurement.

@@ -2,6 +2,8 @@
 
 Scripts: `site/flipped-bit-kills-osd`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Three reads of an object whose nearest copy was damaged killed that OSD three times, and never mended the copy.
 
 **Cause.** Skyfacet read from the nearest copy, and from any copy at a second attempt. Ceph 16 can handle a failed read only on the primary.

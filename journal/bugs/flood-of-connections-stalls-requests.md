@@ -2,6 +2,8 @@
 
 Scripts: none, since the audit found it with `benchmarks.hostile`. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** The honest user's commands stalled for a minute or more. An independent review ran the benchmark beside 30df955, on the same four cores with 24 busy processes.
 Her answered requests took 4.1 s at the median, against 0.24 s, and she had 24 answers in 186 s, against 57 in 198 s.
 

@@ -2,6 +2,8 @@
 
 Scripts: `site/forgotten-fence-is-never-lifted`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** An OSD that was fenced just as its record was removed stayed down for ever. The next silent machine stopped the store.
 
 **Cause.** The watcher looked only at OSDs that had a record.

@@ -2,6 +2,8 @@
 
 Scripts: `cluster/four-kills-fail-a-clean`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The process that cleans a facet was killed four times in one round, among other processes. The run failed with "Facet 0 fails every time".
 
 **Cause.** A facet's failures were simply counted, whether they were exceptions or deaths.

@@ -2,6 +2,8 @@
 
 Scripts: `files/full-disk-aborts`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The command ended with SIGABRT, and left the unfinished column's files in the set.
 
 **Cause.** Tidying began with a flush of the unfinished column, and so did the table's destructor, on a disk that was still full.

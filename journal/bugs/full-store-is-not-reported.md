@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: not recorded.
+
 **How it showed.** The command showed nothing but HTTP 503, and by the code would have given the reason after an hour.
 
 **Cause.** The client repeated a refused request without passing on the service's message.

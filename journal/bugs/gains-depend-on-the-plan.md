@@ -2,6 +2,8 @@
 
 Scripts: none; it is a sibling of [`promises/outliers-depend-on-memory`](outliers-depend-on-memory.md). State: fixed.
 
+Found by: not recorded.
+
 **How it showed.** With 4,100 channels and little signal, single gains differed by up to 0.2 between a plan of one unit and one of many.
 
 **Cause.** A refinement judges its noise by the scatter of the rows' sums. It joined the sums of a row that lay in several chunks if one unit had them in a row, and the plan chose the units. Leaving the sums apart was tried first. But sky that the model lacks is alike in a row's sub-bands, so it then counted for too little as noise. A chain of three windows was 1.04e-3 wrong after five steps where it had been 0.88e-3, and `galaxy` (seed 402) had an artefact of 22 sigma where it had 18.

@@ -2,6 +2,8 @@
 
 Scripts: none, since an independent review found it. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** A test allowed an error of 1e-3 for a Gaussian with `OrientationIsAbsolute` that was 2 degrees from the phase centre.
 
 **Cause.** Such a Gaussian lies on the sky. It was turned to the image's north, but drawn with its full widths, although the projection shortens the radial one by the factor n.

@@ -2,6 +2,8 @@
 
 Scripts: `science/good-gains-thrown-away`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Gains took an image's error from 2.03 to 1.27 times the noise, and were given up "because the model had 4.89 Jy with gains and 5.19 without". The truth was 3.5 Jy.
 
 **Cause.** The safeguard compared the models' total fluxes, which an array with few short baselines hardly measures.

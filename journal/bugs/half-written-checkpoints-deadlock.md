@@ -2,6 +2,8 @@
 
 Scripts: `second-look/half-written-checkpoints-deadlock`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** In a nearly full store, several workers each wrote a first copy and found no room for the second. The run stood still for ever.
 
 **Cause.** `write_checkpoint` left the first copy behind, and orphans are swept only when a run ends.

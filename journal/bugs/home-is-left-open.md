@@ -2,6 +2,8 @@
 
 Scripts: `security/home-is-left-open`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** In a `SKYFACET_HOME` made with `mkdir`, every user could read the catalog and the chunks. `up` took its token
 from a folder that a stranger had prepared.
 

@@ -2,6 +2,8 @@
 
 Scripts: `promises/https-client-talks-in-the-clear`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Given `https://A,B` or `HTTPS://A`, the client went on to a node without TLS when A did not answer.
 
 **Cause.** A URL without a scheme always became `http`, and the scheme's case was kept.

@@ -2,6 +2,8 @@
 
 Scripts: `cluster/hung-store-fails-a-run`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A folder store hung, as a hard NFS mount does. After 3.5 hours a predict failed with "Its gridder dies, perhaps for lack of memory".
 An independent review found the same with a folder that hung on some objects only, while the nodes' checks of it passed.
 

@@ -2,6 +2,8 @@
 
 Scripts: `files/icrs-called-fk5`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Every position was 16 milliarcseconds out.
 **Cause.** The frame was dropped at ingest.
 **Fix.** `Pointing` has the frame, and images, catalogues and DS9 regions use it. An observation that was ingested before this fix must be ingested again.

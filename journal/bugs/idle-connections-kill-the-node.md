@@ -2,6 +2,8 @@
 
 Scripts: `security/idle-connections-kill-the-node`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With 600 idle connections a stranger used up the supervisor's files.
 
 **Cause.** The relay had no limit, and the supervisor kept the usual soft limit of 1,024 files.

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/imaging-weights-in-float32`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** One weight of 1e-40 failed a uniformly weighted run with an `OverflowError`. Imaging weights below 1e-38 gave
 errors of up to 2e-3.
 

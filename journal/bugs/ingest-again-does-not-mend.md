@@ -2,6 +2,8 @@
 
 Scripts: `state/ingest-again-does-not-mend`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A sealed observation's name was refused. Shards and resumed ingests reported success and sent nothing.
 
 **Cause.** The client compared its chunks only with the checksums in the catalog, so it never reached the service's repair.

@@ -2,6 +2,8 @@
 
 Scripts: `files/ingested-column-overwritten`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A calibrated column that equalled `DATA` in one window was overwritten, or the gains were applied to raw data. By reading, a set whose data had changed outside one chunk was also accepted as unchanged.
 
 **Cause.** The export compared one chunk with each column, and took the first that matched.

@@ -2,6 +2,8 @@
 
 Scripts: `science/interference-counted-as-thermal`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Bursts in 3 of 100 dumps of an evenly spaced array left a residual of 3.6 times the thermal noise, and the run reported 1.01. An independent review then found that a source of 100 sigma, twenty fields out, made the estimate up to 95 times too high, and that a burst of four dumps or more was kept.
 
 **Cause.** The estimate was a plain mean of squares of second differences, which cancel only a sky that changes slowly from channel to channel. A row was compared with its nearest rows in the uv plane. Those were the same dump's redundant baselines, or its own baseline's next dumps, and held the same burst.

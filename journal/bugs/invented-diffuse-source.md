@@ -2,6 +2,8 @@
 
 Scripts: `science/invented-diffuse-source`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Nine antennas saw four points of 3.5 Jy in all. The model had 6.3 Jy, and a halo of 2 Jy was the brightest row of the catalogue.
 
 **Cause.** The diagnosis blamed `_MIN_RESPONSE`, but the array saw that Gaussian at 28% of the ideal, and another array invented one that it saw at 48%. The edges of the box and of the PSF cut a bright point's sidelobes, which puts power where no baseline lies. A wide Gaussian's matched filter magnified that to 8% of the point's flux. The data cannot see such a component, so no later round removed it.

@@ -2,6 +2,8 @@
 
 Scripts: `files/joined-set-stale`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A set from `msconcat` was "ingested earlier" after it had been flagged.
 
 **Cause.** A forwarded column has no file of its own, so no file's times were part of the set's version.

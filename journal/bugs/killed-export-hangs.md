@@ -2,6 +2,8 @@
 
 Scripts: `files/killed-export-hangs`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After a kill during the removal of a `MODEL_DATA` that WSClean had added, later exports spun for ever or crashed. A kill during any other removal left a set that would not open until the next export. By reading, a power cut could also leave `table.dat` empty, since it was synced only after its rename.
 
 **Cause.** Casacore changed the user's own table. It rewrites a shared manager's file in place, deletes a column's files before it stops naming them, and does not sync.

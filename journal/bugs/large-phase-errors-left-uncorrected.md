@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's trials of self-calibration.
+
 **How it showed.** Of 60 random cases with errors of 30 to 90 degrees, eight that `30df955` had calibrated now kept 5 to 37% of their flux. All had errors of 60 degrees or more.
 
 **Cause.** Phases of over 67 degrees were taken for a far shift of the sky, without other evidence. Also, large errors put false peaks into the image without gains, and their removal counted as a loss of flux.

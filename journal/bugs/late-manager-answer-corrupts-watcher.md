@@ -2,6 +2,8 @@
 
 Scripts: `site/late-manager-answer-corrupts-watcher`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After a question to the manager had timed out, the asker was killed by SIGSEGV in 8 tries of 8. It could also get that answer to a later question.
 
 **Cause.** librados 16 does not cancel `rados_mgr_command` at its timeout, and later writes the answer into the caller's old stack.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's simulation of faults.
+
 **How it showed.** In the simulation, a run failed when its leader ran out of files, memory or threads, or found damage in a part of an object.
 A clean failed when a round of minor cycles passed its deadline on one node of two.
 

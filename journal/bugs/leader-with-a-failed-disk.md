@@ -2,6 +2,8 @@
 
 Scripts: `cluster/leader-with-a-failed-disk`, `cluster/leader-without-a-raylet`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With a read-only scratch disk, or a raylet that could not start, a node still led after 100 s, and every run
 stood still.
 

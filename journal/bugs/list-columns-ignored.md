@@ -2,6 +2,8 @@
 
 Scripts: `files/list-columns-ignored`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Tigger's lists were predicted with flat spectra, and a list with no column `I` as zeros.
 
 **Cause.** The reader looked up the columns that it knew, and never looked at the rest.

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/list-wrong-on-flagged-baselines`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A flagged remote station's `MODEL_DATA` were 6e-3 wrong, or 0.
 
 **Cause.** The pixels were chosen for at most four times the longest unflagged baseline.

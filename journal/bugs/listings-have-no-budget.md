@@ -2,6 +2,8 @@
 
 Scripts: `security/listings-have-no-budget`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Sixteen listings of 1,000 large records grew the API and etcd by about 5 GB.
 
 **Cause.** Each request read and worded all the records for itself.

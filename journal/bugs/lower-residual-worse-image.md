@@ -2,6 +2,8 @@
 
 Scripts: none. State: open.
 
+Found by: the project's trials of self-calibration.
+
 **How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image is further from the true sky than that of cleaning alone.
 
 **Cause.** The safeguards see the residual, and the sources that stand clear of it. In these cases no model can describe the data, because of a line, a flare or a source too far outside to be found, or so few dumps constrain it that many models fit. The gains then absorb part of what is left. The residual falls, the sources that stand clear of it keep what the rules ask, and the error lies in components that the data do not contradict.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: not recorded.
+
 **How it showed.** A manager was once found running after `serve` had ended. The earlier fix covered only a `serve` that is stopped in good order.
 
 **Cause.** A manager that is deposed executes itself afresh from another thread, which lacks the request to be killed with its parent. After `ceph mgr fail` it outlived a killed parent.

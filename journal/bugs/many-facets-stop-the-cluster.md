@@ -2,6 +2,8 @@
 
 Scripts: `cluster/many-facets-stop-the-cluster`, `security/many-facets-kill-the-coordinator`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** An accepted invert with `--facets 5184` blocked the coordinator's loop for over 15 s. Its supervisor killed it,
 and each successor met the same run.
 

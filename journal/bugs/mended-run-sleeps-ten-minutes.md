@@ -2,6 +2,8 @@
 
 Scripts: `state/mended-run-sleeps-ten-minutes`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The scrub was clean, and the run still said that it waited for the lost object.
 
 **Cause.** The coordinator asked only for the lost key, but a chunk that is sent again is stored under another.

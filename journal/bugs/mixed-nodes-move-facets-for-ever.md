@@ -2,6 +2,8 @@
 
 Scripts: `cluster/mixed-nodes-move-facets-for-ever`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With no fault, a predict stood at 0% after 410 s.
 
 **Cause.** Rebalancing weighed the nodes without the leader's, and admission with it, so they disagreed about which were large.

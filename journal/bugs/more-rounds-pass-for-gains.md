@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's trials of self-calibration.
+
 **How it showed.** On data with no errors, [the trial's](../no-harm-trial.md) seeds 6163, 9114, 9131, 10021 and 12004 kept gains, and had 9 to 21% more error than cleaning alone. The phases of 6163 were under 1e-5 degrees, yet its residual was a thirteenth of cleaning alone's.
 
 **Cause.** Where no model fits the data, each further round of cleaning lowers the residual, even to far below the noise. Cleaning alone had stopped after three or four rounds. The final clean took up to twelve, since it [began again](invented-diffuse-source.md) or had [a flare given back to it](outliers-erase-sources.md), and the gains got the credit.

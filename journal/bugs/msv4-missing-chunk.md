@@ -2,6 +2,8 @@
 
 Scripts: `files/msv4-missing-chunk`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With one file of `VISIBILITY` missing, the image was off by 0.36.
 
 **Cause.** Zarr reads an absent chunk as its fill value.

@@ -2,6 +2,8 @@
 
 Scripts: `files/name-beats-file`, `security/file-name-is-anothers-observation`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `skyfacet invert obs.ms` imaged whatever observation was named `obs.ms`, or had the name that is made
 up for that file, and said nothing.
 

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/narrow-cube-loses-terms`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Four planes 1 MHz apart at 230 GHz were predicted 15% wrong, with no word. Planes that lay on no polynomial were smoothed, with only a warning.
 
 **Cause.** The fit took tiny powers of the frequency for rounding, while the misfit was measured by another method that did not.

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/nearly-the-same-centre`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A model that was centred 0.009 pixel from its data was predicted 2.3e-2 wrong. Two observations 0.0009 pixel apart were imaged 2.3e-4 wrong.
 
 **Cause.** Differences within a tolerance were dropped.

@@ -2,6 +2,8 @@
 
 Scripts: `promises/new-home-is-not-synced`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** strace showed that the folder above a new `SKYFACET_HOME` was never synced.
 
 **Cause.** The store synced only above the folders that it had made itself, and the command had made the home.

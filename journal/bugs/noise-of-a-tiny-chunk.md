@@ -2,6 +2,8 @@
 
 Scripts: none, since an independent review found it. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** In an independent review, four of 458 random runs failed with "operands could not be broadcast together". Each subtracted a model.
 
 **Cause.** [Stopping the fringes](interference-counted-as-thermal.md) took the places within a second difference from the first such difference, and so few samples have none.

@@ -2,6 +2,8 @@
 
 Scripts: `audit/old-copy-of-the-store-takes-data`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A node restarted on a copy of the store, and acknowledged six chunks that no other node could read.
 
 **Cause.** A store was known by an object that was written once, which every copy has. A first fix renewed a mark every 5 s, so a younger copy

@@ -2,6 +2,8 @@
 
 Scripts: `site/old-osd-disk-loses-data`, `site/old-monitor-disk-ruins-the-store`, `site/etcd-snapshot-without-reboot`, `site/etcd-snapshot-at-maintenance`, `site/late-restored-member-erases-commits`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** One machine was behind because it had been away, a second came back with a backup or a snapshot of its disk, and the
 third was late. The first two then agreed on the past. An old OSD cost every chunk of a sealed observation, an old monitor the whole
 store, and an old etcd member its later commits. After a restore of the catalog, two members that started first served the old catalog, and

@@ -2,6 +2,8 @@
 
 Scripts: `security/one-bad-body-kills-the-api`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A list of 930,000 empty windows silenced an API for 20 s and grew it by gigabytes.
 
 **Cause.** Validation described every fault of every member, on the event loop.

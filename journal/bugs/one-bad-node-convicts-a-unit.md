@@ -2,6 +2,8 @@
 
 Scripts: `cluster/one-bad-node-convicts-a-unit`, `cluster/one-full-disk-fails-cleaning`, `cluster/one-short-node-fails-every-run`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** One node misread, had a full temporary folder, or killed its facet worker. Every try was on that node, and the run was failed as one that "fails every time".
 
 **Cause.** Failures were counted by unit, by facet and by run, but never by node. A sick node fails at once, so it was always the idlest or the emptiest, and got the next try too.

@@ -2,6 +2,8 @@
 
 Scripts: `cluster/one-bad-read-discards-checkpoints`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A paused run was resumed while one node of two read wrong bytes. Half of its saved work was discarded, and the warning blamed the store.
 
 **Cause.** A copy was struck from the run's record on the word of the one worker that had read it. The coordinator likewise failed or suspended a run on its own word.

@@ -2,6 +2,8 @@
 
 Scripts: `cluster/one-node-cannot-write`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The store was read-only on one node of three. An invert waited for "the store" for as long as that node was up, and `skyfacet nodes` showed nothing.
 An independent review then found that a node which spoilt only large objects passed a small probe, and still stopped runs.
 

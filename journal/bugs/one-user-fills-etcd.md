@@ -2,6 +2,8 @@
 
 Scripts: `security/one-user-fills-etcd`, `state/one-user-fills-etcd`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A user within every quota kept changing the priority of runs with records of over 1 MB. etcd raised NOSPACE, and refused every write until an operator stepped in.
 
 **Cause.** The share of the catalog counted only live records, but etcd also keeps up to ten minutes of old versions. Nothing ended the alarm.

@@ -2,6 +2,8 @@
 
 Scripts: `security/one-user-stops-every-ingest`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Another user had no chunk acknowledged in 40 s.
 
 **Cause.** All uploads queued at one lock, which each held for all its chunks, and one user could have 64 in that queue. His

@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found by a run of the whole suite on a busy machine. State: fixed.
 
+Found by: the project's own tests.
+
 **How it showed.** Two tests in `tests/site/test_ceph.py` gave up waiting for a new OSD. The logs of both OSDs had `io_setup(2) failed with EAGAIN`, within the same second, and
 each launcher then said that the disk had no room.
 

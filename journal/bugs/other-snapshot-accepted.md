@@ -2,6 +2,8 @@
 
 Scripts: `files/other-snapshot-accepted`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `predict --to-ms` replaced `MODEL_DATA` in a set that was an hour later and 15 degrees away.
 
 **Cause.** Only rows, uvw and frequencies were compared, and such snapshots agree in all three.

@@ -2,6 +2,8 @@
 
 Scripts: `files/other-table-stale`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `--gains g.h5:sol001` after `--gains g.h5:sol000` gave the first image again.
 
 **Cause.** The names after the colon were no part of the version.

@@ -2,6 +2,8 @@
 
 Scripts: `promises/outliers-depend-on-memory`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With outliers rejected, residual images from gridders of 2 GB and of 620 MB differed by 3.0e-2. Without rejection they agreed within 1e-6.
 
 **Cause.** A sample was judged by its row and that row's neighbours in the same part of a chunk, and the plan cuts chunks into parts to suit the gridders' memory. The estimate of the thermal noise, a refinement's robust weights and the sample that is searched for sources outside the image were made part by part too.

@@ -2,6 +2,8 @@
 
 Scripts: `science/outliers-erase-sources`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A line or a flare of 500 sigma was absent from the image, and `--to-ms` flagged its samples, while the run said that its image was that of cleaning alone.
 
 **Cause.** Every pass set outliers to 0, also in the clean without gains. A source that was rejected never entered the model, and so stayed rejected.

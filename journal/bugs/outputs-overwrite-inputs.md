@@ -2,6 +2,8 @@
 
 Scripts: `files/outputs-overwrite-inputs`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `solve --regions field.reg -o field.h5` replaced `field.reg`, and `invert ./3c84.fits -o 3c84.fits`
 replaced the visibilities. `selfcal --model sky-model.fits -o sky.fits` replaced its model in the same way.
 

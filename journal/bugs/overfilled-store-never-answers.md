@@ -2,6 +2,8 @@
 
 Scripts: `site/overfilled-store-never-answers`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With two monitors of three away, writers filled all three OSDs to 100%. They aborted, and nothing could be read or deleted, even after a restart.
 
 **Cause.** Only a quorum can declare a disk full. Every write carried `FULL_TRY`, which also switches off the OSD's own guard, and that guard stood at 97%.

@@ -2,6 +2,8 @@
 
 Scripts: `state/overlapping-files-count-twice`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A file with another's rows in a different order, or with half of its dumps, was accepted. So were an
 observation and its copy in one run, and copies that had been averaged or shifted.
 

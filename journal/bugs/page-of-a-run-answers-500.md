@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found while testing the conversion of old homes. State: fixed.
 
+Found by: the project's own tests.
+
 **How it showed.** `GET /runs/ID/coverage` failed for a complete run with `--channels-out`. Once a run's observation had been deleted, that route and
 `/outline` said that the store had lost its table, and the run's page showed no images.
 

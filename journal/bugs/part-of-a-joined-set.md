@@ -2,6 +2,8 @@
 
 Scripts: none, since an independent review found it. State: partly fixed.
 
+Found by: an independent review.
+
 **How it showed.** The guide told the owner of a multi-MS, or of a set from `msconcat`, to write to its parts. The whole would not open after the first part. In two trials it would not open after the last either.
 
 **Cause.** Casacore joins only tables that have the same columns. A superseded column that had to stay got a random name in each part. A set from `msconcat` also demands that each column keep its description, and an export gave `FLAG` and `WEIGHT_SPECTRUM` a fixed shape.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** An independent review paused a run, drained the other node for ten minutes, as for maintenance, and made the leader misread. The leader discarded a sound checkpoint.
 
 **Cause.** [The patrol](progress-overstates.md) asked for a second opinion as a pass does. A pass must go on, so after ten minutes it does without the nodes that are away.

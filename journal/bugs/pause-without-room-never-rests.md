@@ -2,6 +2,8 @@
 
 Scripts: `second-look/pause-without-room-never-rests`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After 120 s it had saved none of its living facets.
 
 **Cause.** It waited for the facets that had no worker to take their units.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** By reading, and then in a test. `selfcal NAME.V --to-ms` added what it had peeled to both parallel hands, which spoiled Stokes I and left V unpeeled. Q and U were treated alike.
 
 **Cause.** The writer assumed Stokes I.

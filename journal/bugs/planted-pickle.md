@@ -2,6 +2,8 @@
 
 Scripts: `files/planted-pickle`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Whoever could write to a Measurement Set's folder swapped the export's scratch folder, and ran code as the
 exporting user.
 

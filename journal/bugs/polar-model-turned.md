@@ -2,6 +2,8 @@
 
 Scripts: `files/polar-model-turned`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A model of the north pole whose `CRVAL1` differed from the set's by 90 degrees was accepted.
 
 **Cause.** Centres were compared by their separation alone, and `LONPOLE` was ignored at a pole.

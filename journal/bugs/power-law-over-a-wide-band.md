@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/power-law-over-a-wide-band`, `files/wide-band-list`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** An index of -2.5 was 1.2e-4 wrong from 50 to 350 MHz. By reading, spectra were also fitted over whatever band an archive had declared. An independent review then judged each channel by itself, as an image of the faint end would, and found the worst 1.6e-4 wrong for an index of 3 from 10 to 240 MHz.
 
 **Cause.** After 16 terms the last fit was used. A polynomial converges slowly on a power law, even in the logarithm of frequency, and its terms cancel at the faint end. Errors there were judged by the brighter channels' flux. Packing a prediction did the same, and made a channel with a hundredth of its chunk's peak 9.9e-6 wrong.

@@ -2,6 +2,8 @@
 
 Scripts: `files/product-typo-ignored`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `export RUN --to-ms obs.ms --product gains-7` wrote the run's last gains, and exited 0.
 
 **Cause.** Any name that was not a table of gains was taken to be meant for `-o`, even with no `-o`.

@@ -2,6 +2,8 @@
 
 Scripts: `state/progress-overstates`, `audit/progress-overstates-after-damage`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With both copies of the checkpoints damaged, a run went on reporting 0.4 while nothing was saved.
 
 **Cause.** The figure was kept so that it would never fall, and no number can be both steady and true then.

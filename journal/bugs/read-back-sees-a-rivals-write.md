@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's simulation of faults.
+
 **How it showed.** At 079fca2, `python -m tests.simulation --sick --seed 840003 --by-kind writes --faults 10000 --episode 15` said that a chunk was acknowledged before it was durable.
 
 **Cause.** The store spoilt a put in silence. A second put of the same chunk replaced it, and could be read before it was synced. The first writer's read-back saw those good bytes, and it acknowledged the chunk.

@@ -2,6 +2,8 @@
 
 Scripts: `state/recipe-breaks-sweep-and-scrub`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After one run on an observation whose recipe had the options `key`, `size` and `checksum`, `scrub` ended in a traceback. The run's objects outlived its deletion.
 
 **Cause.** `refs_in` took any dict with those keys for a reference to an object.

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/rectangle-as-a-model`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `predict --model RUN` differed by 180% from the prediction of the image that the run showed.
 
 **Cause.** The whole square is stored, and all of it was read as the model.

@@ -2,6 +2,8 @@
 
 Scripts: `promises/refusal-asks-for-too-little`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A multiscale clean asked for 686 MiB, and with that much for 1,201.
 
 **Cause.** A run has several plans, and the first that did not fit gave its own figure.

@@ -2,6 +2,8 @@
 
 Scripts: `audit/refused-delete-happens-later`, `audit/woken-node-undoes-later-commands`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A deletion timed out at a frozen node and was refused at another. When the first node woke, it deleted a complete run and a sealed observation. In the same way, a resumed run was paused again and a demoted user became an admin again.
 
 **Cause.** A request had no lifetime. Its commit expected nothing about its sender.

@@ -2,6 +2,8 @@
 
 Scripts: `security/regroup-deletes-anothers-observation`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A user chose a run's id and a name so that his regrouped copy got the id of another's sealed observation.
 Abandoning the copy emptied her folder.
 

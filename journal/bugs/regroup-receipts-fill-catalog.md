@@ -2,6 +2,8 @@
 
 Scripts: `state/regroup-receipts-fill-catalog`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Scaled to 400 TB, each kept regrouping held about 640 MB of etcd. A predict's receipts, which its chunks need, counted against no share either.
 
 **Cause.** Receipts were removed only when their run was deleted, and counting them would have needed a scan of them all.

@@ -2,6 +2,8 @@
 
 Scripts: `state/regroup-seals-a-damaged-copy`, `second-look/predict-completes-with-a-damaged-chunk`, `second-look/one-bad-write-fails-a-clean`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The store acknowledged one put but kept other bytes. A regrouping sealed a copy that could not be imaged, a predict listed a chunk that could not be read, and a clean failed for good. An ingest acknowledged such a chunk too.
 
 **Cause.** Tiles, manifests and one copy of a checkpoint were read back, each by its own code. Nothing else was.

@@ -2,6 +2,8 @@
 
 Scripts: `cluster/removed-logs-stop-a-node`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Coordinators aborted one after another until the nodes were restarted.
 
 **Cause.** Nothing made the folder `logs/ray` again.

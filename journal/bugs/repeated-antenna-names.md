@@ -2,6 +2,8 @@
 
 Scripts: `files/repeated-antenna-names`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** On a set that joined two configurations of an array, a run's own H5parm flagged half of the data.
 
 **Cause.** The last antenna of a name won.

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** An independent review filled a folder store after one probe, and the next probe still passed. In a simulated cluster with a full store,
 the node that had not been probed before was set aside, because it "cannot use the store, though others can".
 

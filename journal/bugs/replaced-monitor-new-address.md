@@ -2,6 +2,8 @@
 
 Scripts: `site/replaced-monitor-new-address`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The new machine had the old name, as the guide asks. Its monitor tried for ever to listen on the old address, and `site status` never succeeded.
 
 **Cause.** A monitor listens where the monitors' map says, and the launcher copied that map as it was.

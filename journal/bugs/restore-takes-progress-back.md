@@ -2,6 +2,8 @@
 
 Scripts: `promises/restore-takes-progress-back`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A run that had been shown as complete was shown at under 10%, with no warning.
 
 **Cause.** A restored catalog is the only record of progress, and cannot know what was reported after its backup.

@@ -2,6 +2,8 @@
 
 Scripts: `state/restored-run-waits-for-ever`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A self-calibration and a regrouping had finished after the backup. Each then waited for a "lost object" that had expired or been swept. Cancelling the regrouping discarded its finished copy, whose source might have been deleted by then.
 
 **Cause.** Every missing object was taken for an input that someone could put back, and an open copy was taken for an unfinished one.

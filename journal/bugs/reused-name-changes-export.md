@@ -2,6 +2,8 @@
 
 Scripts: `state/reused-name-changes-export`, `security/export-uses-the-names-new-owner`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After an observation was deleted and its name used again, `export` corrected the old image for the
 new dishes, and `--to-ms` wrote to the new data's set.
 

@@ -2,6 +2,8 @@
 
 Scripts: `security/revoked-token-lives-on`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A request whose last byte was held back until its token had been revoked still issued a token. A removed admin added a new admin.
 
 **Cause.** The token was checked once, when the request's head arrived.

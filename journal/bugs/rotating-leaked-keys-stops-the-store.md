@@ -2,6 +2,8 @@
 
 Scripts: `site/rotating-leaked-keys-stops-the-store`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After SECURITY.md's steps, the stolen `ceph.keyring` still read the store, and the new one could not. The steps also kept
 `ceph-admin.keyring`, which lies in the same folder, so a thief of that folder administered Ceph for ever. A first fix revoked the keys in the running cluster. A thief who
 connected meanwhile could read the monitors' new key, and a ticket from before was accepted for three more days.

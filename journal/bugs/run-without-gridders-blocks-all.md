@@ -2,6 +2,8 @@
 
 Scripts: `cluster/run-without-gridders-blocks-all`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Another user's urgent run was still queued after 75 s.
 
 **Cause.** Admission counted drained gridders, and a run that had begun no unit was never asked to make way.

@@ -2,6 +2,8 @@
 
 Scripts: `state/scrub-misses-objects`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `scrub --read-all` exited 0 for an ingest that could never be finished, and for an observation whose record was corrupt.
 
 **Cause.** It did not ask for senders' declarations, and it took its lists from functions that skip what they cannot decode.

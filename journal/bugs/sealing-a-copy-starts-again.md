@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** It was found by reading. With an outage at every third write, a copy of more than two pages was never sealed.
 
 **Cause.** One call read every unit's index and wrote every page of the chunk table, and kept no record of how far it had come.

@@ -2,6 +2,8 @@
 
 Scripts: none, since the audit saw it once. State: open.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** The store filled, and 35 s later a volume server lost its disk. `skyfacet site repair` then failed for one volume, and ended with a traceback. Every chunk that was read came back.
 
 **Cause.** The full disk had left objects in that volume's data that its index lacked, and SeaweedFS refuses a copy whose count differs from the original's.

@@ -2,6 +2,8 @@
 
 Scripts: `site/seaweed-status-hides-lost-copies`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** It succeeded with a volume server dead, and again when that was back with an empty disk. Replacing the next machine then lost 11 of 60 objects, and `site repair` exited 0.
 
 **Cause.** It asked nothing of the store.

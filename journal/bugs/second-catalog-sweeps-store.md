@@ -2,6 +2,8 @@
 
 Scripts: `state/second-catalog-sweeps-store`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A trial cluster on the production store ended a run with an id that both had used, and deleted the first one's tiles.
 
 **Cause.** `establish_store` never looked for an identity that was there already.

@@ -2,6 +2,8 @@
 
 Scripts: `files/second-field-uncorrected`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `--to-ms` copied the second field's raw data into CORRECTED_DATA, and exited 0.
 
 **Cause.** A set was matched to the first observation that came from it.

@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found by reading. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** With a mistyped name, the OSD's launcher moved its OSD into the other machine's place, and marked that machine's live OSD out.
 Only then did it fail to listen on the other machine's address. A second `serve` on the right machine, with another folder, took the place of the first likewise.
 

@@ -2,6 +2,8 @@
 
 Scripts: `files/set-open-elsewhere`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A program that had the set open, but held no lock, saved its flags into a deleted file, or wrote its old `table.dat` back, after which the set would not open. A table that was open in the exporting process crashed it.
 
 **Cause.** The export tested only casacore's lock, which a program releases between its operations. It then deleted the files of the columns that it had replaced, which the other program's `table.dat` still named. A program that uses no locks writes that file back whenever it closes a table that it opened for writing.

@@ -2,6 +2,8 @@
 
 Scripts: `files/several-observations-no-images`, `science/combined-run-writes-nothing`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The run completed, and the command then failed with "'a, b' cannot name an observation".
 
 **Cause.** The beam was looked up by the names joined with commas.

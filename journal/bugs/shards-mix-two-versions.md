@@ -2,6 +2,8 @@
 
 Scripts: `files/shards-mix-two-versions`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A set was flagged between `--shard 0/2` and `--shard 1/2`, and the image was that of neither version.
 
 **Cause.** Shards shared only a fingerprint, which samples a small part of a large set.

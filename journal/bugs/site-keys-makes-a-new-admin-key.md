@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found by reading. State: fixed.
 
+Found by: reading the code.
+
 **How it showed.** docs/ceph.md advises leaving `ceph-admin.keyring` off machines that run no part of Ceph. Renewing the certificate on such a machine
 silently made a new one, and copying `keys/` to every machine, as the command says to, overwrote the real ones. No OSD could then start.
 

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's trials of self-calibration.
+
 **How it showed.** On thinned `dishes` with pointing errors and no drifts, the image's error rose from 1.00 times the noise at `30df955` to 1.32. With too few channels to thin, it was 1.41. Where interference ruled the image without gains, good gains could be given up as "not worth applying".
 
 **Cause.** The cycles went on from the model of cleaning alone, which had absorbed the errors. The first gains bared those, the rms rose, and the cycle took that for its end. With interference the cycles began from the dirty image, and so no step had measured the residual that they were to be compared with.

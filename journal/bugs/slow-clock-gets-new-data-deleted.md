@@ -2,6 +2,8 @@
 
 Scripts: `audit/slow-clock-gets-new-data-deleted`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A node whose clock was 40 days slow sealed an observation, and `delete --older-than 30d --with-observations` deleted it seconds later.
 
 **Cause.** Observations, models and ended runs were dated by whichever node wrote them, and the command compared that with its own machine's clock.

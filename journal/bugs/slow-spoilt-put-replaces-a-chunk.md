@@ -2,6 +2,8 @@
 
 Scripts: none, since the audit found it. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** An upload was slow at a node whose writes went wrong, and was repeated at a sound one, which acknowledged it. The observation was sealed and
 read back. Six seconds later the chunk was damaged for good.
 

@@ -2,6 +2,8 @@
 
 Scripts: none, since it was found by reasoning about [the proof that a disk is current](old-osd-disk-loses-data.md). State: partly fixed.
 
+Found by: reading the code.
+
 **How it showed.** It was shown on real etcd members, monitors and OSDs. A disk is snapshotted, its server acknowledges more, and its launcher is killed or loses its
 power before a witness has heard a later count. If that snapshot is put back, it passes as current. What was acknowledged in between is lost if a second
 machine lacks it too, and those two agree on the past before the third is heard. With an erasure code no second machine is needed, since Ceph rolls every part back to the shortest log.

@@ -2,6 +2,8 @@
 
 Scripts: `science/solves-ignore-uv-limits`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With phase errors alone, `selfcal --max-uv` gave 0.68 of the true flux for resolved sources, and 1.07 for points.
 
 **Cause.** The model knows nothing of the baselines that the image leaves out. The outer antennas' amplitudes took up its error there, and their mean set the flux scale.

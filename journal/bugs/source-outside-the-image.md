@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/source-outside-the-image`, `accuracy/smooth-model-cancels`, `audit/cancelling-result-misses-1e-6`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With a bright source just outside it, a dirty image was off by 6.6e-6, and an empty field by 2e-4. A smooth
 model that the baselines resolve out was predicted to 4e-4. Nothing warned.
 

@@ -2,6 +2,8 @@
 
 Scripts: `security/squatted-port-gets-the-token`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** The user `nobody` listened on an API's port before the API did, was sent the cluster's token, and deleted an
 observation.
 

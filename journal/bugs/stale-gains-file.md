@@ -2,6 +2,8 @@
 
 Scripts: `files/stale-gains-file`, `science/stale-gains-file`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A second `selfcal -o sky.fits` that kept no gains left the first run's `sky-gains.h5`,
 `sky-alpha.fits` and sub-bands, and said nothing.
 

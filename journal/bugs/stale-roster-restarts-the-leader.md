@@ -2,6 +2,8 @@
 
 Scripts: `cluster/stale-roster-restarts-the-leader`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** On a leader each replacement ended the coordinator, so a long round of minor cycles never finished.
 
 **Cause.** The node waited for the workers of its earlier roster, which nobody rewrites for a node with no cores.

@@ -2,6 +2,8 @@
 
 Scripts: `state/stale-stokes-sibling`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** `obs` was deleted and ingested again from other files by several senders. `invert obs --stokes IQ`
 used the old `obs.Q`.
 

@@ -2,6 +2,8 @@
 
 Scripts: none. State: partly fixed.
 
+Found by: not recorded.
+
 **How it showed.** Data with no errors had a source of 20 Jy far outside the image. With a true `--model` of the image, its source of 1 Jy became 19.6 Jy, and the others vanished. The run warned only that its residual was 3 times the noise.
 
 **Cause.** A user's model was trusted to say where the sky lies, so any phases were accepted, and the image was compared with nothing.

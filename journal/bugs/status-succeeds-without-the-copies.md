@@ -2,6 +2,8 @@
 
 Scripts: `site/status-succeeds-without-the-copies`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** It succeeded five times of five after every OSD had started on an empty folder, and just after a machine had lost its disk.
 
 **Cause.** It took "stale+active+clean" for clean, and trusted maps and figures that outlast the daemons which they describe.

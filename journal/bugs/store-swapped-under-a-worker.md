@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the independent audit of the promises.
+
 **How it showed.** The audit of this round dropped a working node's mount, with an old copy beneath it. In the seconds before the
 node noticed, three runs had tiles or gains named that only the copy held.
 

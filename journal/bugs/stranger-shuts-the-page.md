@@ -2,6 +2,8 @@
 
 Scripts: `security/stranger-shuts-the-page`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** With 24 connections he made `GET /` answer 429 to everybody.
 
 **Cause.** All requests for the page's files shared one budget.

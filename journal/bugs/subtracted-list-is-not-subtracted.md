@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/subtracted-list-is-not-subtracted`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A point between pixels was drawn wrongly near the image's edge, or when the baselines neared the grid's edge. A Gaussian was cut off at the edge.
 
 **Cause.** One sinc served for all baselines, was narrowed near an edge, and was never checked.

@@ -2,6 +2,8 @@
 
 Scripts: `science/thinned-run-ruins-calibrated-data`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** On data with no errors and a bright source far outside the image, the real sources kept 28 to 40% of their flux, and a false one became the brightest.
 
 **Cause.** Only a whole run without clear errors had a comparison. Thinned runs, runs with clear errors, branches and runs with a starting model had none.

@@ -2,6 +2,8 @@
 
 Scripts: `files/times-kept-stale`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After flagging and `touch -r`, the next image was the old one.
 
 **Cause.** A version had only the files' sizes and modification times.

@@ -2,6 +2,8 @@
 
 Scripts: `second-look/two-broken-links-stop-a-predict`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** Among four working nodes, a predict and a residual pass stood at 0% after 400 s.
 
 **Cause.** Every gridder sat out, but no host had the complaints of half of them.

@@ -2,6 +2,8 @@
 
 Scripts: `files/two-commands-one-file`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** It ended with "The name ... is already used", about a name that the user never chose.
 
 **Cause.** The job looked for the observation and then ingested it, and the other could seal it in between.

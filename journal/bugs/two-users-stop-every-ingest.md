@@ -2,6 +2,8 @@
 
 Scripts: `security/two-users-stop-every-ingest`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** None of 38 tries of one small chunk got in.
 
 **Cause.** Each of two users could reserve half of the memory for uploads, for as long as a slow body took.

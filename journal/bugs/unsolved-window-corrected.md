@@ -2,6 +2,8 @@
 
 Scripts: `science/unsolved-window-corrected`. State: partly fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After `selfcal --spw 0,2 --to-ms`, window 1 was corrected and not flagged, and `invert --spw 1
 --gains RUN` was accepted. The H5parm had the same fault. An independent review then showed that an unselected window
 still got gains where it overlapped a selected one.

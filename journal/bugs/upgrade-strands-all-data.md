@@ -2,6 +2,8 @@
 
 Scripts: `state/upgrade-strands-all-data`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** In a home of 748e812, observations were listed but could not be imaged, complete runs vanished from the list,
 and the message advised deleting them.
 

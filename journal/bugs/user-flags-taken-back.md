@@ -2,6 +2,8 @@
 
 Scripts: `files/user-flags-taken-back`, `files/appended-rows-dropped`, `files/later-weights-ignored`, `files/derived-column-unflagged`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** After one export of corrected data, samples that the user flagged were imaged and then unflagged, later weights were ignored and then deleted, and appended rows got weight 0. A column made from the corrected data was imaged with the interference that the export had flagged.
 
 **Cause.** The originals were used for every column without Skyfacet's keyword, for as long as `SKYFACET_GAIN_FLAG` existed.

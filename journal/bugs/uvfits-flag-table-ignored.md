@@ -2,6 +2,8 @@
 
 Scripts: `files/uvfits-flag-table-ignored`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** An antenna that was flagged in AIPS was imaged, with no word.
 
 **Cause.** The table was never looked for.

@@ -2,6 +2,8 @@
 
 Scripts: `accuracy/wild-flagged-rows`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** One flagged u of 1e20 m had a set refused. A flagged w of 1e11 m had a clean refused, and any invert if 2,200
 chunks had one. With every bit `weighted` set, the accepted run failed.
 

@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's trials of self-calibration.
+
 **How it showed.** On `dishes` with seed 404, the image of the outliers alone had a peak of 3.2 Jy, which was more than any source. One antenna's gain towards a faint source outside the image had become enormous, and in the next pass one in every dump had. The samples that they spoilt were rejected as outliers, which hid it.
 
 **Cause.** A faint direction's steps are too noisy to be turned into logarithms, and are used as they are. A step of 25, which asks for a gain of 26, was added to the logarithm.

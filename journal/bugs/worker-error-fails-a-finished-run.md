@@ -2,6 +2,8 @@
 
 Scripts: `second-look/worker-error-fails-a-finished-run`, `second-look/worker-error-stops-every-coordinator`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A worker could not start a thread as it freed a finished pass, and the run failed. Another raised `MemoryError` in its speed test, and each coordinator that adopted it ended.
 
 **Cause.** Callers of such methods expected only the loss of the worker, so any other exception passed into the run or the coordinator.

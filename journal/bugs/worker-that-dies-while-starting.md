@@ -2,6 +2,8 @@
 
 Scripts: `audit/worker-that-dies-while-starting`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A gridder was killed, and then its replacement. A tiny run took 63 s, against 2 s after one kill.
 
 **Cause.** The raylet does not watch a process until it has registered, and waits 60 s for that. A shorter wait would kill slow starts.

@@ -2,6 +2,8 @@
 
 Scripts: `security/workers-import-from-working-folder`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A planted `xxhash.py` ran in all four workers of `skyfacet invert`, with Ray's token.
 
 **Cause.** `ray.init` puts its caller's working folder first on every worker's path. Spawned sending processes and a site's

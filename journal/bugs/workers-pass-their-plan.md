@@ -2,6 +2,8 @@
 
 Scripts: none. State: fixed.
 
+Found by: the project's trial on 500 machines.
+
 **How it showed.** [On 500 machines](../five-hundred-machines.md#the-second-try), gridders peaked at 109 and 164 MiB above a plan of 2,116, which is up to 8%. None passed its cap.
 
 **Cause.** That input was generated as it streamed, and no plan counted the generator. Measured alone with the same preset and 104 dumps, it holds 110 MiB and peaks at 163.

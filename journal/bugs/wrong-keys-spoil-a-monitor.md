@@ -2,6 +2,8 @@
 
 Scripts: none, since an independent review found it in [the fix for leaked keys](rotating-leaked-keys-stops-the-store.md). State: fixed.
 
+Found by: an independent review.
+
 **How it showed.** Three monitors were started together, one of them with another `ceph-admin.keyring`. It was then given the right one. It joined the quorum, but refused the administrator, whom the other two accepted.
 
 **Cause.** A monitor replaced its secrets whenever its key changed, by hashes under the new key. Going back was one more change, so it never again had the secrets that its peers had kept. Ceph does not compare them.

@@ -2,6 +2,8 @@
 
 Scripts: `security/wrong-tokens-pile-up`. State: fixed.
 
+Found by: the independent review of commit 30df955.
+
 **How it showed.** A stranger with one connection at a time grew an API by 2 GB in 20 s.
 
 **Cause.** A request stayed in the queue for a look-up of its token after its connection had closed.
