@@ -393,8 +393,8 @@ class Client(Jobs):
             for target in corrected.destinations(api, names, _as_list(paths), column, calibrated):
                 correction, predicted = target.correction, None
                 if solved and table:
-                    towards = self.gains_info(solved, product).direction
-                    correction = corrected.with_gains(api, target, table, towards, peel)
+                    info = self.gains_info(solved, product)
+                    correction = corrected.with_gains(api, target, table, info, peel)
                 elif calibrated:
                     correction = replace(correction, gains=corrected.gains_of_one)
                 if model:

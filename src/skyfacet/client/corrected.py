@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from pydantic import TypeAdapter
 
-from skyfacet.api.schemas import RunStatus
+from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import in_threads
 from skyfacet.client.results import chunks_of_files, origin_of, source_files
@@ -20,7 +20,6 @@ from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
@@ -78,14 +77,15 @@ def added(report: CorrectionReport, earlier: CorrectionReport | None) -> Correct
 
 
 def with_gains(
-    api: Api, destination: Destination, table: GainTable, centre: Direction, peel: bool
+    api: Api, destination: Destination, table: GainTable, info: GainsInfo, peel: bool
 ) -> Correction:
-    """Add a table's gains to what is to be written. `centre` is that of the table's directions."""
+    """Add a table's gains to what is to be written. `info` describes the table."""
     overall = copy(table)
     overall.directions = ()
     correction = replace(destination.correction, gains=partial(_corrections, overall))
-    if peel and table.directions:
-        shift = PhaseShift(api.observation(destination.observation).pointing.direction, centre)
+    own = api.observation(destination.observation).pointing
+    if peel and info.chain and info.chain.directions_for(own.at(info.direction)):
+        shift = PhaseShift(own.direction, info.direction)
         return replace(correction, peeling=partial(_peeling, table, shift))
     return correction
 

@@ -88,9 +88,12 @@ class ImageGeometry:
         y, x = (slice((self.size - each) // 2, (self.size + each) // 2) for each in self.sides)
         return y, x
 
+    def has_pixels_of(self, other: "ImageGeometry") -> bool:
+        return other.size == self.size and abs(other.pixel / self.pixel - 1) <= _SAME_SCALE
+
     def require_pixels_of(self, model: "ImageGeometry") -> None:
         """Raise `BadInputError` unless a model or mask has this image's size and pixel scale."""
-        if model.size != self.size or abs(model.pixel / self.pixel - 1) > _SAME_SCALE:
+        if not self.has_pixels_of(model):
             scale = math.degrees(model.pixel) * 3600
             raise BadInputError(
                 "The model or mask has other pixels than the image: "

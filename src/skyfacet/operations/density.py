@@ -82,7 +82,7 @@ class Density(Reduce):
         return Result(gathered.manifest(density=density), {})
 
     def _gain_flags(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
-        table = gain_table(self.gains, store)
+        table = gain_table(self.gains, job, store)
         return table.flag if table else lambda chunk: chunk
 
 
@@ -116,10 +116,10 @@ class _ShardSums:
         return self.facet.write(folder, sums.astype("<f4").data.cast("B")) if sums.any() else None
 
 
-def gain_table(gains: Input | None, store: Store) -> GainTable | None:
-    """Open the gains that an input names, if there is one."""
+def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | None:
+    """Open the gains that an input names, if there is one, to correct a job's data."""
     stored = gains.read(store).gains if gains else None
-    return open_gains(store, stored) if stored else None
+    return open_gains(store, stored, job.observation.pointing) if stored else None
 
 
 def open_weigher(

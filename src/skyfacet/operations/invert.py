@@ -90,7 +90,7 @@ class Invert(Reduce):
         return lambda stored: weigh(subtraction.residuals(stored, None).chunk)
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
-        return Subtraction(job.layout.image, gain_table(self.gains, store), self.outliers)
+        return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
 
     def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         """Return a function that gives a chunk its imaging weights, and keeps its counts.
@@ -174,7 +174,7 @@ class Psf(Invert):
         )
 
     def chunk_preparer(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
-        table, weigh = gain_table(self.gains, store), self.chunk_weigher(job, store)
+        table, weigh = gain_table(self.gains, job, store), self.chunk_weigher(job, store)
         return lambda stored: weigh(table.flag(stored) if table else stored)
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:

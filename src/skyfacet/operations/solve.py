@@ -119,7 +119,7 @@ class Solve(Reduce):
         return self.solver.method(job, store, self.model, self.gains)
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
-        return Subtraction(job.layout.image, gain_table(self.gains, store), self.outliers)
+        return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -9,7 +9,14 @@ from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, Pl
 from skyfacet.data.chunks import Tally
 from skyfacet.data.contents import MAX_DUMPS, Contents
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import NEARLY_CENTRED, Direction, ImageGeometry, direction_text, same_centre
+from skyfacet.data.sky import (
+    NEARLY_CENTRED,
+    Direction,
+    ImageGeometry,
+    direction_text,
+    same_centre,
+    separation,
+)
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Precision
@@ -24,6 +31,7 @@ from skyfacet.science.calibration import (
     common_antennas,
     safeguards,
 )
+from skyfacet.science.calibration.directions import Chain
 from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import MAX_BASELINE_SOLVE, SMALL_OBSERVATION, UNCALIBRATED
 from skyfacet.science.calibration.thinning import (
@@ -41,7 +49,7 @@ from skyfacet.state.gains import gains_of, setup_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
-from skyfacet.store import checksum
+from skyfacet.store import checksum, read
 from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrate, workflow_of
 from skyfacet.workflows.base import COARSE, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
@@ -49,6 +57,7 @@ from skyfacet.workflows.image import Band
 from skyfacet.workflows.selfcal import SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
+_SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
 _VERY_WIDE_FIELD = 0.35
 """Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
 early mistakes stay in the model unless the middle cycles make it afresh."""
@@ -119,8 +128,9 @@ class WorkflowBuilder:
         if isinstance(new, NewSelfcal):
             return self._selfcal_workflow(new, inputs)
         model = self._find_model(new.subtract, new.image) if new.subtract else None
-        gains = self._find_gains(new.gains)
-        duties = replace(duties_of(new), chain=self._chain_size(gains))
+        found = self._find_gains(new.gains)
+        gains = self.documents.gains(found) if found else None
+        duties = replace(duties_of(new), chain=self._chain_size(found))
         if new.cleaning:
             return self._clean_workflow(new, inputs, duties, [new.cleaning], model, gains)[0]
         return self._image(new, inputs, duties, model, gains)
@@ -160,14 +170,16 @@ class WorkflowBuilder:
             raise BadInputError(
                 "A solve applies earlier gains only to its residual: ask for that too."
             )
-        solving, gains = self._solve_setup(new.calibration), self._find_gains(new.gains)
+        solving = self._solve_setup(new.calibration)
+        found = self._find_gains(new.gains, model.geometry if new.refinements else None)
+        gains = self.documents.gains(found) if found else None
         duties = ExtraPassWork(
             subtracting=True,
             correcting=bool(gains),
             solving=solving.intervals,
             imaging=new.residual,
             terms=term_count(model),
-            chain=self._chain_size(gains),
+            chain=self._chain_size(found),
         )
         solver, refiners = self._solver(solving), []
         if new.refinements:
@@ -596,8 +608,13 @@ class WorkflowBuilder:
             geometry.require_pixels_of(model.geometry)
         return model
 
-    def _find_gains(self, id: str | None) -> Input | None:
-        """Return the final gains of the run `id`, or raise if they do not suit the observation."""
+    def _find_gains(
+        self, id: str | None, refined_on: ImageGeometry | None = None
+    ) -> StoredGains | None:
+        """Return the final gains of the run `id`, or raise if they do not suit the observation.
+
+        `refined_on` has the pixels of the model against which they are to be improved, if any.
+        """
         if id is None:
             return None
         run, observation = self._context.runs.complete(id), self.observation
@@ -616,14 +633,44 @@ class WorkflowBuilder:
             )
         if gains.summary.flagged == gains.summary.solutions:
             raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
+        if gains.chain and gains.chain.directions:
+            self._require_directions_suit(run, gains.chain, refined_on)
         manifest = run.result_of(name)
         assert manifest
         self.fingerprints["gains"] = manifest.checksum
-        return self.documents.result(manifest)
+        return gains
 
-    def _chain_size(self, gains: Input | None) -> ChainSize | None:
+    def _require_directions_suit(
+        self, run: Run, chain: Chain, refined_on: ImageGeometry | None
+    ) -> None:
+        """Raise unless the directions of a run's chain are sources in these data too.
+
+        Their fluxes are apparent ones, and their patches are pixels of that run's model.
+        """
+        data = self.observation.pointing
+        aims = [each.pointing.aim for each in run.observation.originals]
+        for each in self.observation.originals:
+            if all(separation(each.pointing.aim, aim) > _SAME_AIM for aim in aims):
+                raise BadInputError(
+                    f"The gains of run {run.id} have directions in another field than "
+                    f"{each.name}'s: name gains that have none."
+                )
+        chain.directions_for(data)  # which refuses any that cannot be placed
+        if refined_on:
+            solved = Plan.decode(read(self._context.store, run.finished_with("gains")[0].plan))
+            image = solved.layout.image
+            if not (
+                chain.stokes == data.stokes
+                and same_centre(run.observation.pointing.direction, data.direction, image)
+                and image.has_pixels_of(refined_on)
+            ):
+                raise BadInputError(
+                    f"The gains of run {run.id} have directions: refine them with its Stokes "
+                    "parameter, and a model of its centre, size and scale."
+                )
+
+    def _chain_size(self, stored: StoredGains | None) -> ChainSize | None:
         """Return the dimensions of some gains, if they are a whole chain."""
-        stored = gains.read(self._context.store).gains if gains else None
         if not (stored and stored.chain):
             return None
         return ChainSize(stored.solving.intervals, len(stored.chain.directions))

@@ -2,12 +2,14 @@
 
 from bisect import bisect_right
 from contextlib import suppress
+from dataclasses import replace
 from functools import lru_cache
 from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.sky import Pointing
 from skyfacet.errors import MissingObjectError, NotFoundError
 from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup
@@ -41,6 +43,10 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
         raise NotFoundError(f"Run {run.id} has no gains {name}: choose from {', '.join(tables)}.")
     gains = runs.manifest(run, name).gains
     assert gains
+    if gains.chain:
+        solved = run.observation.pointing
+        chain = replace(gains.chain, centre=solved.direction, stokes=solved.stokes)
+        gains = replace(gains, chain=chain)
     return name, gains
 
 
@@ -100,8 +106,11 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     return solutions.reshape(-1, antennas)
 
 
-def open_gains(store: Store, stored: StoredGains) -> GainTable:
-    """Open a stored table of gains, whose tiles are read on demand and cached."""
+def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) -> GainTable:
+    """Open a stored table of gains, whose tiles are read on demand and cached.
+
+    `data` describes what it is to correct, if that may not be what it was solved on.
+    """
     intervals, chain = stored.solving.intervals, stored.chain
     row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
     if chain:
@@ -120,4 +129,5 @@ def open_gains(store: Store, stored: StoredGains) -> GainTable:
     if not chain:
         return GainTable(intervals, row)
     bandpass = _read_chain_tile(store, stored, chain, len(refs))
-    return ChainTable(intervals, row, BandpassBins(stored.solving.bins), bandpass, chain.directions)
+    directions = chain.directions_for(data) if data else chain.directions
+    return ChainTable(intervals, row, BandpassBins(stored.solving.bins), bandpass, directions)

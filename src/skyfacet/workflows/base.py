@@ -17,7 +17,7 @@ from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
 from skyfacet.planning import Plan
-from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
+from skyfacet.state.artifacts import Manifest, StoredGains, StoredImage, refs_in
 from skyfacet.state.records import Agenda, Forecast, Observation, Step, encode
 from skyfacet.state.runs import document_ref, folders_of
 from skyfacet.store import Ref
@@ -279,6 +279,11 @@ class RunDocuments:
         """Register an uploaded image, or another run's, as an input of the new run."""
         self.needs |= folders_of(*refs_in(image))
         return Input(None, self.add(name, encode(Manifest(Tally(), (), image))))
+
+    def gains(self, gains: StoredGains) -> Input:
+        """Register another run's gains as an input of the new run."""
+        self.needs |= folders_of(*refs_in(gains))
+        return Input(None, self.add("gains", encode(Manifest(Tally(), (), gains=gains))))
 
     def result(self, manifest: Ref) -> Input:
         """Register the result of another run's step as an input of the new run."""

@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import count
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
+from skyfacet.data.sky import Pointing
+from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import BRIGHT_PREFIX, Span
 
 if TYPE_CHECKING:
@@ -62,10 +64,41 @@ class Chain:
     """[column, term], the mean log amplitudes of G and each E, which reading takes out. So the
     sky keeps its flux scale and its spectrum."""
     typical_power: float = 0.0  # the geometric mean of |M|^2 over the rows, in Jy^2
+    centre: tuple[float, float] | None = None
+    """The phase centre that the directions are about, in radians. Like `stokes`, it is given only
+    to a chain that leaves its run, whose own steps all have the same."""
+    stokes: str | None = None  # the parameter that the directions' fluxes are of
 
     @property
     def solved(self) -> int:
         return len(self.columns)
+
+    def directions_for(self, pointing: Pointing) -> tuple[Direction, ...]:
+        """Return the directions as they lie in data that have this phase centre and parameter.
+
+        Nothing is known of the sources' flux in any other Stokes parameter, which so has none.
+        """
+        from skyfacet.data.directions import direction_at, direction_cosines
+
+        if self.stokes not in (None, pointing.stokes):
+            return ()
+        if (old := self.centre) is None or old == pointing.direction:
+            return self.directions
+
+        def place(source: PointSource | Direction) -> dict[str, Any]:
+            on_sky = direction_at(source.l, source.m, old)
+            l, m, depth = direction_cosines(*on_sky, pointing.direction).tolist()
+            if depth <= -1:
+                raise BadInputError(
+                    "These gains have a direction that is over 90 degrees from the image's "
+                    "centre: name gains that have no directions."
+                )
+            return {"l": l, "m": m}
+
+        return tuple(
+            replace(each, points=tuple(replace(p, **place(p)) for p in each.points), **place(each))
+            for each in self.directions
+        )
 
 
 def unused_name(prefix: str, names: Iterable[str]) -> str:

@@ -1,0 +1,117 @@
+"""Applying a chain that has directions to data other than those that it was solved on."""
+
+from collections.abc import Iterator
+from copy import copy
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.client import Calibration, Client, Refinement
+from skyfacet.client.models import Model
+from skyfacet.data.directions import PhaseShift, direction_at
+from skyfacet.data.selection import Selection
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import write_simulation
+from skyfacet.science.calibration import SkyCircle
+from skyfacet.simulate import Simulation
+from tests.support.clusters import local_cluster
+from tests.support.commands import Shell
+from tests.support.measurement_sets import edit
+
+SKY = Simulation("standin", 3, antennas=16, dumps=4, channels=8, size=128, extended=0, noise=0.01)
+IMAGE, PIXEL = SKY.image, SKY.image.pixel
+PIXELS = SKY.model(slice(None), slice(None))
+REFINE = [Refinement()]
+
+
+@pytest.fixture(scope="module")
+def path(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    write_simulation(SKY, path := tmp_path_factory.mktemp("set") / "sky.ms")
+    return path
+
+
+@pytest.fixture(scope="module")
+def client(tmp_path_factory: pytest.TempPathFactory, path: Path) -> Iterator[Client]:
+    with local_cluster(tmp_path_factory.mktemp("up")) as up, Client(home=up.home) as client:
+        Shell(up.home, path.parent).run("ingest sky.ms --name sky --stokes IQ")
+        yield client
+
+
+@pytest.fixture(scope="module")
+def chain(client: Client) -> str:
+    """A solve whose model has half of the sky's flux, so that its direction has much to add."""
+    y, x = np.unravel_index(PIXELS.argmax(), PIXELS.shape)
+    circle = SkyCircle("A", (64 - x) * PIXEL, (y - 64) * PIXEL, 2 * PIXEL)
+    pixels = PIXELS.copy()
+    pixels[y, x] /= 2
+    steps = [Refinement(regions=(circle,))] * 4
+    run = client.solve("sky", model_of(pixels), Calibration("amplitude"), refinements=steps)
+    assert client.gain_table(client.wait(run.id).id).directions
+    return run.id
+
+
+def model_of(pixels: np.ndarray, image=IMAGE) -> Model:
+    return Model(image, lambda y, x: pixels[y, x])
+
+
+def true_image(client: Client, name: str, table, centre=None) -> np.ndarray:
+    """Correct the data about their own centre, and only then shift them."""
+    found = client.observation(name)
+    shift = PhaseShift(found.pointing.direction, centre or found.pointing.direction)
+    stored = (client.chunk(name, index) for index in range(found.accepted.chunks))
+    chunks = [shift.chunk(table.correct(each)) for each in stored]
+    images = (
+        reference.invert(
+            c.sampling.uvw, c.sampling.frequencies, c.visibilities, c.weights, IMAGE.size, PIXEL
+        )
+        for c in chunks
+    )
+    weights = [np.broadcast_to(c.weights, c.sampling.shape).sum(dtype=float) for c in chunks]
+    return np.average(list(images), axis=0, weights=weights)
+
+
+def test_directions_stay_on_the_sky_when_the_centre_moves(client: Client, chain: str) -> None:
+    centre = direction_at(20 * PIXEL, -7 * PIXEL, client.observation("sky").pointing.direction)
+    run = client.invert("sky", IMAGE, selection=Selection(centre=centre), gains=chain)
+    true = true_image(client, "sky", client.gain_table(chain), centre)
+    assert reference.error(client.image(client.wait(run.id).id), true) <= 1e-6
+
+
+def test_directions_leave_the_other_stokes_parameters_alone(client: Client, chain: str) -> None:
+    common = copy(table := client.gain_table(chain))
+    common.directions = ()
+    id = client.wait(client.invert("sky", IMAGE, stokes="IQ", gains=chain).id).id
+    for product, name, own in (("I-image", "sky", table), ("Q-image", "sky.Q", common)):
+        assert reference.error(client.image(id, product), true_image(client, name, own)) <= 1e-6
+
+
+def test_an_export_peels_nothing_from_another_stokes_parameter(client, chain, path) -> None:
+    id, written = client.wait(client.invert("sky.Q", IMAGE, gains=chain).id).id, []
+    for peel in (True, False):
+        client.export_corrected(id, path, peel=peel)
+        with edit(path) as main:
+            written.append(main.getcol("CORRECTED_DATA"))
+    np.testing.assert_array_equal(*written)
+
+
+def test_directions_are_refined_only_on_the_pixels_that_they_are_of(client, chain) -> None:
+    for other in (
+        model_of(np.pad(PIXELS, 16), replace(IMAGE, size=160)),
+        model_of(PIXELS, replace(IMAGE, pixel=0.9 * PIXEL)),
+    ):
+        with pytest.raises(BadInputError, match="have directions: refine them"):
+            client.solve("sky", other, gains=chain, refinements=REFINE)
+    client.wait(client.solve("sky", model_of(PIXELS), gains=chain, refinements=REFINE).id)
+
+
+def test_directions_are_refused_for_another_field(client, chain, tmp_path) -> None:
+    write_simulation(SKY, other := tmp_path / "other.ms")
+    with edit(other / "FIELD") as field:
+        for column in ("PHASE_DIR", "DELAY_DIR", "REFERENCE_DIR"):
+            field.putcol(column, field.getcol(column) + 0.01)
+    client.ingest(other, "other")
+    with pytest.raises(BadInputError, match="directions in another field"):
+        client.invert("other", IMAGE, gains=chain)
