@@ -62,3 +62,16 @@ def test_an_observations_age_counts_from_its_sealing(service, monkeypatch):
         service.client.put_chunk(ingest, 0, SIMULATION.chunk(0))
     service.client.seal(ingest, 1)
     assert delete_old(service) == [1, 0]
+
+
+def test_an_old_ingest_that_is_sealed_during_the_command_is_kept(service, monkeypatch):
+    now, client = time.time(), service.client
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now - 40 * DAY)
+        ingest = client.open("obs", NEW)
+        client.put_chunk(ingest, 0, SIMULATION.chunk(0))
+    targets = list(queue._old_targets(client, now - 30 * DAY, ingest.owner, True))
+    client.seal(ingest, 1)
+    for _, remove in targets:
+        remove()
+    assert len(client.observations()) == 1

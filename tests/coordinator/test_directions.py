@@ -9,13 +9,15 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.client import Calibration, Client, Refinement
+from skyfacet.client import Client, Refinement
 from skyfacet.client.models import Model
 from skyfacet.data.directions import PhaseShift, direction_at
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import write_simulation
 from skyfacet.science.calibration import SkyCircle
+from skyfacet.science.calibration.chain import towards
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
@@ -25,11 +27,17 @@ SKY = Simulation("standin", 3, antennas=16, dumps=4, channels=8, size=128, exten
 IMAGE, PIXEL = SKY.image, SKY.image.pixel
 PIXELS = SKY.model(slice(None), slice(None))
 REFINE = [Refinement()]
+OUTSIDE, FLUX = SkyCircle("A", 80 * PIXEL, 10 * PIXEL, 3 * PIXEL), float(PIXELS.max())
 
 
 @pytest.fixture(scope="module")
 def path(tmp_path_factory: pytest.TempPathFactory) -> Path:
     write_simulation(SKY, path := tmp_path_factory.mktemp("set") / "sky.ms")
+    with edit(path) as main:
+        data, paths = main.getcol("DATA"), main.getcol("UVW") @ towards(OUTSIDE.l, OUTSIDE.m)
+        turns = np.outer(paths, SKY.frequencies / SPEED_OF_LIGHT)
+        data[..., [0, -1]] += FLUX * np.exp(2j * np.pi * turns)[..., None]
+        main.putcol("DATA", data)
     return path
 
 
@@ -42,14 +50,10 @@ def client(tmp_path_factory: pytest.TempPathFactory, path: Path) -> Iterator[Cli
 
 @pytest.fixture(scope="module")
 def chain(client: Client) -> str:
-    """A solve whose model has half of the sky's flux, so that its direction has much to add."""
-    y, x = np.unravel_index(PIXELS.argmax(), PIXELS.shape)
-    circle = SkyCircle("A", (64 - x) * PIXEL, (y - 64) * PIXEL, 2 * PIXEL)
-    pixels = PIXELS.copy()
-    pixels[y, x] /= 2
-    steps = [Refinement(regions=(circle,))] * 4
-    run = client.solve("sky", model_of(pixels), Calibration("amplitude"), refinements=steps)
-    assert client.gain_table(client.wait(run.id).id).directions
+    """A solve that subtracts the source outside the image, as a direction."""
+    run = client.solve("sky", model_of(PIXELS), refinements=[Refinement(regions=(OUTSIDE,))] * 4)
+    [direction] = client.gain_table(client.wait(run.id).id).directions
+    assert direction.points[0].spectrum[0] > FLUX / 2
     return run.id
 
 

@@ -15,7 +15,10 @@ from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup, seaweed
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog
+from skyfacet.state.runs import Runs
+from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
+from tests.support.plans import observe, one_pass, plan_of
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
 from tests.support.site import RunningSite
 
@@ -60,6 +63,19 @@ def test_a_backup_under_load_replaces_even_disks_that_survived(tmp_path):
         with pytest.raises(UnavailableError, match="restored"):
             survivor.commit({}, {"runs/1": b"from a process that outlived the restore"})
         assert catalog.get("runs/1").value == b"kept"
+
+
+def test_a_restore_tells_the_runs_whatever_has_become_of_the_store(tmp_path):
+    file, store = tmp_path / "backup", MemoryStore()
+    with EtcdCluster(tmp_path) as cluster:
+        catalog = open_catalog(cluster.url)
+        Runs(catalog, store).submit(one_pass("run", observe(catalog, store), plan_of()))
+        etcd_backup.back_up(cluster.members, file)
+        for server in cluster.servers:
+            server.kill()
+        restore_and_start(cluster, file)
+        [warning] = Runs(open_catalog(cluster.url), store).get("run").warnings
+        assert "restored from a backup" in warning
 
 
 @pytest.mark.parametrize("lateness", [0, 4])

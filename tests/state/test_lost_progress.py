@@ -8,7 +8,7 @@ from skyfacet.service.views import run_status
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Checkpoint
-from skyfacet.state.runs import Runs, folder
+from skyfacet.state.runs import Runs, folder, is_lost_to_restore
 from skyfacet.state.scrub import scrub
 from skyfacet.store import write
 from tests.support.plans import observe, one_pass, plan_of
@@ -73,6 +73,15 @@ def restored(tmp_path):
 
 def test_a_run_says_that_its_catalog_was_restored(restored):
     assert "restored from a backup" in restored.warnings[0]
+
+
+def test_a_run_gives_up_its_own_lost_objects_once_a_restored_store_is_trusted(tmp_path):
+    fenced, own = started(catalog := MemoryCatalog(), tmp_path), f"{folder('run')}tiles/0"
+    runs = Runs(catalog, fenced.store)
+    assert not is_lost_to_restore(runs.get("run"), own)
+    fenced.store.mark(trust=True)
+    assert is_lost_to_restore(runs.get("run"), own)
+    assert not is_lost_to_restore(runs.get("run"), "observations/obs/0")
 
 
 @pytest.mark.xfail(strict=True, reason="A backup cannot know what was reported after it.")

@@ -109,8 +109,8 @@ def scrub(
     # for a store that does not check itself. See journal/bugs/scrub-misses-objects.md.
     read_all: Annotated[bool, typer.Option(help="Also check every byte's checksum.")] = False,
     # Lets a cluster work again with an old copy of its store. It is off because all that was stored
-    # since the copy is then given up. Give it only when the store is lost for good. It has no gain
-    # to measure. See journal/bugs/old-copy-of-the-store-takes-data.md.
+    # since the copy is then given up. Give it only when a lost store has been restored. It has no
+    # gain to measure. See journal/bugs/old-copy-of-the-store-takes-data.md.
     trust_store: Annotated[
         bool, typer.Option(help="First take this old copy for the store, which has been lost.")
     ] = False,

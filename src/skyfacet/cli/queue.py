@@ -121,5 +121,6 @@ def _old_targets(
         if is_old(model.owner, model.created):
             yield f"model {model.id}", partial(client.delete_model, model.id)
     for each in client.observations() if observations else ():
-        if is_old(each.owner, each.created) and each.name not in in_use:
+        sealed = each.created if each.state == "sealed" else None  # until then, it is its opening
+        if is_old(each.owner, sealed) and each.name not in in_use:
             yield f"observation {each.name}", partial(client.delete_observation, each)

@@ -381,8 +381,8 @@ class Coordinator:
             if not is_lost_to_restore(fenced.run, error.key):
                 raise
             kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
-            reason = f"The catalog was restored from a backup, and {error.key} has been deleted"
-            await retry_until_available(fenced.fail, f"{reason} since: submit the run again{kept}.")
+            reason = f"The service was restored from a backup, which lacks {error.key}"
+            await retry_until_available(fenced.fail, f"{reason}: submit the run again{kept}.")
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})

@@ -22,6 +22,8 @@ from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
+from skyfacet.state.runs import Runs
+from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0
 
@@ -75,7 +77,7 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
         identity = me.identity([me.peer_url])
         _etcdctl("snapshot", "restore", file, f"--data-dir={draft}", token, *identity)
         with _alone(draft, me.keys) as member:
-            _forget_nodes(member)
+            _note_restore(member)
         if directory.exists():
             directory.rename(f"{directory}-before-restore-{time.time_ns()}")
         draft.rename(directory)
@@ -88,10 +90,14 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     disk.leave_voucher()
 
 
-def _forget_nodes(member: Member) -> None:
-    """Remove the leader, so that no fence from before the restore is valid after it."""
+def _note_restore(member: Member) -> None:
+    """Remove the leader, so that no fence from before the restore is valid, and tell the runs.
+
+    The store's marks cannot show them a restore in which the store goes back too.
+    """
     catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
     delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES), *catalog.versions(ROSTERS)])
+    Runs(catalog, MemoryStore()).warn_of_restore()
 
 
 @contextmanager

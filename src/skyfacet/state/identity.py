@@ -168,6 +168,9 @@ class IdentifiedStore:
         """
         if self._catalog is None:
             return False
+        if trust:
+            self._require_identity()
+            Runs(self._catalog, self).warn_of_restore("store")
         return self._mark_after(self._catalog.get(_MARK), _LASTING * (lasting or trust), trust)
 
     def mark_if_nobody_has(self) -> None:

@@ -57,8 +57,8 @@ LARGEST_RECORD = 3 * LARGEST_COMMIT // 8
 
 _CHECKPOINT_BYTES = 600
 _RESTORED = (
-    "The catalog was restored from a backup, so this run may have been shown further on, or as "
-    "ended: what it did after the backup is not known, and is done again."
+    "was restored from a backup, so this run may have been shown further on, or as ended: what it "
+    "did after the backup is not known, and is done again."
 )
 _UNREADABLE = "The record of this run could not be read."
 
@@ -121,8 +121,12 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
 
 
 def is_lost_to_restore(run: Run, key: str) -> bool:
-    """Tell whether a missing object is one that the run itself deleted after a catalog's backup."""
-    return _RESTORED in run.warnings and key.startswith(folder(run.id))
+    """Tell whether a missing object is one of the run's own, which a restore has left behind."""
+    return _knows_of_restore(run) and key.startswith(folder(run.id))
+
+
+def _knows_of_restore(run: Run) -> bool:
+    return any(each.endswith(_RESTORED) for each in run.warnings)
 
 
 def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
@@ -304,13 +308,13 @@ class Runs:
                 if self.catalog.commit({f"runs/{id}": version}, put) is not None:
                     return run
 
-    def warn_of_restore(self) -> None:
-        """Tell every run in the queue that the catalog has gone back to a backup."""
+    def warn_of_restore(self, what: str = "catalog") -> None:
+        """Tell every run in the queue that the catalog, or the store, has gone back to a backup."""
         for id in self.waiting():
             with suppress(NotFoundError, DamagedError):
                 run, version = self.versioned(id)
-                while run.state in ACTIVE and _RESTORED not in run.warnings:
-                    warned = replace(run, warnings=(*run.warnings, _RESTORED))
+                while run.state in ACTIVE and not _knows_of_restore(run):
+                    warned = replace(run, warnings=(*run.warnings, f"The {what} {_RESTORED}"))
                     self.catalog.commit({f"runs/{id}": version}, catalog_changes_for(warned)[0])
                     run, version = self.versioned(id)
 
