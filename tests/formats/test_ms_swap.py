@@ -24,6 +24,7 @@ from skyfacet.formats.ms import (
     write_model_column,
     write_simulation,
 )
+from skyfacet.formats.ms import joined as search
 from skyfacet.formats.ms.tiles import find_tiled_columns
 from skyfacet.simulate import Simulation
 from tests.formats.test_ms_corrected import correction
@@ -129,8 +130,17 @@ def test_a_part_of_a_joined_set_is_refused_since_the_whole_would_not_open(tmp_pa
     write_model_column(other := build(tmp_path / ".ms"), predictions(other))
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="journal/bugs/part-of-a-joined-set.md")
-def test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part(tmp_path):
+OUT_OF_REACH = pytest.mark.xfail(
+    strict=True, raises=RuntimeError, reason="journal/bugs/part-of-a-joined-set.md"
+)
+
+
+@pytest.mark.parametrize("is_in_reach", [True, pytest.param(False, marks=OUT_OF_REACH)])
+def test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part(
+    tmp_path, monkeypatch, is_in_reach
+):
+    if not is_in_reach:
+        monkeypatch.setattr(search, "_FARTHER_FOLDERS", 0)
     for folder in ("parts", "elsewhere"):
         (tmp_path / folder).mkdir()
     parts = [build(tmp_path / "parts" / f"{n}.ms") for n in (0, 1)]
@@ -142,10 +152,37 @@ def test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part(
     table(whole, ack=False).close()
 
 
+def test_a_joined_set_is_found_from_the_link_by_which_it_knows_its_part(tmp_path, monkeypatch):
+    monkeypatch.setattr(search, "_FARTHER_FOLDERS", 0)
+    for folder in ("disk", "work"):
+        (tmp_path / folder).mkdir()
+    for link in (links := [tmp_path / "work" / f"{n}.ms" for n in (0, 1)]):
+        link.symlink_to(build(tmp_path / "disk" / link.name))
+    with table(list(map(str, links)), ack=False) as both:
+        both.rename(str(tmp_path / "work" / "whole.ms"))
+    with pytest.raises(BadInputError, match="is a part of"):
+        check_model_target(links[0])
+
+
+def test_joining_leaves_no_trace_in_a_part(tmp_path):
+    parts = [build(tmp_path / f"{n}.ms") for n in (0, 1)]
+
+    def state():
+        found = (each for each in parts[0].rglob("*") if each.name != "table.lock")
+        return {each: each.is_dir() or each.read_bytes() for each in found}
+
+    before = state()
+    msconcat(list(map(str, parts)), str(tmp_path / "forwarding.ms"))
+    with table(list(map(str, parts)), ack=False) as both:
+        both.rename(str(tmp_path / "whole.ms"))
+    assert state() == before
+
+
 @pytest.mark.parametrize("kind", ["msconcat", "multi-MS"])
 def test_a_joined_set_in_another_folder_opens_once_its_parts_have_had_the_same_export(
-    tmp_path, kind
+    tmp_path, monkeypatch, kind
 ):
+    monkeypatch.setattr(search, "_FARTHER_FOLDERS", 0)
     for folder in ("parts", "elsewhere"):
         (tmp_path / folder).mkdir()
     parts = [build(tmp_path / "parts" / f"{n}.ms") for n in (0, 1)]

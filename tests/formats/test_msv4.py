@@ -173,16 +173,7 @@ def flagged_partition(folder, **config):
     return partitions.Partition(folder, {role: role for role in (*roles, "flag")}), roles
 
 
-@pytest.mark.parametrize(
-    "all_are_stored",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(strict=True, reason="journal/bugs/msv4-missing-chunk.md"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("all_are_stored", [True, False])
 def test_a_missing_chunk_of_flags_is_noticed(tmp_path, all_are_stored):
     partition, roles = flagged_partition(tmp_path, write_empty_chunks=all_are_stored)
     partition.check_complete(roles)
@@ -191,13 +182,35 @@ def test_a_missing_chunk_of_flags_is_noticed(tmp_path, all_are_stored):
         partition.check_complete(roles)
 
 
-def test_a_chunk_of_flags_that_is_lost_leaves_the_same_files_as_one_that_is_cleared(tmp_path):
+def test_flags_that_leave_an_empty_folder_are_refused_until_that_is_deleted(tmp_path):
+    partition, roles = flagged_partition(tmp_path)
+    zarr.open_array(tmp_path / "flag")[1] = True
+    (tmp_path / "flag/c/0/0/0/0").unlink()  # as by a copy that was cut short
+    with pytest.raises(BadInputError, match=r"lacks the file flag/c/0.*delete the empty folders"):
+        partition.check_complete(roles)
+    subprocess.run(["find", tmp_path / "flag", "-type", "d", "-empty", "-delete"], check=True)
+    partition.check_complete(roles)
+
+
+def lose_a_chunk_with_its_folders(folder):
+    partition, roles = flagged_partition(folder)
+    zarr.open_array(folder / "flag")[1] = True
+    shutil.rmtree(folder / "flag/c/1")
+    return partition, roles
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/msv4-missing-chunk.md")
+def test_a_chunk_of_flags_that_is_lost_with_its_folders_is_noticed(tmp_path):
+    partition, roles = lose_a_chunk_with_its_folders(tmp_path)
+    with pytest.raises(BadInputError, match="lacks the file flag/c/1"):
+        partition.check_complete(roles)
+
+
+def test_a_chunk_of_flags_that_is_lost_with_its_folders_is_as_one_that_had_no_flags(tmp_path):
     def files(folder):
         found = folder.rglob("*")
         return {each.relative_to(folder): each.is_dir() or each.read_bytes() for each in found}
 
-    for name in ("lost", "cleared"):
-        flagged_partition(tmp_path / name)
-    (tmp_path / "lost/flag/c/0/0/0/0").unlink()
-    zarr.open_array(tmp_path / "cleared/flag")[0] = False
-    assert files(tmp_path / "lost") == files(tmp_path / "cleared")
+    lose_a_chunk_with_its_folders(tmp_path / "lost")
+    flagged_partition(tmp_path / "whole")
+    assert files(tmp_path / "lost") == files(tmp_path / "whole")

@@ -28,6 +28,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms.joined import joined_set_with
 from skyfacet.formats.ms.tables import Table, open_main, segments, select, tiled_manager
 from skyfacet.formats.output import make_durable, reporting_write_errors
 
@@ -39,7 +40,6 @@ _SCRATCH = "skyfacet.partial"
 _MOVING = "moving"  # a list of the files that a commit adds
 _LOCK = "table.lock"  # use casacore's descriptor of it: closing another would release the lock
 _LOCK_HEADER_BYTES = 260
-_HEAD_BYTES = 64  # of table.dat, which name the kind of table before any of its parts
 _RESERVE = "reserve"
 _OLD_LIST = "skyfacet.superseded"  # which an earlier version kept
 _RESERVE_BYTES = 2**20
@@ -105,10 +105,10 @@ def open_for_swap(path: Path) -> Iterator[Table]:
         gc.collect()
         if _is_open_here(path):
             raise BadInputError(f"{path} is open in this program: close its table and try again.")
-    if whole := _joined_set_with(path):
+    if whole := joined_set_with(path):
         raise BadInputError(
             f"{path} is a part of {whole}, which would not open once their columns differed: "
-            "write to a deep copy."
+            "write to a deep copy, or delete that table and join the parts again afterwards."
         )
     with open_main(path) as main:
         forwarded = any(each["TYPE"].startswith("Forward") for each in main.getdminfo().values())
@@ -423,18 +423,6 @@ def _drop_views(error: BaseException | None) -> None:
     while error:
         traceback.clear_frames(error.__traceback__)
         error = error.__context__
-
-
-def _joined_set_with(path: Path) -> Path | None:
-    """Find a table that joins this one to others, if it lies around it or beside it."""
-    path = path.resolve()
-    for folder in (*path.parents[:2], *path.parent.glob("*/")):
-        with suppress(OSError, RuntimeError), (folder / "table.dat").open("rb") as file:
-            if b"ConcatTable" in file.read(_HEAD_BYTES) and os.fsencode(path.name) in file.read():
-                with closing(Table(str(folder), lockoptions="autonoread", ack=False)) as whole:
-                    if path in (Path(part).resolve() for part in whole.partnames(True)):
-                        return folder
-    return None
 
 
 def _is_open_here(path: Path) -> bool:

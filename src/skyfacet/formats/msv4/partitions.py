@@ -5,6 +5,7 @@ Nothing here reads a visibility.
 
 import heapq
 import math
+import os
 import re
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
@@ -144,10 +145,17 @@ class Partition:
         """Raise if one of these arrays lacks a chunk in which there are samples to be used.
 
         Zarr leaves out a chunk that holds only the fill value, so absence alone proves nothing.
-        Absent flags are known to be lost only if their writer stored such chunks too.
+        Absent flags are known to be lost only if their writer stored such chunks too. They may be
+        if they have left an empty folder, since Zarr makes one only to put a file in it.
         """
-        for role in (*roles, *["flag"] * self._stores_empty_flags()):
+        stores_all = self._stores_empty_flags()
+        for role in (*roles, "flag"):
             for key, region in self._chunks(role, stored=False):
+                advice = "flag them"
+                if role == "flag" and not stores_all:
+                    if not (folder := self._emptied_folder(key)):
+                        continue
+                    advice = f"delete the empty folders in {folder} if you cleared those flags"
                 place = region[:2] if role == "uvw" else region
                 uvw = np.nan_to_num(self.array("uvw")[region[:2]])
                 used = ~np.asarray(self.array("flag")[place], bool) | (role == "flag")
@@ -158,8 +166,15 @@ class Partition:
                 if used.any():
                     raise BadInputError(
                         f"{self.path} lacks the file {self.variables[role]}/{key}, whose samples "
-                        "may be needed: copy it again from its source, or flag them."
+                        f"may be needed: copy it again from its source, or {advice}."
                     )
+
+    def _emptied_folder(self, key: str) -> Path | None:
+        """Return the folder of the flags, if the way to this absent chunk ends in an empty one."""
+        flags = self.path / self.variables["flag"]
+        last = next(each for each in (flags / key).parents if each.exists())
+        with os.scandir(last) as entries:
+            return None if any(entries) else flags
 
     def _stores_empty_flags(self) -> bool:
         """Return whether flags are absent although a chunk of nothing but the fill value is not."""
