@@ -2,6 +2,7 @@
 
 import dataclasses
 import os
+import shutil
 from functools import partial
 
 import numpy as np
@@ -142,23 +143,63 @@ def test_a_copy_of_the_corrected_data_is_read_with_their_weights_and_flags(expor
     np.testing.assert_array_equal(weights_read(exported, name), weights_stored(exported))
 
 
-OPEN = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/correction-keyword-outlives-its-data.md",
-)
-
-
-@pytest.mark.parametrize("has_checksums", [True, pytest.param(False, marks=OPEN)])
-def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(
-    path, has_checksums
-):
-    write_corrected_column(path, correction(path, 2))
+def without_checksums(path, has_record):
+    """Make a set as 079fca2 left it, which kept a record, or as 30df955 did."""
     with edit(path) as main:
-        main.removecols([] if has_checksums else ["SKYFACET_ROW_CHECKSUM"])
-    rows = len(column(path, "FLAG")) // 4
+        main.removecols("SKYFACET_ROW_CHECKSUM")
+    if not has_record:
+        forget_the_record(path)
+
+
+@pytest.mark.parametrize("share", [0.01, 0.25, 0.9])
+@pytest.mark.parametrize("version", ["now", "with a record", "with none"])
+def test_a_few_rows_that_were_given_the_corrected_data_are_read_with_their_weights(
+    path, version, share
+):
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 2))
+    if version != "now":
+        without_checksums(path, version == "with a record")
+    rows = int(share * len(raw))
     update(path, f"DATA = CORRECTED_DATA where rownumber() < {rows}")
-    np.testing.assert_array_equal(weights_read(path)[:rows], weights_stored(path)[:rows])
+    wanted = np.concatenate([weights_stored(path)[:rows], raw[rows:]])
+    wanted[column(path, "ANTENNA2") == 2] = 0
+    np.testing.assert_array_equal(weights_read(path), wanted)
+    write_corrected_column(path, correction(path, 2))
+    np.testing.assert_array_equal(weights_read(path), wanted)
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_rows_that_an_earlier_version_left_in_doubt_are_refused_until_the_user_says(
+    path, has_record
+):
+    update(path, "TIME = 5e9")  # so that the gains of this test factor by antenna
+    write_corrected_column(path, correction(path, 20))
+    without_checksums(path, has_record)
+    update(path, "DATA = 3 * CORRECTED_DATA where rownumber() < 30")
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, "DATA"):  # whatever the resolution of the clock
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
+        weights_read(path)
+    update(path, f"WEIGHT_SPECTRUM = {KEPT_WEIGHTS} where rownumber() >= 30")
+    with edit(path) as main:
+        main.removecols("SKYFACET_GAIN_FLAG")
+    np.testing.assert_array_equal(weights_read(path), weights_stored(path))
+
+
+@pytest.mark.parametrize("rows", [0, 30])
+def test_a_field_that_an_earlier_version_corrected_keeps_its_weights_in_a_copy(tmp_path, rows):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    raw = weights_read(path, field=0)
+    write_corrected_column(path, correction(path, 20, field=0))
+    without_checksums(path, has_record=False)
+    update(path, f"DATA = CORRECTED_DATA where rownumber() < {rows}")
+    wanted = np.concatenate([weights_stored(path)[:rows] * (raw[:rows] > 0), raw[rows:]])
+    write_corrected_column(path, correction(path, 20, field=1))
+    copy = shutil.copytree(path, tmp_path / "b.ms", copy_function=shutil.copy)
+    for each in (path, copy):
+        np.testing.assert_array_equal(weights_read(each, field=0), wanted)
 
 
 @pytest.mark.parametrize("spectrum", [True, False])

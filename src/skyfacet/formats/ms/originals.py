@@ -16,7 +16,9 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
+from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup
 from skyfacet.formats.ms.swap import Draft, manager_files, numbered
 from skyfacet.formats.ms.tables import Table, data_columns, filled, read_column, segments, select
@@ -40,6 +42,7 @@ _OTHER_FIELDS = "others"
 _NO_SPECTRUM = ""  # no column's name, so that WEIGHT is read
 _PIECE_VALUES = 2**21
 _PROBED_ROWS = 64
+_SAME_WEIGHT = 5e-7  # of a weight: the rounding of a gain that has only a phase
 
 
 class WeightColumns(NamedTuple):
@@ -72,16 +75,25 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     late = _late_flags(main, record)
     if source and source["column"] != column:
         return WeightColumns(late=late)
-    rewritten = _rewritten_rows(main, source, field) if source else ()
-    if rewritten is None:
-        return WeightColumns(late=late)
     kept = (source or {}).get("kept", ORIGINAL_WEIGHTS)
     weights = kept in (ORIGINAL_WEIGHTS, _NO_SPECTRUM, *main.colnames()) and _own_weights(main)
+    is_listed = str(field) in record["sources"]
+    rewritten: tuple[int, ...] | None = ()
+    changed = _changed_share(main, source) if source else None
+    if changed is not None:
+        if is_listed and source.get("has_checksums") and ROW_CHECKSUM in main.colnames():
+            rewritten = _rows_unlike_their_checksums(main, column, field)
+        elif weights:
+            shown = _compare_with_corrected(main, column, kept, field)
+            if shown.any_in_doubt and (shown.any_is_old or changed < 1):
+                raise _rows_in_doubt_error(main, column)
+            rewritten = None if shown.any_in_doubt else shown.rewritten
+    if rewritten is None:
+        return WeightColumns(late=late)
     # Flagging a sample that is flagged already changes no checksum, so the files' times count too.
     flags = (
         record["flag_times"] == _file_times(main, "FLAG")
-        and (not source or source["times"] == _file_times(main, column))
-        and not rewritten
+        and changed is None
         and record["flags"] == checksum(main, "FLAG")
     )
     unflag = GAIN_FLAG if flags else None
@@ -110,6 +122,8 @@ def record_weights(
     unknown: dict[str, Any] = (
         {_OTHER_FIELDS: own | {"probes": {}}} if GAIN_FLAG in main.colnames() else {}
     )
+    if unknown and originals.rewritten:  # so that their rows go on being compared
+        unknown[_OTHER_FIELDS]["times"] = None
     earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
     has_originals = ORIGINAL_WEIGHTS in main.colnames()
     if originals.spectrum != WEIGHTS:
@@ -259,18 +273,20 @@ def _probe(main: Table, column: str, row: int) -> str:
     return xxhash.xxh3_64_hexdigest(cell.tobytes()) if np.nan_to_num(cell).any() else ""
 
 
-def _rewritten_rows(main: Table, source: dict[str, Any], field: int) -> tuple[int, ...] | None:
+def _changed_share(main: Table, source: dict[str, Any]) -> float | None:
+    """Return the share of a column's probed rows that are new, or None if it is untouched."""
+    column, probes = source["column"], source["probes"]
+    changed = sum(_probe(main, column, int(row)) != digest for row, digest in probes.items())
+    is_untouched = not changed and source["times"] == _file_times(main, column)
+    return None if is_untouched else changed / max(1, len(probes))
+
+
+def _rows_unlike_their_checksums(main: Table, column: str, field: int) -> tuple[int, ...] | None:
     """Find the rows that have new data, as when corrected data have been copied into them.
 
     Returns:
         The starts and stops of their runs, or None if the whole field is new.
     """
-    column, probes = source["column"], source["probes"]
-    changed = sum(_probe(main, column, int(row)) != digest for row, digest in probes.items())
-    if not (source.get("has_checksums") and ROW_CHECKSUM in main.colnames()):
-        return None if 2 * changed > len(probes) else ()
-    if not changed and source["times"] == _file_times(main, column):
-        return ()
     is_new, any_is_old = np.zeros(main.nrows(), bool), False
     for _, rows, (_, *cell) in _pieces(main):
         if len(rows := rows[select(main, rows).getcol("FIELD_ID") == field]):
@@ -278,8 +294,11 @@ def _rewritten_rows(main: Table, source: dict[str, Any], field: int) -> tuple[in
             data = read_cells(view, [column], np.zeros((len(rows), *cell), np.complex64))
             is_new[rows] = new = (row_checksums(data) != view.getcol(ROW_CHECKSUM)).ravel()
             any_is_old = any_is_old or not new.all()
-    edges = np.flatnonzero(np.diff(is_new, prepend=False, append=False))
-    return tuple(edges.tolist()) if any_is_old else None
+    return _runs(is_new) if any_is_old else None
+
+
+def _runs(mask: NDArray[np.bool_]) -> tuple[int, ...]:
+    return tuple(np.flatnonzero(np.diff(mask, prepend=False, append=False)).tolist())
 
 
 def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
@@ -294,18 +313,24 @@ def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
 
 def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     """Choose for a set that an earlier version exported to, by whether its columns still agree."""
-    made = [
-        name
-        for name in data_columns(main)
-        if main.getcolkeywords(name).get(_CORRECTED_FROM) == column
-    ]
+    if not _corrected_columns(main, column):
+        return WeightColumns()
     ours, flags = (max(_file_times(main, name), default=0) for name in (GAIN_FLAG, "FLAG"))
-    if not any(_weights_follow_gains(main, column, name) for name in made):
+    shown = _compare_with_corrected(main, column, ORIGINAL_WEIGHTS)
+    if shown.any_in_doubt:
         # Where a model was subtracted from every correlation, the data do not show the gains.
-        present = (name for name in (column, WEIGHTS) if name in main.colnames())
-        times = [time for name in present for time in _file_times(main, name) or [ours + 1]]
-        if not (made and max(times) <= ours and _weights_factor_by_antenna(main)):
+        new_data, new_weights = (
+            name in main.colnames() and max(_file_times(main, name), default=ours + 1) > ours
+            for name in (column, WEIGHTS)
+        )
+        if (new_weights and not new_data) or not _weights_factor_by_antenna(main):
             return WeightColumns()
+        if new_data:
+            raise _rows_in_doubt_error(main, column)
+    elif shown.rewritten is None:
+        return WeightColumns()
+    elif shown.rewritten:
+        return WeightColumns(ORIGINAL_WEIGHTS, rewritten=shown.rewritten)
     intact = 0 < flags <= ours and ORIGINAL_FLAG in main.colnames()
     for _, rows, shape in _pieces(main) if intact else ():
         view = select(main, rows)
@@ -317,28 +342,77 @@ def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     return WeightColumns(ORIGINAL_WEIGHTS, GAIN_FLAG if intact else None)
 
 
-def _weights_follow_gains(main: Table, source: str, corrected: str) -> bool:
-    """Return whether each weight is its original, as it was or scaled as the data were."""
-    for key, rows, shape in _pieces(main):
-        view = select(main, rows)
-        now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, ORIGINAL_WEIGHTS))
-        before, after = (
-            read_cells(view, [name], np.zeros(shape, np.complex128)) for name in (source, corrected)
-        )
-        with np.errstate(all="ignore"):
-            # Any correlation may show the gain, since a model is subtracted from only some.
-            squares = np.abs(before / after)[..., None, :] ** 2
-            scaled = np.isclose(now[..., None], kept[..., None] * squares, rtol=1e-5, atol=0)
-            followed = scaled.any(axis=-1)
-            if not followed.all():
-                hands = list(read_setup(main, key).hands("I")[:2])
-                gains = np.sqrt(now / kept)
-                followed |= _difference_shows(gains, before[..., hands], after[..., hands])
-        unknown = ~(np.isfinite(before) & (before != 0)).any(axis=-1, keepdims=True)
-        same = (now == kept) | (np.isnan(now) & np.isnan(kept))
-        if not (same | followed | unknown).all():
-            return False
-    return True
+def _corrected_columns(main: Table, source: str) -> list[str]:
+    """List the columns to which an export wrote the corrected data of this one."""
+    return [
+        name
+        for name in data_columns(main)
+        if main.getcolkeywords(name).get(_CORRECTED_FROM) == source
+        or source in _record_of(main, name).get("corrected", {}).values()
+    ]
+
+
+class _RowEvidence(NamedTuple):
+    """What the corrected data show of the rows whose weights differ from their originals."""
+
+    rewritten: tuple[int, ...] | None  # the runs that hold the corrected data, or None if all do
+    any_is_old: bool  # its weights are scaled as its data were
+    any_in_doubt: bool  # it is of neither kind
+
+
+def _compare_with_corrected(
+    main: Table, source: str, originals: str, field: int | None = None
+) -> _RowEvidence:
+    """Judge the rows of a field, or of all, where an earlier version left no checksums of them."""
+    is_new, any_is_old, any_in_doubt = np.zeros(main.nrows(), bool), False, False
+    corrected = _corrected_columns(main, source)
+    for key, rows, (_, *cell) in _pieces(main):
+        if field is not None:
+            rows = rows[select(main, rows).getcol("FIELD_ID") == field]
+        if not len(rows):
+            continue
+        view, shape = select(main, rows), (len(rows), *cell)
+        now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, originals))
+        before = read_cells(view, [source], np.zeros(shape, np.complex128))
+        matters = ~np.isclose(now, kept, rtol=_SAME_WEIGHT, atol=0, equal_nan=True)
+        matters &= (np.isfinite(before) & (before != 0)).any(axis=-1, keepdims=True)
+        unexplained = matters.any(axis=(1, 2))
+        for name in corrected:
+            after = read_cells(view, [name], np.zeros(shape, np.complex128))
+            copied = ((before == after) | (np.isnan(before) & np.isnan(after))).all(axis=(1, 2))
+            followed = _follow_gains(read_setup(main, key), now, kept, before, after) | ~matters
+            old = followed.all(axis=(1, 2)) & ~copied
+            is_new[rows] |= copied & unexplained
+            any_is_old = any_is_old or bool((old & unexplained).any())
+            unexplained &= ~(copied | old)
+        any_in_doubt = any_in_doubt or bool(unexplained.any())
+    rewritten = _runs(is_new) if any_is_old or not is_new.any() else None
+    return _RowEvidence(rewritten, any_is_old, any_in_doubt)
+
+
+def _follow_gains(
+    setup: SpectralSetup, now: NDArray, kept: NDArray, before: NDArray, after: NDArray
+) -> NDArray[np.bool_]:
+    """Return which weights are their originals, scaled as the data were."""
+    with np.errstate(all="ignore"):
+        # Any correlation may show the gain, since a model is subtracted from only some.
+        squares = np.abs(before / after)[..., None, :] ** 2
+        scaled = np.isclose(now[..., None], kept[..., None] * squares, rtol=1e-5, atol=0)
+        followed = scaled.any(axis=-1)
+        if not followed.all():
+            hands = list(setup.hands("I")[:2])
+            followed |= _difference_shows(
+                np.sqrt(now / kept), before[..., hands], after[..., hands]
+            )
+    return followed
+
+
+def _rows_in_doubt_error(main: Table, column: str) -> BadInputError:
+    return BadInputError(
+        f"An earlier version scaled the weights of {main.name()}, and did not record enough to "
+        f"tell which rows of {column} have changed since: put the original weights back in "
+        f"{WEIGHTS} wherever {column} is still uncorrected, and remove the column {GAIN_FLAG}."
+    )
 
 
 def _weights_factor_by_antenna(main: Table) -> bool:
