@@ -1,6 +1,6 @@
 # A window that was not solved on got its neighbours' gains
 
-Scripts: `science/unsolved-window-corrected`. State: partly fixed.
+Scripts: `science/unsolved-window-corrected`. State: fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -26,5 +26,10 @@ Those are now worked out from the run's selection and its observation's windows.
 
 A second review found the test that replaces the expected failure stricter: it still wants the overlapping window refused, and now also wants the solved one accepted.
 
-**Why it stays open.** Once that observation has been deleted, nothing says what its windows were, and to refuse every such table would refuse ordinary ones.
-The second case of `tests/client/test_reuse.py::test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one` shows it, and is expected to fail.
+**When that observation has been deleted.** Nothing then lists its windows, but the run still has its selection, and the table has the channels at which the bins of its bandpass end.
+A window gets the gains only if that selection takes it, and its first and last selected channels are among those. Otherwise a run is refused, and `--to-ms` flags it.
+An H5parm of such a table lists those channels, and Skyfacet's reader flags a window that has none of them. An H5parm has no numbers of windows, so there a window that shares a solved channel's exact frequency gets gains, as it does from any other program's file.
+The same data, ingested again, are corrected as before. Averaged or renumbered data, and data of over 64 windows, must be solved again.
+A setup has the new field `unchecked`, and an H5parm may have the dataset `skyfacet_known_channels`.
+The tests are `tests/client/test_reuse.py::test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one` and
+`tests/formats/test_h5parm.py::test_gains_whose_windows_are_not_recorded_reach_only_those_that_they_show`. The first one's older table now also lacks `windows`, as those of 30df955 do.

@@ -307,9 +307,7 @@ def test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat(service, whole, 
         assert service.client.invert(["a", "b"], SIMULATION.image).visibilities == size
 
 
-@pytest.mark.parametrize(
-    "is_deleted", [False, pytest.param(True, marks=still_open("unsolved-window-corrected"))]
-)
+@pytest.mark.parametrize("is_deleted", [False, True])
 def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one(
     service, whole, is_deleted
 ):
@@ -318,7 +316,8 @@ def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_o
     observation = Observations(service.catalog, store).get("a")
     source = whole_source(store, observation)
     run = SimpleNamespace(observation=View.choose([observation], [source], first).observation)
-    older = replace(GainSolveSetup.of(Calibration(), [source.contents], first), unsolved_windows=())
+    present = GainSolveSetup.of(Calibration(), [source.contents], first)
+    older = replace(present, windows=(), unsolved_windows=())  # as 30df955 stored it
     if is_deleted:
         store.delete(observation.contents.key)
     solving = setup_of(store, run, SimpleNamespace(solving=older))

@@ -1,17 +1,20 @@
 """Which antennas and channels an H5parm's gains reach."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import h5py
 import numpy as np
 import pytest
 
-from skyfacet.client.corrected import _corrections
+from skyfacet.client.corrected import Destination, _corrections, with_gains
+from skyfacet.client.results import fetch_gain_table
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
 from skyfacet.formats.h5parm import H5parm, write_h5parm
+from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable
@@ -83,3 +86,28 @@ def test_a_window_that_overlaps_a_solved_one_gets_no_gains(tmp_path, through, ch
             file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
             gains = file.gains(labels[0], channels, np.arange(1), "X")
         assert ((np.nan_to_num(gains) != 0) == is_solved).all()
+
+
+@pytest.mark.parametrize("through", ["the run", "an H5parm"])
+def test_gains_whose_windows_are_not_recorded_reach_only_those_that_they_show(tmp_path, through):
+    narrow, wide = CHANNELS[0, 1] + 1e4 * np.arange(1, 5), CHANNELS[0]
+    windows = Window(0, tuple(narrow.tolist()), (1e4,) * 4), replace(WINDOWS[0], number=1)
+    contents, chosen = replace(CONTENTS, windows=windows), Selection(windows=(1,))
+    solving = replace(
+        GainSolveSetup.of(Calibration(), [contents], chosen),
+        **{"windows": (), "unsolved_windows": (), "unchecked": chosen},
+    )
+    info = SimpleNamespace(solving=solving, product="gains", tiles=1, chain=None, direction=CENTRE)
+    api = SimpleNamespace(gain_tile=lambda *_, **__: row(0).tobytes(), contents=lambda _: contents)
+    api.observation = lambda _: SimpleNamespace(pointing=None)
+    table, labels = fetch_gain_table(api, "run", info), (np.array([5e9]), np.array([[0, 1]]))
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, [wide], "run")
+    target = Destination(tmp_path, "obs", range(1), Correction("CORRECTED_DATA", None))
+    for channels, is_solved in ((wide, True), (narrow, False)):
+        if through == "the run":
+            sampling = Sampling(np.ones((1, 3)), channels, np.arange(1), 0, 0, *labels)
+            gains = with_gains(api, target, table, info, peel=False).gains(sampling)
+        else:
+            file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+            gains = file.gains(labels[0], channels, np.arange(1), "X")
+        assert ((gains != 0) == is_solved).all()

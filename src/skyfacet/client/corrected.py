@@ -80,6 +80,9 @@ def with_gains(
     api: Api, destination: Destination, table: GainTable, info: GainsInfo, peel: bool
 ) -> Correction:
     """Add a table's gains to what is to be written. `info` describes the table."""
+    if info.solving.unchecked:
+        table, contents = copy(table), api.contents(destination.observation)
+        table.unsolved_windows = info.solving.for_data(contents).unsolved_windows
     overall = copy(table)
     overall.directions = ()
     correction = replace(destination.correction, gains=partial(_corrections, overall))

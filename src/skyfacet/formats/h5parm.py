@@ -34,6 +34,7 @@ _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
 _CENTRE = "POINTING"
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
+_KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
 _KINDS = {"amplitude", "phase", "tec", "clock"}
@@ -79,6 +80,8 @@ def write_h5parm(
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
         if table.unsolved_windows:
             solutions[_UNSOLVED] = np.array(table.unsolved_windows)
+        if table.known_channels:
+            solutions[_KNOWN] = np.array(table.known_channels)
         solutions["antenna"], solutions["source"] = antennas, sources
         for kind in ("amplitude", "phase"):
             group = solutions.create_group(f"{kind}000")
@@ -242,6 +245,7 @@ class H5parm:
                 raise self._refusal(f"has nothing named {min(wanted)}", "check the name")
             self._terms = [self._term(each, direction) for each in tables]
             self._unsolved = set(map(tuple, np.asarray(solutions.get(_UNSOLVED, ())).tolist()))
+            self._known = np.asarray(solutions.get(_KNOWN, ()))
 
     def check_times(self, first: float, last: float) -> None:
         """Raise if the solutions are over a day from this range of times, in MJD seconds.
@@ -273,7 +277,9 @@ class H5parm:
             feed: X, Y, R or L.
             channels: The part of the window that is wanted.
         """
-        has_gains, frequencies = span_of(frequencies) not in self._unsolved, frequencies[channels]
+        is_known = not len(self._known) or np.isin(frequencies, self._known).any()
+        has_gains = is_known and span_of(frequencies) not in self._unsolved
+        frequencies = frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0

@@ -57,6 +57,9 @@ def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
         with suppress(MissingObjectError):  # the gains outlive their observation
             contents = [whole_source(store, each).contents for each in solved.originals]
             return solving.limited(contents, solved.selection)
+        chose_windows = solved.selection.windows is not None or solved.selection.channels
+        if chose_windows and not solving.windows:  # which came in with `unsolved_windows`
+            return replace(solving, unchecked=solved.selection)
     return solving
 
 

@@ -174,6 +174,8 @@ class GainSolveSetup:
     too, since the model knows nothing of the baselines that they leave out."""
     unsolved_windows: tuple[Span, ...] = ()
     """The whole span of each window that was left out, since it may overlap one that was not."""
+    unchecked: Selection | None = None
+    """The selection of an earlier version's solve, if nothing says which windows it left out."""
 
     @classmethod
     def of(
@@ -203,6 +205,28 @@ class GainSolveSetup:
         unsolved = _whole_spans(contents, EVERYTHING) - _whole_spans(contents, selection)
         return replace(self, unsolved_windows=tuple(sorted(unsolved)))
 
+    def for_data(self, contents: Contents) -> Self:
+        """Return this solve with a note of the windows of some data that it may have left out.
+
+        If those are not recorded, a window counts as solved only if the solve's selection takes it,
+        and its first and last selected channels are those at which bins of the bandpass end.
+        """
+        if self.unchecked is None:
+            return self
+        solved, ends = [], set(self.bin_ends)
+        for each in contents.windows:
+            own = [
+                *compress(each.frequencies, self.unchecked.wanted(each.number, 0, each.frequencies))
+            ]
+            if own and {min(own), max(own)} <= ends:
+                solved.append(each.number)
+        return self.limited([contents], Selection(windows=tuple(solved)))
+
+    @property
+    def bin_ends(self) -> tuple[float, ...]:
+        """Channels that were solved on, among which are the first and last of each window."""
+        return tuple(sorted({end for own in self.bins for span in own for end in span}))
+
     @property
     def solved_spans(self) -> tuple[Span, ...]:
         """The frequencies that are solved on, ascending. A band may span windows that are not."""
@@ -211,7 +235,9 @@ class GainSolveSetup:
 
     def covers(self, contents: Contents, selection: Selection) -> bool:
         """Return whether every selected time and channel has been solved on."""
-        if _whole_spans([contents], selection).intersection(self.unsolved_windows):
+        if _whole_spans([contents], selection).intersection(
+            self.for_data(contents).unsolved_windows
+        ):
             return False
         channels = (middle for middle, _ in selection.channels_of(contents))
         in_windows = _all_within_spans(channels, self.solved_spans)

@@ -97,6 +97,8 @@ class GainTable:
     """The frequencies that were solved on, in Hz, if they are known better than by the bands."""
     unsolved_windows: Sequence[Span] = ()
     """The whole spans of the windows that have no gains, even where they overlap one that has."""
+    known_channels: Sequence[float] = ()
+    """Where those windows are not known, some frequencies of each window that has gains."""
 
     def __init__(
         self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
