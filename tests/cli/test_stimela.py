@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import yaml
 from astropy.io import fits
 from casacore.tables import table
 
@@ -41,3 +42,10 @@ def test_a_recipe_cleans_and_predicts(tmp_path):
     with table(str(tmp_path / "obs.ms"), ack=False) as main:
         data, model = (main.getcol(name)[..., 0] for name in ("DATA", "MODEL_DATA"))
     assert np.linalg.norm(data - model) < np.linalg.norm(data)
+
+
+def test_a_switch_that_may_be_on_by_itself_can_be_turned_off(tmp_path):
+    cabs = yaml.safe_load(Shell(tmp_path / "home", tmp_path).run("cabs"))["cabs"]
+    inputs = cabs["skyfacet.selfcal"]["inputs"]
+    assert inputs["no-multiscale"]["dtype"] == "bool"
+    assert inputs["multiscale"]["choices"] == [True]  # since Stimela would drop a false

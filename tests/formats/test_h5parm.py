@@ -17,6 +17,7 @@ from skyfacet.formats.h5parm import H5parm, write_h5parm
 from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable
 
 CHANNELS = 1e9 + 1e6 * np.arange(4) + 2e7 * np.arange(4)[:, None]
@@ -111,3 +112,15 @@ def test_gains_whose_windows_are_not_recorded_reach_only_those_that_they_show(tm
             file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
             gains = file.gains(labels[0], channels, np.arange(1), "X")
         assert ((gains != 0) == is_solved).all()
+
+
+@pytest.mark.parametrize("name", ["POINTING", "\N{GREEK SMALL LETTER ALPHA} Cen", "\u661f" * 64])
+def test_a_direction_may_have_any_name(tmp_path, name):
+    solving = GainSolveSetup.of(Calibration(), [CONTENTS])
+    directions = [Direction(name, 0.01, 0.0, ())]
+    table = ChainTable(solving.intervals, row, BandpassBins(solving.bins), None, directions)
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run")
+    with h5py.File(tmp_path / "g.h5") as file:
+        centre, own = (each.decode() for each in file["sol000/phase000/dir"])
+    assert centre != own == name
+    np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2, 1e-6)

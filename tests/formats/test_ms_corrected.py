@@ -2,6 +2,7 @@
 
 import multiprocessing
 import signal
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -212,3 +213,31 @@ def test_ctrl_c_among_the_renames_changes_nothing(tmp_path, monkeypatch, calls):
     np.testing.assert_equal(cells(path), originals)
     with table(str(path), ack=False) as main:
         assert not [name for name in main.colnames() if name.startswith(("SKY", "CORR"))]
+
+
+@pytest.mark.parametrize(
+    ("ingested", "is_refused"),
+    [
+        (lambda names: names, False),
+        (lambda names: [f"{each}_pad" for each in names], False),
+        (lambda names: [*names, "idle"], False),
+        (lambda names: [*names[:-2], *names[:-3:-1]], True),
+        (lambda names: [f"{each}_pad" for each in names[1:]], True),
+    ],
+    ids=["same", "renamed", "one more at the end", "two swapped", "renamed and one dropped"],
+)
+def test_gains_are_written_only_where_antennas_have_their_numbers(tmp_path, ingested, is_refused):
+    path = build(tmp_path / "a.ms")
+    names = tuple(ingested(MeasurementSet(path).contents.antennas))
+    with pytest.raises(BadInputError, match="numbers its") if is_refused else nullcontext():
+        write_corrected_column(path, correction(path, 2, antennas=names))
+
+
+def test_gains_are_not_written_to_rows_that_name_other_antennas(tmp_path):
+    path = build(tmp_path / "a.ms")
+    wanted = correction(path, 2, antennas=MeasurementSet(path).contents.antennas)
+    with edit(path) as main:
+        for end in ("ANTENNA1", "ANTENNA2"):
+            main.putcol(end, len(wanted.antennas) - 1 - main.getcol(end))
+    with pytest.raises(BadInputError, match="numbers its antennas otherwise"):
+        write_corrected_column(path, wanted)

@@ -9,6 +9,7 @@ import stat
 import subprocess
 import sys
 from contextlib import contextmanager, suppress
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -17,6 +18,7 @@ from casacore.tables import table
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.formats.ms import MeasurementSet, model
+from skyfacet.node import settings
 from skyfacet.node.processes import lock_folder
 from skyfacet.node.settings import reserve_private_port
 from skyfacet.service.server import _listen
@@ -72,6 +74,12 @@ def test_no_stranger_can_listen_on_the_port_of_an_api_that_is_down():
         with pytest.raises(BadInputError, match="Cannot listen"):
             reserve_private_port("127.0.0.1", port)  # nor can another cluster of the same user
     reserve_private_port("127.0.0.1", port).close()
+
+
+def test_the_closed_connections_of_an_earlier_server_are_waited_out(monkeypatch):
+    with settings.reserve_port("127.0.0.1") as lingering:  # the kernel treats those just so
+        monkeypatch.setattr(settings, "time", SimpleNamespace(sleep=lambda _: lingering.close()))
+        reserve_private_port(*lingering.getsockname()).close()
 
 
 @as_root

@@ -2,12 +2,16 @@
 
 import math
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
 
+from skyfacet.client import Weighting
 from skyfacet.client.models import Model, SourceList
+from skyfacet.client.notebook.runs import Run
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
@@ -80,3 +84,39 @@ def test_observations_with_nearly_the_same_centre_are_shifted_to_the_first(servi
     push(service, "one")
     push(service, "other", time=1.0, declination=POINTING.declination + 0.0009 * IMAGE.pixel)
     assert centre_of(service, service.client.invert(["one", "other"], IMAGE)) == POINTING.direction
+
+
+@pytest.mark.parametrize("turns", [0.2, 0.7], ids=["fine pixels", "coarse pixels"])
+def test_a_list_is_never_used_beyond_the_baselines_that_it_was_drawn_for(service, turns):
+    """`turns` is the longest baseline's fringe for each pixel."""
+    metres = turns / IMAGE.pixel * SPEED_OF_LIGHT / HERTZ[-1] / 0.8
+    push(service, "obs", (metres / 10, metres))
+    client, limit = service.client, Weighting(max_uv=0.1 / IMAGE.pixel)
+    between = direction_at(1.3 * IMAGE.pixel, 2.6 * IMAGE.pixel, POINTING.direction)
+    listed = SourceList([ListedSource("s", between, (1.0, 0, 0, 0), 1e9, (), True)])
+    id = client.invert("obs", IMAGE, weighting=limit, subtract=listed).provenance.settings[
+        "subtract"
+    ]
+    client.invert("obs", IMAGE, weighting=limit, subtract=id)
+    if turns < 0.5:
+        client.invert("obs", IMAGE, subtract=listed)
+        limited, whole = Models(service.catalog, service.store).all().values()
+        assert [tile.checksum for tile in limited[1].tiles] == [e.checksum for e in whole[1].tiles]
+        client.predict("obs", id)
+        return
+    for use in (
+        partial(client.predict, "obs", id),
+        partial(client.invert, "obs", IMAGE, subtract=id),
+    ):
+        with pytest.raises(BadInputError, match="too coarse for baselines beyond"):
+            use()
+
+
+def test_a_notebook_does_not_write_a_prediction_as_a_residual(service, monkeypatch):
+    push(service, "obs")
+    done = service.client.predict("obs", Model(IMAGE, SIMULATION.model))
+    monkeypatch.setattr(
+        service.client, "status", lambda _: done.model_copy(update={"state": "complete"})
+    )
+    with pytest.raises(BadInputError, match="is a predict"):
+        Run(service.client, done.id).to_ms("obs.ms", "RESIDUAL_DATA", residual=True)

@@ -323,6 +323,12 @@ class NewModel(RequestBody):
         default=None,
         description="The form of its spectrum. The tiles are then each term's in turn.",
     )
+    max_uv: float | None = Field(
+        default=None,
+        gt=0,
+        allow_inf_nan=False,
+        description="Wavelengths. Only runs that leave out longer baselines may use it.",
+    )
 
 
 class ImageInfo(ResponseBody):

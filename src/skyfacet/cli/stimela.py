@@ -30,6 +30,9 @@ def _cab(name: str, command: Any) -> dict[str, Any]:
             outputs[key] = schema | {"dtype": "File"}
         else:
             inputs[key] = schema
+            if parameter.default is None and parameter.secondary_opts:  # it may be on by itself
+                inputs[key] = schema | {"choices": [True]}
+                inputs[parameter.secondary_opts[0].removeprefix("--")] = inputs[key]
     return {
         "command": f"skyfacet {name}",
         "info": inspect.cleandoc(command.help).splitlines()[0],

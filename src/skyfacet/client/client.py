@@ -364,6 +364,8 @@ class Client(Jobs):
         status = self.status(run)
         if status.state != "complete":
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
+        if residual and status.kind == "predict":
+            raise BadInputError(f"Run {run} is a predict: for --residual, name one that cleaned.")
         solved = corrected.gains_run_of(status)
         calibrated = bool(solved) or status.kind == "selfcal"
         if not (calibrated or residual):

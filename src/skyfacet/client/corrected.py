@@ -62,6 +62,7 @@ def destinations(
                 stokes,
                 origin=origin_of(api, name, chunks),
                 chunks=partial(_stored_chunks, api, name, chunks),
+                antennas=api.contents(name).antennas if with_gains else (),
             )
             check_correction(path, correction, with_gains)
             found.append(Destination(path, name, chunks, correction))

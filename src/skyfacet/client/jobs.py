@@ -345,7 +345,7 @@ class Jobs(Api):
         """Yield a function that uploads a model and returns its id.
 
         The model must have the pixels of `image`, if that is given. A source list is drawn
-        for the baselines up to `max_uv` wavelengths, and for `flagged` samples too if asked.
+        for the baselines up to `max_uv` wavelengths at least, and for `flagged` samples if asked.
 
         What it uploads is deleted again if the run is refused.
         """
@@ -362,8 +362,8 @@ class Jobs(Api):
                 extents = [self.extent(each.name, flagged, band=True) for each in found]
                 pointing = _with_whole_band(pointing, extents)
             if isinstance(model, SourceList):
-                baselines = _baselines(found, extents, pointing.direction, max_uv, flagged)
-                model = model.drawn(pointing, image, baselines)
+                baselines = _baselines(found, extents, pointing.direction, flagged)
+                model = model.drawn(pointing, image, baselines, max_uv)
             if image:
                 image.require_pixels_of(model.geometry)
             sent.append(self._upload(names[0], model, options, progress, pointing))
@@ -420,7 +420,6 @@ def _baselines(
     found: Sequence[ObservationInfo],
     extents: Sequence[ImagingLimits],
     centre: Direction,
-    max_uv: float | None,
     flagged: bool,
 ) -> Baselines:
     """Bound some observations' baselines, about a phase centre."""
@@ -432,5 +431,4 @@ def _baselines(
         sides = (extent.longest,) * 2 if flagged else (1.01 * extent.reach, extent.depth)
         shift = PhaseShift(each.pointing.direction, centre)
         bounds.append(Baselines(*sides, extent.longest).shifted(shift))
-    reach, depth, longest = map(max, zip(*bounds, strict=True))
-    return Baselines(min(reach, max_uv or reach), depth, longest)
+    return Baselines(*map(max, zip(*bounds, strict=True)))

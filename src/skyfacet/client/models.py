@@ -3,7 +3,7 @@
 import glob
 import math
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain, product
 from numbers import Real
@@ -45,6 +45,7 @@ class Model:
     check_pointing: Callable[[Pointing], None] | None = None  # if it knows where it is centred
     terms: TaylorTerms | None = None
     centre: Direction | None = None  # if it may be a fraction of a pixel from the data's
+    max_uv: float | None = None  # wavelengths, if it is wrong on longer baselines
 
     @classmethod
     def from_array(
@@ -111,13 +112,26 @@ class SourceList:
         return cls(read_source_list(Path(path)))
 
     def drawn(
-        self, pointing: Pointing, image: ImageGeometry | None, baselines: "Baselines"
+        self,
+        pointing: Pointing,
+        image: ImageGeometry | None,
+        baselines: "Baselines",
+        max_uv: float | None = None,
     ) -> Model:
-        """Draw the sources on an image, or else on one that suits them and the baselines."""
+        """Draw the sources on an image, or else on one that suits them and the baselines.
+
+        If that cannot be done for all of those, the model is only for those up to `max_uv`.
+        """
         from skyfacet.formats.rendering import DrawnSources, geometry_for
 
         geometry = image or geometry_for(self.sources, pointing, baselines.longest)
-        drawing = DrawnSources(self.sources, geometry, pointing, baselines)
+        try:
+            drawing = DrawnSources(self.sources, geometry, pointing, baselines)
+        except BadInputError:
+            if not (max_uv and max_uv < baselines.reach):
+                raise
+            shorter = baselines._replace(reach=max_uv)
+            return replace(self.drawn(pointing, geometry, shorter), max_uv=max_uv)
         return Model(geometry, drawing.read, "float64", terms=drawing.terms)
 
 
@@ -177,6 +191,7 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
         dtype=model.dtype,
         tiles=[each for term in range(terms) for each in sent[term::terms]],
         terms=model.terms,
+        max_uv=model.max_uv,
     )
     api.commit_model(id, new)
     return id

@@ -24,6 +24,7 @@ from skyfacet.formats import marks
 from skyfacet.formats.archive import ALL_CHANNELS, change_stamp
 from skyfacet.formats.output import atomic_output
 from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.directions import unused_name
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import ChainTable, GainTable
 
@@ -65,7 +66,10 @@ def write_h5parm(
         len(names), [("name", f"S{max(16, names.itemsize)}"), ("position", "f4", 3)]
     )
     antennas["name"] = names
-    sources = np.array(list(directions.items()), [("name", "S128"), ("dir", "f4", 2)])
+    sources = np.array(
+        [(name.encode(), place) for name, place in directions.items()],
+        [("name", f"S{max(128, *(len(name.encode()) for name in directions))}"), ("dir", "f4", 2)],
+    )
     times = _samples_of(table.intervals.times)
     channels = np.unique(np.hstack(windows))
     taken = [each for each in windows if span_of(each) not in table.unsolved_windows]
@@ -103,7 +107,8 @@ def write_h5parm(
 def named_directions(table: GainTable, centre: Direction) -> dict[str, Direction]:
     """Return the J2000 directions of a table's H5parm, in order, by name."""
     sources = {each.name: direction_at(each.l, each.m, centre) for each in table.directions}
-    return {_CENTRE: centre} | sources
+    own = unused_name(_CENTRE, sources) if _CENTRE in sources else _CENTRE
+    return {own: centre} | sources
 
 
 def _samples_of(spans: Sequence[Span]) -> Floats:

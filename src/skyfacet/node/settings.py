@@ -4,6 +4,8 @@ import hmac
 import os
 import re
 import socket
+import time
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 from skyfacet.certificates import Authority
@@ -11,6 +13,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.node.health_checks import HTTP_GREETING
 from skyfacet.node.tls import Tls, client_hello
 
+_LINGERING_SECONDS = 65  # Linux keeps a closed connection's port for a minute
 API_TOKEN = "SKYFACET_TOKEN"
 ENGINE_SECRET = "SKYFACET_ENGINE_SECRET"
 START_SECRET = "SKYFACET_START_SECRET"
@@ -140,6 +143,10 @@ def reserve_private_port(host: str, port: int = 0) -> socket.socket:
     """
     with reserve_port(host, port) as probe:  # which fails even if the port's holder is this user
         port = probe.getsockname()[1]
+    for _ in range(_LINGERING_SECONDS):  # only another server's closed connections can be left
+        with suppress(BadInputError):
+            return _bind(host, port, socket.SO_REUSEPORT)
+        time.sleep(1)
     return _bind(host, port, socket.SO_REUSEPORT)
 
 

@@ -127,7 +127,7 @@ class WorkflowBuilder:
         self.warnings += inputs.warnings
         if isinstance(new, NewSelfcal):
             return self._selfcal_workflow(new, inputs)
-        model = self._find_model(new.subtract, new.image) if new.subtract else None
+        model = self._find_model(new.subtract, new) if new.subtract else None
         found = self._find_gains(new.gains)
         gains = self.documents.gains(found) if found else None
         duties = replace(duties_of(new), chain=self._chain_size(found))
@@ -315,7 +315,7 @@ class WorkflowBuilder:
         solvings = [replace(each, imaging=new.weighting) for each in setups]
         sample = _thinned_data(new, inputs, solvings, self._longer)
         stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
-        model = self._find_model(new.model, new.image) if new.model else None
+        model = self._find_model(new.model, new) if new.model else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
         extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
         clean, plan, duties = self._clean_workflow(
@@ -545,13 +545,18 @@ class WorkflowBuilder:
     def _refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
         return self.documents.image(name, image) if image else None
 
-    def _find_model(self, id: str, geometry: ImageGeometry | None = None) -> StoredImage:
-        """Find the model image with this id, and record its fingerprint.
+    def _find_model(self, id: str, imaging: PlanRequest | None = None) -> StoredImage:
+        """Find the model image with this id, perhaps for a run that images, and fingerprint it.
 
         A run's dirty image may serve as a model, since predict is the adjoint of invert.
         """
-        model = self._find_image(id, geometry)
+        model = self._find_image(id, imaging.image if imaging else None)
         self._require_centred(model)
+        if model.max_uv and not (imaging and imaging.weighting.uv_range[1] <= model.max_uv):
+            raise BadInputError(
+                f"The model {id} is a list whose pixels are too coarse for baselines beyond "
+                f"{model.max_uv:.6g} wavelengths: give the list again, to a run with finer pixels."
+            )
         if model.unit != "Jy/pixel" and model.geometry.shape:  # it holds the whole square's pixels
             raise BadInputError(
                 f"Run {id} made a dirty image that is not square, which cannot be a model: "

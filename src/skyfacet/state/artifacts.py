@@ -45,6 +45,7 @@ class StoredImage:
     has_index: bool = False  # the last plane is the spectral index, and NaN where there is none
     band_weights: tuple[ImagedBand, ...] = ()
     """If it has no sub-bands, how its imaging weights are spread over the pieces of its band."""
+    max_uv: float | None = None  # wavelengths, if it is a list that is wrong on longer baselines
 
     @property
     def planes(self) -> int:

@@ -64,6 +64,7 @@ class Models:
         checksums: Sequence[str | None],
         by: User = CLUSTER,
         terms: TaylorTerms | None = None,
+        max_uv: float | None = None,
     ) -> StoredImage:
         """Finish a model's upload by committing the list of its tiles. None is a tile of zeros.
 
@@ -81,7 +82,9 @@ class Models:
                 self._require_no_run(model)  # which would be why
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
         refs = refs[:in_plane] + refs if terms else refs
-        image = StoredImage(geometry, pointing, tile, dtype, refs, unit="Jy/pixel", terms=terms)
+        image = StoredImage(
+            geometry, pointing, tile, dtype, refs, unit="Jy/pixel", terms=terms, max_uv=max_uv
+        )
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})
         if made is None and (found := self.find(model)) != image:

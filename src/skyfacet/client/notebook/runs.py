@@ -89,7 +89,7 @@ class Run:
         A prediction goes to MODEL_DATA, unless a `column` is named. Any other run writes
         CORRECTED_DATA, with the weights and flags to match: see `Client.export_corrected`.
         """
-        if self.status().kind == "predict":
+        if self.status().kind == "predict" and not residual:
             with display.progress_bar(f"Writing {column or 'MODEL_DATA'}") as update:
                 self.client.export_to_ms(self.id, path, update, column or "MODEL_DATA")
             return

@@ -82,6 +82,7 @@ class Correction:
         subtract: Whether predicted visibilities are subtracted, or only mark the outliers.
         origin: What the ingest recorded of the set.
         chunks: Gives all the chunks that were ingested from the set, to be compared with it.
+        antennas: The names that were ingested, in the order by which `gains` numbers them.
     """
 
     column: str
@@ -93,6 +94,7 @@ class Correction:
     subtract: bool = True
     origin: Origin = UNKNOWN_ORIGIN
     chunks: Callable[[], Iterable[Chunk]] | None = None
+    antennas: tuple[str, ...] = ()
 
 
 @dataclass
@@ -177,6 +179,8 @@ def _possible_sources(
 ) -> list[str]:
     """List the columns that may have been ingested, to judge by one chunk, likeliest first."""
     target.check(correction.ingested.sampling)
+    if correction.antennas:
+        target.check_antennas(correction.antennas, correction.ingested.sampling)
     columns = [each for each in data_columns(main) if not is_temporary(each)]
     if correction.origin.column in columns:
         columns = [correction.origin.column]

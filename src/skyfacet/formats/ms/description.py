@@ -67,7 +67,7 @@ def read_field(main: Table, number: int) -> Field:
     given = (each for each in others if each and any(each[0]) and np.isfinite(each[0]).all())
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
-    antennas = _antenna_names(main), _dish_diameters(main)
+    antennas = antenna_names(main), _dish_diameters(main)
     return Field(name, direction, frame, _telescope(main), *antennas, aims, _interval(main, number))
 
 
@@ -98,7 +98,7 @@ def _dish_diameters(main: Table) -> tuple[float, ...]:
         return tuple(antennas.getcol("DISH_DIAMETER").tolist()) if given else ()
 
 
-def _antenna_names(main: Table) -> tuple[str, ...]:
+def antenna_names(main: Table) -> tuple[str, ...]:
     """Return the antennas' names, or their numbers if the Measurement Set does not name them."""
     if "ANTENNA" in main.keywordnames():
         with open_subtable(main, "ANTENNA") as antennas:

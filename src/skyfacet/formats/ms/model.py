@@ -11,7 +11,7 @@ import re
 import tempfile
 import weakref
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO, NamedTuple
@@ -24,8 +24,9 @@ from skyfacet.data.sky import Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
-from skyfacet.formats.ms.description import identity, read_setup, uvw_frame
+from skyfacet.formats.ms.description import antenna_names, identity, read_setup, uvw_frame
 from skyfacet.formats.ms.originals import DataColumn, kept_name
+from skyfacet.formats.ms.stokes import read_labels
 from skyfacet.formats.ms.swap import Draft, check_swap, open_for_swap, replacing_columns
 from skyfacet.formats.ms.tables import (
     Table,
@@ -234,6 +235,23 @@ class TargetMeasurementSet:
             if any(abs(math.remainder(each, math.tau)) > _SAME_DIRECTION for each in offsets):
                 raise self._mismatch_error("has another phase centre than")
         self.protect(self._origin.column)
+
+    def check_antennas(self, names: Sequence[str], sampling: Sampling) -> None:
+        """Raise unless antennas have the numbers that they had in `names` and in these rows.
+
+        A converter may have renamed them all, or have dropped idle ones from the end of the list.
+        """
+        assert sampling.antennas is not None
+        own = antenna_names(self._main)
+        changed = {one for one, other in zip(own, names, strict=False) if one != other}
+        if (
+            not changed.isdisjoint(names)
+            or (changed and len(own) != len(names))
+            or not np.array_equal(
+                read_labels(self._main, sampling.rows)["antennas"], sampling.antennas
+            )
+        ):
+            raise self._mismatch_error("numbers its antennas otherwise than")
 
     def protect(self, ingested: str | None) -> None:
         """Raise if the column that was ingested is the one that is to be replaced."""

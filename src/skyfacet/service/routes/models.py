@@ -55,6 +55,6 @@ async def commit_model(
         if context.models.find(model) is None:
             record = record_bytes(parts) + _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
             context.holdings.require_room(caller, Usage(catalog=record))
-        return context.models.commit(model, *parts, caller, new.terms)
+        return context.models.commit(model, *parts, caller, new.terms, new.max_uv)
 
     return image_info(await context.planning.run(commit))
