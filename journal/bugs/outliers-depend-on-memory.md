@@ -33,12 +33,37 @@ This was measured in one dump each of four random arrays of 64 antennas, with 16
 | `standin` | 8,192 | 20 ns | 31 ns | all, all |
 | `standin` | 32,768 | 25 ns | 314 ns | all, 99.2% |
 
-The largest neighbourhoods are estimated to need 1.7 times the room of the smallest gridder, so a gridder of about 600 MB may be asked for a little more memory. The levels of a chunk of 2,016 rows took 2 ms. They are found whenever a chunk is read to be cut into parts, even by a pass that rejects nothing.
+The largest neighbourhoods are estimated to need 1.7 times the room of the smallest gridder, so a gridder of about 600 MB may be asked for a little more memory. The levels of a chunk of 2,016 rows took 2 ms. The figures below have replaced that one.
+
+**Under a bright sky.** The last rows of that table were a regression from 079fca2, which kept no such row if its gridders left the chunk whole. So a row's *roughness* is now compared too. That is what is left of up to 32 consecutive channels after linear prediction, which cancels a fringe for every three channels, up to eight, and any sky that changes slowly along the row. A row is rejected if its roughness and its residual both exceed the threshold times its neighbours' roughness. It is kept if its residual is far above its own roughness, since that is sky which the model lacks.
+
+This was measured in one dump of 40 antennas, for 16,384 pixels, with 30 times the noise in one row of 50. The model had all the sources, which were spread over the image.
+
+| channels | their span | sky, in sigmas | bad rows' samples kept, by size alone | and now |
+|---|---|---|---|---|
+| 16 | 60% | one source of 10, or of 100 | 34%, 41% | none |
+| 16 | 60% | four of 1,000 | 41% | none |
+| 16, after Hanning smoothing | 60% | three of 100 | 41% | none |
+| 16, a tenth flagged | 60% | three of 100 | 41% | 4% |
+| 4 | 60% | one of 100 | 34% | 5% |
+| 32 | 0.2% | 100, of which the nth has 100 / n | 6% | none |
+| 16 | 60% | the same | 41% | 41% |
+| 64 | 60% | eight of 100 | 41% | 28% |
+
+The share of good samples that were rejected stayed the same, at 4e-4 or less, also where the model had only half of the flux. In the four real observations, with no model and with every row taken to be alone, the rule added 8 of `uvceti`'s 5,356 rows to the 53 that it had, and none in the others. Two of those have one channel, and so no roughness.
+
+A review of `data/levels.py` found three more faults.
+
+- Where the gains were far above 1, corrected residuals were compared with uncorrected levels, and no lone row was rejected. The levels are now corrected by the median antenna's gain, rounded to a power of two.
+- Its working memory grew with the chunk, and no plan counted that. Neighbours are now sought among at most 65,536 consecutive rows, which took under 9 MB in chunks of 4 million samples and of a million rows, besides the 16 bytes that each row keeps.
+- Every pass found the levels of each chunk that it cut. Now only one that rejects outliers does.
+
+The levels of 2,016 rows of 16 channels now take about 14 ms, and those of 32 channels 12 microseconds a row. A step records the rule in the new field `by_sizes`, so the export of a run of 1ba19d1 flags by that run's rule, though with the new limit on rows. The tests are `test_a_lone_bad_row_is_rejected_although_the_sky_is_brighter_than_it`, which lost its mark, `test_lone_bad_rows_are_found_beside_bright_sources_whatever_the_gains` and the three after it.
 
 **Why it stays open.** Two things remain, and each has a test in `tests/operations/test_any_plan.py` that is expected to fail.
 
-- Two plans predict a model that differs by some 1e-7, since they have other facets and kernels. A residual that lies so near the threshold can fall on either side. No rule that says yes or no can avoid that: as a residual grows from nothing to a burst, the answer must change somewhere, and there the least difference decides. A gradual rejection would avoid it, but could not be exported as flags. By calculation, one sample in about 1e9 flips if the model's error is a millionth of the noise. The test is `test_the_rounding_of_the_model_changes_no_outlier`.
-- In a large image, a bad row of a chunk in time order can still be kept if it is less than the threshold times the *stored* data of its neighbours, which happens where the sky is much brighter than the noise of one sample. The second table gives the shares. To do better takes the neighbours' residuals, but the smallest gridder cannot hold the model for rows that lie so far apart. Commit 079fca2 kept none of these rows if its gridders left the chunk whole, but its images depended on the memory by 3.0e-2, which was the worse fault. Differences between channels would cancel much of a bright sky, and were not tried. The test is `test_a_lone_bad_row_is_rejected_although_the_sky_is_brighter_than_it`.
+- In a large image, a lone bad row under a much brighter sky is still kept if it is as smooth as the sky, if it has under three channels, or if the sky is as rough as it is, as many bright sources are in wide channels. Only the neighbours' residuals can tell it from sky that the model lacks, and the smallest gridder cannot hold the model for rows that lie so far apart. What is left to try is to hand each pass the residual levels of the pass before it, by length of baseline. That would not help a run's first residual. The test is `test_a_lone_bad_row_is_rejected_although_only_a_model_could_tell_it_from_the_sky`.
+- A residual within rounding of the threshold can fall on either side, and **no fix is possible** while an outlier is a flag. A run's model and gains come from images that are promised only to 1e-6, so two plans give residuals that differ by up to some small amount. Take a sample from no residual, which must be kept, to a burst, which must be rejected, in steps smaller than that. At one of those steps any rule changes its answer, and two plans can lie on either side of it. Rounding the residual, or summing the model directly for a doubtful sample, only moves that step, since the models themselves differ. Rejecting gradually would make the images agree, but the exported flags would still differ, and would no longer say what was imaged. By calculation, one sample in about 1e9 flips if the model's error is a millionth of the noise. The test is `test_the_rounding_of_the_model_changes_no_outlier`.
 
 `regroup` sorts as many rows together as its gridders can hold, so copies that different clusters make have different chunks. That breaks no promise. Each copy holds every sample once, and has the same image if nothing is rejected. Outliers are promised to depend on the stored chunks, and two copies are two observations, just as two pushes are.
 

@@ -1,6 +1,7 @@
 """Statistics that compare samples must not depend on how a plan cuts and deals out the chunks."""
 
 import json
+import tracemalloc
 from dataclasses import replace
 
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.data.chunks import Chunk, Sampling, footprints
+from skyfacet.data.levels import row_levels
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations import ResidualAndSolve, Solve
@@ -16,7 +18,8 @@ from skyfacet.planning import PlanOptions, WorkerResources
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.planning.request import ExtraPassWork
 from skyfacet.planning.units import WorkUnitCutter
-from skyfacet.science.calibration import Calibration, Refinement
+from skyfacet.science.calibration import Calibration, Refinement, SolutionIntervals
+from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
 from skyfacet.state.views import open_source
@@ -90,6 +93,8 @@ def test_only_the_steps_of_earlier_versions_have_the_earlier_rule():
     run = one_pass("run", observe(MemoryCatalog(), MemoryStore(), recipe), plan_of(recipe)).run
     [step] = run.agenda.steps
     older = json.loads(encode(step))
+    assert not older.pop("by_sizes")
+    assert decode(Step, json.dumps(older).encode()).by_sizes
     assert not older.pop("by_parts")
     assert decode(Step, json.dumps(older).encode()).by_parts
 
@@ -109,16 +114,18 @@ def test_a_bad_row_is_rejected_although_its_chunk_is_one_dump_of_a_large_image()
     assert rejected(chunk, 16384)[::9].all()
 
 
+@pytest.mark.parametrize("sky", [0, 100])
 @pytest.mark.parametrize("most_rows", [0, 10])
-def test_rows_with_few_neighbours_are_judged_alike_however_their_chunk_is_cut(most_rows):
+def test_rows_with_few_neighbours_are_judged_alike_however_their_chunk_is_cut(most_rows, sky):
     chunk, image = tracks_with_a_long_burst().take(slice(45)), ImageGeometry(16384, 2e-5)
     chunk.visibilities[::9] *= 30
-    sampling, whole = chunk.sampling, rejected(chunk, 16384)
+    chunk.visibilities[:] += sky
+    sampling, whole = chunk.sampling, rejected(chunk, 16384, model=sky)
     found = footprints(sampling.uvw, [sampling.frequencies])
     split = SplitChunks.cut(found, lambda _: sampling, lambda at: at["rows"] > most_rows, 0, image)
     assert len(split.parts) > 2
     for part in map(split.__getitem__, range(len(split.parts))):
-        own = rejected(part.cut(chunk), 16384)
+        own = rejected(part.cut(chunk), 16384, model=sky)
         np.testing.assert_array_equal(own, whole[part.select(sampling)])
 
 
@@ -131,12 +138,73 @@ def test_a_lone_row_is_kept_if_the_model_or_its_nearest_rows_explain_it():
     assert rejected(chunk, 16384, model=model).mean() < 0.01
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
 def test_a_lone_bad_row_is_rejected_although_the_sky_is_brighter_than_it():
     chunk = tracks_with_a_long_burst().take(slice(45))
     chunk.visibilities[::9] *= 30
     chunk.visibilities[:] += 100
     assert rejected(chunk, 16384, model=100)[::9].all()
+
+
+def one_dump_beside_sources(count, bad=30, steady=0):
+    """Return a dump with sources of 100 sigma all over the image, and their visibilities.
+
+    Every ninth row has `bad` times the noise, and a `steady` offset.
+    """
+    chunk = tracks_with_a_long_burst().take(slice(45))
+    chunk.visibilities[::9] = bad * chunk.visibilities[::9] + steady
+    places = np.random.default_rng(2).uniform(-0.15, 0.15, (2, count))
+    paths, waves = chunk.sampling.uvw[:, :2] @ places, chunk.sampling.frequencies / 3e8
+    sky = 100 * np.exp(2j * np.pi * paths[:, None] * waves[:, None]).sum(axis=-1)
+    chunk.visibilities[:] += sky
+    return chunk, sky
+
+
+@pytest.mark.parametrize("sources", [1, 3])
+@pytest.mark.parametrize("gain", [1, 0.01, 100])
+def test_lone_bad_rows_are_found_beside_bright_sources_whatever_the_gains(sources, gain):
+    chunk, sky = one_dump_beside_sources(sources)
+    chunk.visibilities[:] *= gain**2
+    found = rejected(chunk, 16384, model=sky, gains=gains_of(np.full(10, gain)))
+    assert found[::9].all() and np.delete(found, np.s_[::9], 0).mean() < 0.01
+
+
+@pytest.mark.parametrize("known", [0, 0.5, 1])
+@pytest.mark.parametrize("gain", [0.5, 10])
+def test_neither_a_lone_rows_gain_nor_sky_that_the_model_lacks_makes_it_an_outlier(known, gain):
+    (chunk, sky), gains = one_dump_beside_sources(2, bad=1), np.r_[gain, np.ones(9)]
+    chunk.visibilities[:] *= gains[chunk.sampling.antennas].prod(axis=1)[:, None]
+    assert rejected(chunk, 16384, model=known * sky, gains=gains_of(gains)).mean() < 0.01
+
+
+def gains_of(antennas):
+    solutions = np.zeros(len(antennas), SOLUTION)
+    solutions["gain"], names = antennas, tuple(map(str, range(len(antennas))))
+    return GainTable(SolutionIntervals(((-1, 1),), ((1e9, 2e9),), names), lambda _: solutions)
+
+
+def test_the_export_of_a_run_that_judged_rows_by_their_sizes_does_so_too():
+    chunk, sky = one_dump_beside_sources(1)
+    assert rejected(chunk, 16384, model=sky, by_sizes=True)[::9].mean() < 0.5
+
+
+def test_the_levels_of_a_chunk_of_many_rows_take_little_memory_besides_their_own():
+    random, count = np.random.default_rng(1), 2**19
+    uvw, values = random.normal(size=(count, 3)), random.normal(size=(count, 1)).astype("c8")
+    row_levels(uvw[:9], values[:9], np.ones((1, 1), np.float32))  # which imports what it needs
+    tracemalloc.start()
+    levels = row_levels(uvw, values, np.ones((1, 1), np.float32))
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak - levels.nbytes < 2**23
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=PAGE)
+@pytest.mark.parametrize(("sources", "bad", "steady"), [(1, 1, 30), (20, 30, 0)])
+def test_a_lone_bad_row_is_rejected_although_only_a_model_could_tell_it_from_the_sky(
+    sources, bad, steady
+):
+    chunk, sky = one_dump_beside_sources(sources, bad, steady)
+    assert rejected(chunk, 16384, model=sky)[::9].all()
 
 
 @pytest.mark.parametrize("size", [64, 2048, 32768])

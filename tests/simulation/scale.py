@@ -93,10 +93,10 @@ def rehearse(size: Size) -> dict[str, Any]:
     )
     open_member = ChunkSource.open_member
 
-    def open_slowly(source: ChunkSource, member: int) -> object:
+    def open_slowly(source: ChunkSource, member: int, compared: bool = True) -> object:
         """Stand in for the time of gridding. A store this slow would miss its deadlines."""
         time.sleep(size.unit_seconds * (random.random() + random.random()))
-        return open_member(source, member)
+        return open_member(source, member, compared)
 
     with cluster.running(), halve_all, patch.object(ChunkSource, "open_member", open_slowly):
         user = world.process(Machine("desk"), "user")

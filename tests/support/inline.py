@@ -111,7 +111,7 @@ class InlineWorkers:
                 models.append([FacetModel(layout, *each, job.slots) for each in enumerate(tiles)])
         resident = [ResidentFacet(each, None) for each in facets]
         for index in range(job.unit_count):
-            chunks = self._chunks_of(index)
+            chunks = self._chunks_of(index, job.operation.rejects_outliers)
             samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
             means = self._workspace, lambda: None, self.store, cache
             bundles = self.plan.unit_bundles(index)
@@ -130,9 +130,10 @@ class InlineWorkers:
         parts, tallies = zip(*(each.finish() for each in resident), strict=True)
         return PassResults(job, self.store, list(parts), [], tallies)
 
-    def _chunks_of(self, unit: int) -> list[Chunk]:
+    def _chunks_of(self, unit: int, compared: bool = False) -> list[Chunk]:
         source = open_source(self.store, self.observation)
-        return list(map(source.chunk, self.plan.unit_chunks_and_parts(unit)))
+        members = self.plan.unit_chunks_and_parts(unit)
+        return [source.open_member(each, compared).read() for each in members]
 
 
 class InlineCluster(InlineWorkers):
@@ -158,5 +159,5 @@ class InlineCluster(InlineWorkers):
             None, self._write(Manifest(self.observation.accepted, (), StoredImage(*parts)))
         )
 
-    def _chunks_of(self, unit: int) -> list[Chunk]:
+    def _chunks_of(self, unit: int, compared: bool = False) -> list[Chunk]:
         return [self.chunks[member] for member in self.plan.unit(unit)]

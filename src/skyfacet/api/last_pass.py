@@ -17,3 +17,6 @@ class LastPass(ResponseBody):
     by_parts: bool = Field(
         default=False, description="It judged each whole chunk or part, as earlier versions did."
     )
+    by_sizes: bool = Field(
+        default=True, description="It ignored the roughness of rows, as earlier versions did."
+    )

@@ -108,7 +108,8 @@ def with_outliers_marked(
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    subtraction = Subtraction(last.image, table, last.outliers, by_parts=last.by_parts)
+    rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes}
+    subtraction = Subtraction(last.image, table, last.outliers, **rule)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction

@@ -54,8 +54,8 @@ class ChunkPart:
     def sampling(self, whole: Sampling) -> Sampling:
         return whole.take(*self.select(whole))
 
-    def cut(self, whole: Chunk) -> Chunk:
-        """Copy the part out of its chunk.
+    def cut(self, whole: Chunk, compared: bool = True) -> Chunk:
+        """Copy the part out of its chunk, with the `levels` that it needs if it is `compared`.
 
         The tallies of a chunk's parts add up to exactly the chunk's. Each counts the visibilities
         that it really has, so a manifest would show a sample that is in two parts or in none.
@@ -68,7 +68,9 @@ class ChunkPart:
             tally += replace(
                 whole.tally, visibilities=whole.tally.visibilities - whole.visibilities.size
             )
-        return replace(part, whole=tally, levels_in_whole=whole.levels[rows])
+        # Without any, comparing it is an error. Its own levels would depend on the plan.
+        levels = whole.levels[rows] if compared else np.empty(0, np.float32)
+        return replace(part, whole=tally, levels_in_whole=levels)
 
 
 ChunkOrPart = int | ChunkPart

@@ -339,6 +339,11 @@ class Reduce(Operation):
     band_edges: tuple[float, ...] = ()
     """The edges in Hz of the sub-bands that `Unit.invert` keeps apart, ascending, if any."""
 
+    @property
+    def rejects_outliers(self) -> bool:
+        """Whether it does, for which a part of a chunk needs the `levels` of the whole."""
+        return False
+
     @abstractmethod
     def grid(self, unit: Unit) -> Gridding:
         """Turn one work unit into its contributions to the facets. Runs on a gridder."""

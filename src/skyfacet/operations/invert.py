@@ -71,6 +71,10 @@ class Invert(Reduce):
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
 
     @property
+    def rejects_outliers(self) -> bool:
+        return bool(self.outliers)
+
+    @property
     def sub_band_count(self) -> int:
         return max(len(self.band_edges) - 1, 1)
 

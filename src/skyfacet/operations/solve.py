@@ -97,6 +97,10 @@ class Solve(Reduce):
     gains: Input | None = None  # those to refine, or by which outliers are recognised
     outliers: float = 0.0  # as for `Invert`
 
+    @property
+    def rejects_outliers(self) -> bool:
+        return bool(self.outliers)
+
     def result_bytes(self, data: Dataset) -> int:
         return self.solver.table_bytes
 

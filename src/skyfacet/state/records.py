@@ -218,6 +218,7 @@ class Step:
     planes: int = 1  # of its image
     statistics: dict[str, float] = field(default_factory=dict)
     by_parts: bool = True  # as for `Subtraction`, and true only if an earlier version chose it
+    by_sizes: bool = True  # likewise
 
 
 class Forecast(NamedTuple):

@@ -84,10 +84,14 @@ class ChunkSource(ABC):
     def open(self, index: int) -> OpenChunk:
         """Read a chunk's coordinates, which costs far less than reading the chunk."""
 
-    def open_member(self, member: ChunkOrPart) -> OpenChunk:
-        """Open a whole chunk, or a part of one as if it were a chunk."""
+    def open_member(self, member: ChunkOrPart, compared: bool = True) -> OpenChunk:
+        """Open a whole chunk, or a part of one as if it were a chunk.
+
+        A part is quicker to read if its rows will not be `compared` with others to find outliers.
+        """
         if isinstance(member, ChunkPart):
-            return _OpenPart(self._part_reader, member, self._part_reader.sampling(member))
+            reader = self._part_reader
+            return _OpenPart(reader, member, reader.sampling(member), compared)
         return self.open(member)
 
     def sampling(self, member: ChunkOrPart) -> Sampling:
@@ -116,9 +120,9 @@ class _PartReader:
         with self._lock:
             return part.sampling(self._open(part.chunk).sampling)
 
-    def chunk(self, part: ChunkPart, visibilities: bool) -> Chunk:
+    def chunk(self, part: ChunkPart, visibilities: bool, compared: bool) -> Chunk:
         with self._lock:
-            return part.cut(self._read(part.chunk, visibilities))
+            return part.cut(self._read(part.chunk, visibilities), compared and visibilities)
 
 
 @dataclass(frozen=True)
@@ -126,13 +130,14 @@ class _OpenPart(OpenChunk):
     reader: _PartReader
     part: ChunkPart
     sampling: Sampling
+    compared: bool
 
     def read(self, visibilities: bool = True) -> Chunk:
-        return self.reader.chunk(self.part, visibilities)
+        return self.reader.chunk(self.part, visibilities, self.compared)
 
     def max_bytes(self, visibilities: bool = True) -> int:
         rows, channels = self.sampling.shape
-        return rows * (12 * channels + 48)
+        return rows * (12 * channels + 64)
 
 
 class WholeSource(ChunkSource):

@@ -198,7 +198,7 @@ class Gridder(WorkerActor[_State]):
         operation = job.operation
         assert isinstance(operation, Reduce)
         with self._attempt(job, attempt, released, number) as (state, check):
-            opened = self._open_chunks(state.source, chunks)
+            opened = self._open_chunks(state.source, chunks, operation.rejects_outliers)
             samplings = [each.sampling for each in opened]
             visibilities = operation.READS_VISIBILITIES
             sizes = [(place, each.max_bytes(visibilities)) for place, each in enumerate(opened)]
@@ -228,13 +228,16 @@ class Gridder(WorkerActor[_State]):
             raise WorkAbandonedError
         return found.outcome.result()
 
-    def _open_chunks(self, source: ChunkSource, chunks: list[ChunkOrPart]) -> list[OpenChunk]:
+    def _open_chunks(
+        self, source: ChunkSource, chunks: list[ChunkOrPart], compared: bool = False
+    ) -> list[OpenChunk]:
         """Read a unit's coordinates, several at once unless the first and last are in memory."""
+        open_member = partial(source.open_member, compared=compared)
         if len(chunks) < 3 or self._store.remote:
-            return list(self._openers.map(source.open_member, chunks))
-        first, last = self._readers.map(source.open_member, (chunks[0], chunks[-1]))
+            return list(self._openers.map(open_member, chunks))
+        first, last = self._readers.map(open_member, (chunks[0], chunks[-1]))
         each = map if first.is_in_memory() and last.is_in_memory() else self._readers.map
-        return [first, *each(source.open_member, chunks[1:-1]), last]
+        return [first, *each(open_member, chunks[1:-1]), last]
 
     @served_by_thread_pool("serve")
     def cut(self, job: str, attempt: int, facets: list[int], start: int) -> ContributionMessage:

@@ -239,6 +239,7 @@ def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> S
         reads_visibilities=outcome.reads_visibilities,
         caches_tiles=any(each.READS_CACHED_TILES for each in readers),
         by_parts=False,
+        by_sizes=False,
     )
 
 

@@ -105,14 +105,16 @@ def _loud_in_chunk(
 ) -> NDArray[np.bool_]:
     """Return which rows stand out from the stored data of their whole chunk, as do their residuals.
 
-    The first two arguments are the rows' medians. The neighbours' gains are not known, so a gain
-    that makes a row larger is taken to do the same to them, and one that makes it smaller is not.
+    The first two arguments are the rows' medians, and the `levels` are corrected by the usual gain.
+    A row's own gain is never what makes it stand out.
     """
-    stored, usual = levels.astype(np.float64).T
-    loud = stored > threshold * usual
-    scales = np.maximum(corrected[loud] / stored[loud], 1)
-    loud[loud] = residuals[loud] > threshold * usual[loud] * scales
-    return loud
+    stored, usual, rough, usual_rough = levels.astype(np.float64).T
+    own_gain = np.divide(corrected, stored, np.zeros_like(stored), where=stored > 0)
+    limit, rough_limit = threshold * np.maximum(own_gain, 1) * [usual, usual_rough]
+    is_large = (stored > threshold * usual) & (residuals > limit)
+    is_rough = (rough * own_gain > rough_limit) & (residuals > rough_limit)
+    # A residual far above the roughness is sky that the model lacks, which the neighbours may have.
+    return is_large | is_rough & (residuals < threshold * rough * own_gain)
 
 
 def _long_bursts(

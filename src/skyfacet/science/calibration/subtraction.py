@@ -54,6 +54,9 @@ class Subtraction:
     """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
 
     It compared all the samples that it was given with each other, and kept long bursts."""
+    by_sizes: bool = False
+    """Likewise for the rule that came next. It judged a row that has few neighbours by its stored
+    size alone, and took their gains to be 1."""
 
     def residuals(
         self,
@@ -95,7 +98,7 @@ class Subtraction:
             if outliers is not None:
                 uvw, antennas = block.sampling.uvw, block.sampling.antennas
                 labels = block.sampling.times, None if self.by_parts else antennas
-                levels = None if self.by_parts else partial(_levels_of, stored, rows)
+                levels = None if self.by_parts else partial(self._levels, stored, rows, block)
                 found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels, levels)
                 outliers[rows, channels], weights = found.samples, weights * ~found.samples
             if observe and sky is not None:
@@ -129,6 +132,21 @@ class Subtraction:
             return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
         return np.ascontiguousarray(np.broadcast_to(block.weights, sampling.shape))
 
+    def _levels(
+        self, stored: Chunk, rows: NDArray[np.int64] | slice, block: Chunk
+    ) -> NDArray[np.float32]:
+        """Return the levels of a block's rows, as the median antenna's gain would correct them.
 
-def _levels_of(stored: Chunk, rows: NDArray[np.int64] | slice) -> NDArray[np.float32]:
-    return stored.levels[rows]
+        That is rounded to a power of two, so that the gains' last digits decide nothing.
+        """
+        levels, sampling = stored.levels[rows].copy(), block.sampling
+        if self.by_sizes:
+            levels[:, 2:] = 0
+        elif self.gains and sampling.times is not None:
+            middle = sampling.frequencies[[len(sampling.frequencies) // 2]]
+            for time in np.unique(sampling.times):
+                gains = np.abs(self.gains.evaluate(np.array([time]), middle))
+                if gains.any():
+                    octaves = np.round(2 * np.log2(np.median(gains[gains > 0])))
+                    levels[sampling.times == time] /= 2**octaves
+        return levels

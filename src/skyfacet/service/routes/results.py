@@ -122,6 +122,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
         outliers=step.operation.get("outliers", 0.0),
         parts=list(map(ChunkPart.from_row, parts)),
         by_parts=step.by_parts,
+        by_sizes=step.by_sizes,
     )
 
 
