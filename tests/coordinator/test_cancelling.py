@@ -1,6 +1,7 @@
 """Runs on a real cluster whose results are far smaller than their inputs."""
 
 import time
+from dataclasses import replace
 from itertools import islice
 
 import numpy as np
@@ -206,3 +207,47 @@ def test_cleaning_keeps_the_finer_kernel_once_its_dirty_image_has_needed_it(clus
     pixels, true = true_image(samples, values + 1e-3, weights)
     assert reference.error(client.image(id, "dirty")[pixels], true) <= 1e-6
     assert not any(cycle.diverged for cycle in client.status(id).cycles)
+
+
+@pytest.mark.parametrize("job", ["clean", "solve"])
+def test_any_residual_takes_the_kernel_that_its_model_needs(client, job):
+    near = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
+    lengths = np.hypot(*near.uvw.T[:2])
+    samples = Samples(IMAGE, near.uvw[lengths > 0.3 * lengths.max()], near.frequencies)
+    push(client, job, samples, np.zeros(samples.shape), weights := np.ones(samples.shape))
+    y, x = np.indices((128, 128))
+    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 3.5**2))
+    model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
+    if job == "clean":
+        run = client.invert(job, IMAGE, subtract=model, cleaning=Cleaning(niter=1, nmiter=1))
+    else:
+        run = client.solve(job, model, residual=True)
+    found = client.image(client.wait(run.id).id, "dirty" if job == "clean" else "image")
+    data = samples.uvw, samples.frequencies, -samples.visibilities_of(seen, pixels[seen]), weights
+    true = reference.direct_invert(
+        *data, 128, IMAGE.pixel, y[::5, ::5].ravel(), x[::5, ::5].ravel()
+    )
+    assert reference.error(found[::5, ::5].ravel(), true) <= 1e-6
+
+
+def test_the_residual_of_a_solve_is_repeated_if_it_misses(client):
+    samples, values, weights = beside_a_source(1.1)
+    push(client, "solved", samples, values, weights)
+    model = Model.from_array(np.zeros((64, 64)), samples.image.pixel)
+    run = client.wait(client.solve("solved", model, residual=True).id)
+    assert [step.name for step in run.steps] == ["coarse-image", "image"]
+    pixels, true = true_image(samples, values, weights)
+    assert reference.error(client.image(run.id)[pixels], true) <= 1e-6
+    assert (client.gains_info(run.id).product, client.verify(run.id)) == ("image", [])
+
+
+def test_a_branch_of_a_branch_copies_only_images_that_have_its_sub_bands(client):
+    samples = Samples.scattered(IMAGE, 600, band(16, 0.5), reach=0.5, w_depth=0.1)
+    push(client, "wide", samples, 1 + 0.01 * noise(*samples.shape), np.ones(samples.shape))
+    parent, brief = None, Cleaning(niter=20, nmiter=1)
+    first = [Cycle(brief, Calibration("phase"), refined=False)]
+    for cycles, terms in (first, 2), ([], 2), ([], 1):
+        settings = {"cycles": cycles, "cleaning": replace(brief, spectral_terms=terms)}
+        run = client.wait(client.selfcal("wide", IMAGE, parent=parent, **settings).id)
+        assert bool(client.manifest(run.id, "psf").image.sub_bands) == (terms > 1)
+        parent = Parent(run=run.id, cycle=1)

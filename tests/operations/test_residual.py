@@ -11,6 +11,9 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.operations import Psf, Residual, Restore
 from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution.minor_cycles import MARGIN
+from skyfacet.science.deconvolution.restoring import _gaussian
+from skyfacet.state.images import read_region
 from skyfacet.state.records import SimulationSpec, decode, encode
 from skyfacet.store import write
 from skyfacet.workers.resident import ResidentFacet
@@ -68,3 +71,29 @@ def test_one_band_restores_a_spectrum_by_the_imaging_weights() -> None:
     restore = Restore(cleaning=Cleaning(spectral_terms=1), residual=residual, psf=psf, model=model)
     assert abs(cluster.pixels(residual)[70, 50]) > 0.5
     assert cluster.pixels(cluster.run(restore))[70, 50] == pytest.approx(0, abs=1e-4)
+
+
+@pytest.mark.parametrize("edges", [0, 3], ids=["one band", "sub-bands"])
+def test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image(edges) -> None:
+    options = {"antennas": 8, "dumps": 2, "channels": 4, "size": 640, "noise": 0}
+    cluster = InlineCluster(replace(RECIPE, options=options), facets=4)
+    for place, chunk in enumerate(cluster.chunks):  # short baselines make a wide beam
+        sampling = replace(chunk.sampling, uvw=chunk.sampling.uvw / 45)
+        cluster.chunks[place] = replace(chunk, sampling=sampling)
+    pixels, frequencies = np.zeros((640, 640)), cluster.simulation.frequencies
+    pixels[20, 600] = 1
+    bands = {
+        "band_edges": tuple(
+            np.linspace(0.99 * frequencies[0], 1.01 * frequencies[-1], edges).tolist()
+        )
+    }
+    model, psf = cluster.model(pixels), cluster.run(Psf(**bands))
+    residual = cluster.run(Residual(model=model, **bands))
+    restore = Restore(cleaning=Cleaning(), residual=residual, psf=psf, model=model, **bands)
+    image, left = (each.image(cluster.store) for each in (cluster.run(restore), residual))
+    north, west = (np.indices((640, 640)) - [[[20]], [[600]]]) * image.geometry.pixel
+    for plane in range(max(edges, 1)):
+        found, own = (read_region(cluster.store, e.plane(plane), *WHOLE) for e in (image, left))
+        true = _gaussian(image.plane(plane).beam, north, west)
+        assert max(true[20 + MARGIN + 1 :].max(), true[:, : 600 - MARGIN].max()) > 1e-4
+        np.testing.assert_allclose(found - own, true, atol=1e-6)

@@ -93,6 +93,7 @@ class Restore(ResidualOperation):
         for place, (cores, found) in state.map_boxes(restore):
             planes[:, *place] = cores
             rows.append(found)
+        state.add_far_wings(planes[0], materials.beam)
         tiles: list[Ref | None] = [facet.write_tile(planes[0])]
         if materials.joined:
             tiles += [None] * len(materials.residual.sub_bands)
@@ -133,4 +134,5 @@ def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:
     image = np.empty_like(state.model)
     for place, pixels in state.map_boxes(restore):
         image[place] = pixels
+    state.add_far_wings(image, beam, band)
     return image

@@ -28,7 +28,7 @@ from skyfacet.operations.base import (
 )
 from skyfacet.operations.density import gain_table
 from skyfacet.operations.refine import ONE_FIT, ChainRefinement
-from skyfacet.operations.residual import Residual, thermal_noise_of
+from skyfacet.operations.residual import Residual
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
@@ -152,11 +152,12 @@ class ResidualAndSolve(Residual):
         return _ImageAndGainSums(super().accumulator(facet, pixels), gains)
 
     def result(self, gathered: PassResults) -> Result:
-        image = self.image_of(gathered, (tile for tile, _ in gathered.parts))
+        manifest, statistics = super().result(
+            replace(gathered, parts=[e[0] for e in gathered.parts])
+        )
         method = self._method(gathered.job, gathered.store)
         gains, more = method.gains([shard for _, shard in gathered.parts])
-        statistics = thermal_noise_of(gathered) | _statistics(gains) | more
-        return Result(gathered.manifest(image=image, gains=gains), statistics)
+        return Result(replace(manifest, gains=gains), statistics | _statistics(gains) | more)
 
     def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
         return self.solver.method(job, store, self.model, self.gains)

@@ -22,7 +22,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     boxes,
     relative_slices,
 )
-from skyfacet.science.deconvolution.restoring import restore
+from skyfacet.science.deconvolution.restoring import add_far_wings, restore
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
@@ -85,7 +85,7 @@ class FacetBoxes:
         residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
         for own, plane in zip(residuals, materials.joined, strict=True):
             own[...] = self._read(materials.residual, "residual", plane)
-        terms = self._read_terms(materials.model, spectra)
+        terms = self._read_terms(lambda plane: self._read(materials.model, "model", plane))
         model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
         self.model, self.terms = model[whole.inner], terms[:, *whole.inner]
         self._scenes: list[BoxImages] = []  # views, which remember what the survey has worked out
@@ -113,6 +113,20 @@ class FacetBoxes:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
 
+    def add_far_wings(self, restored: Pixels, beam: Beam, band: int | None = None) -> None:
+        """Complete the facet's restored image, of the whole band or of one, if its beam is wide."""
+        if (model := self.materials.model) is None:
+            return
+        spectra, store = self.materials.spectra, self._facet.store
+
+        def read(region: Region) -> Pixels:
+            terms = self._read_terms(lambda plane: read_region(store, model.plane(plane), *region))
+            if spectra is None:
+                return terms[0]
+            return mix(spectra.in_whole_band if band is None else spectra.in_bands[band], terms)
+
+        add_far_wings(restored, self._box.core, read, beam, self._facet.job.layout.image)
+
     def read_with_margin(self, image: StoredImage | None) -> Pixels:
         """Read the whole band of another image in this facet and its margin, without caching it."""
         if image is None:
@@ -131,11 +145,13 @@ class FacetBoxes:
         pixels = self._facet.read(image, self._box.whole, cache_as, plane)
         return pixels.astype(np.float32, copy=False)
 
-    def _read_terms(self, model: StoredImage | None, spectra: BandModel | None) -> Pixels:
+    def _read_terms(self, read: Callable[[int], Pixels]) -> Pixels:
+        """Return the model as [term, y, x], given a function that reads any of its planes."""
+        model, spectra = self.materials.model, self.materials.spectra
         if spectra is None:
-            return self._read(model, "model")[None]
+            return read(0)[None]
         planes = model.term_planes if model else range(1)
-        given = np.array([self._read(model, "model", plane) for plane in planes])
+        given = np.array(list(map(read, planes)))
         form = (model and model.terms) or replace(spectra.terms, count=1)
         if form == spectra.terms:
             return given

@@ -5,7 +5,14 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.api.schemas import NewInvert, NewPredict, NewSelfcal, NewSolve, PlanRequest
+from skyfacet.api.schemas import (
+    NewInvert,
+    NewPredict,
+    NewSelfcal,
+    NewSolve,
+    PlanRequest,
+    RunOptions,
+)
 from skyfacet.data.chunks import Tally
 from skyfacet.data.contents import MAX_DUMPS, Contents
 from skyfacet.data.selection import Selection
@@ -189,8 +196,15 @@ class WorkflowBuilder:
                 replace(solver, refinement=each, table_bytes=size.table_bytes)
                 for each in new.refinements
             ]
+        duties = self._fine_enough(duties, model, whole, new.options)
+        if new.residual:
+            duties = replace(duties, antialiasing=True)
+            plan = self._planner(whole.source, model.geometry, duties, None)[0]
+            data = self._imaged(new, whole, plan, duties)
+        else:
+            data = self._dataset(whole, model.geometry, duties)
         return Calibrate(
-            data=self._dataset(whole, model.geometry, duties),
+            data=data,
             model=self.documents.image("model", model),
             solvers=tuple(refiners if gains and refiners else [solver, *refiners]),
             outliers=new.outliers,
@@ -207,9 +221,7 @@ class WorkflowBuilder:
         gains: Input | None,
     ) -> Image:
         selections, duties = inputs.sub_bands(), replace(duties, terms=term_count(model))
-        if model:
-            kernel = kernel_for(self._context.store, model, inputs.whole, new.options.accuracy)
-            duties = replace(duties, finer_accuracy=kernel.planned)
+        duties = self._fine_enough(duties, model, inputs.whole, new.options)
         names = [f"{each}-image" for each in inputs.stokes] if inputs.stokes[1:] else ["image"]
         bands, plans = [], dict[str, list[Plan]]()
         for number, selection in enumerate(selections):
@@ -261,15 +273,18 @@ class WorkflowBuilder:
         model: StoredImage | None = None,
         gains: Input | None = None,
         extended: bool = False,
+        inherited: StoredImage | None = None,
     ) -> tuple[Clean, Plan, ExtraPassWork]:
         """Build the cleaning workflow that ends with the first of `cleanings`.
 
         With it come its passes' plan, and all the work which that has room for. With
-        `extended`, that includes multiscale cleaning if there are sub-bands.
+        `extended`, that includes multiscale cleaning if there are sub-bands. `inherited` is the
+        model that a branch goes on from.
         """
         source = inputs.whole.source
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
+        duties = self._fine_enough(duties, model or inherited, inputs.whole, new.options)
         tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
 
         def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
@@ -319,7 +334,13 @@ class WorkflowBuilder:
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
         extended = new.strategy.extended and new.image.size * new.image.pixel < _VERY_WIDE_FIELD
         clean, plan, duties = self._clean_workflow(
-            new, inputs, duties, cleanings, model, extended=extended
+            new,
+            inputs,
+            duties,
+            cleanings,
+            model,
+            extended=extended,
+            inherited=self._inherited_model(parent, str(first - 1)),
         )
         if new.image.size * new.image.pixel >= _VERY_WIDE_FIELD:
             stages[1:-1] = [
@@ -446,6 +467,14 @@ class WorkflowBuilder:
         assert isinstance(workflow, SelfCalibrate)
         return workflow.inherits_finer or COARSE + "dirty" in parent.agenda.expired
 
+    def _inherited_model(self, parent: Run | None, series: str) -> StoredImage | None:
+        step = _last_model(parent, series) if parent else None
+        return (
+            Input(None, step.manifest).image(self._context.store)
+            if step and step.manifest
+            else None
+        )
+
     def _inherited_gains(self, parent: Run, series: str) -> StoredGains | None:
         step = _last_gains(parent, series)
         manifest = step.manifest if step else None
@@ -489,17 +518,16 @@ class WorkflowBuilder:
             operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
             return operation, replace(data, observation=observation, thin=step.thin)
 
-        backwards = sound[: sound.index(own[-1]) + 1][::-1]
-        model = next((step for step in backwards if step.kind == "model"), None)
-        if model is None:
+        if (model := _last_model(parent, series)) is None:
             raise ConflictError(
                 f"Run {parent.id} went back, and kept no model of cycle {series}: choose another."
             )
         copies = {f"model-{series}": copy(model, "image", "model")}
         if gains := _last_gains(parent, series):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")
+        earlier = workflow_of(self._context.store, parent)
+        same_bands = isinstance(earlier, Clean) and earlier.band_edges == clean.band_edges
         for step in sound if before.weighting == new.weighting else ():
-            same_bands = tuple(step.operation.get("band_edges", ())) == clean.band_edges
             if step.name == "density" or (step.name in ("psf", "dirty") and same_bands):
                 copies[step.name] = copy(step, step.makes[0], step.kind)
         return copies
@@ -512,9 +540,18 @@ class WorkflowBuilder:
         plan = self._planner(portion.source, image, duties, None)[0]
         return self.documents.dataset(portion.observation, plan, portion.picks)
 
+    def _fine_enough(
+        self, duties: ExtraPassWork, model: StoredImage | None, data: ImageData, options: RunOptions
+    ) -> ExtraPassWork:
+        """Ask for the kernel that predicts a model, if there is one, to the run's accuracy."""
+        if model is None:
+            return duties
+        kernel = kernel_for(self._context.store, model, data, options.accuracy)
+        return replace(duties, finer_accuracy=kernel.planned)
+
     def _imaged(
         self,
-        new: NewInvert | NewSelfcal,
+        new: NewInvert | NewSelfcal | NewSolve,
         portion: ImageData,
         plan: Plan,
         duties: ExtraPassWork,
@@ -535,7 +572,7 @@ class WorkflowBuilder:
             if self._finer_planner:
                 with suppress(BadInputError, MemoryError):
                     work = replace(duties, finer_accuracy=kernel)
-                    finer = self._finer_planner(portion.source, new.image, work, None)[0]
+                    finer = self._finer_planner(portion.source, plan.layout.image, work, None)[0]
                     spare = dataset(finer, kernel)
                     return replace(
                         data, precision=Precision(wanted, first, spare.plan), finer=spare
@@ -698,11 +735,20 @@ def _has_screened(run: Run, threshold: float) -> bool:
     return run.state == "complete" and residuals[-1].operation.get("outliers") == threshold
 
 
-def _last_gains(run: Run, series: str) -> Step | None:
-    """Return the step whose gains a run was using at the end of one of its cycles, if any."""
+def _back_from(run: Run, series: str) -> list[Step]:
+    """Return the steps that a run had accepted by the end of one of its cycles, the last first."""
     sound = run.accepted_steps
     end = max((place for place, step in enumerate(sound, 1) if step.series == series), default=0)
-    for step in reversed(sound[:end]):
+    return list(reversed(sound[:end]))
+
+
+def _last_model(run: Run, series: str) -> Step | None:
+    return next((step for step in _back_from(run, series) if step.kind == "model"), None)
+
+
+def _last_gains(run: Run, series: str) -> Step | None:
+    """Return the step whose gains a run was using at the end of one of its cycles, if any."""
+    for step in _back_from(run, series):
         if "gains" in step.makes and has_enough_unflagged_gains(step.statistics):
             applied = not step.reads_data or safeguards.worth_applying(step.statistics)
             return step if applied else None

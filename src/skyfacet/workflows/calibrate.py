@@ -1,7 +1,7 @@
 """The workflow of `skyfacet solve`, and what the statistics of a solve mean."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
@@ -29,6 +29,8 @@ class Calibrate(Workflow):
             earlier = Solve(model=self.model, solver=solver, gains=gains, outliers=self.outliers)
             gains = history.run(f"gains-{number}", earlier, self.data).result
         last = kind(model=self.model, solver=self.solvers[-1], gains=gains, outliers=self.outliers)
+        if isinstance(last, ResidualAndSolve):
+            last = replace(last, precision=self.data.precision)
         solve = history.run("image" if self.residual else "gains", last, self.data)
         if solve.finished and not has_enough_unflagged_gains(solve.statistics):
             advice = (

@@ -1,17 +1,24 @@
 """Making the restored image and a list of sources, from a model and its residual."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data import linear
-from skyfacet.data.sky import HALF_POWER, Beam
+from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
 from skyfacet.science.deconvolution.deblending import FAINTEST_SOURCE, separate_sources
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
-from skyfacet.science.deconvolution.minor_cycles import MARGIN, BoxImages, Pixels, Region
+from skyfacet.science.deconvolution.minor_cycles import (
+    MARGIN,
+    BoxImages,
+    Pixels,
+    Region,
+    boxes,
+    relative_slices,
+)
 from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.science.deconvolution.spectral_index import FAINTEST_INDEX, spectral_indices
 from skyfacet.science.deconvolution.subpixel import FAINTEST, bright_patches
@@ -28,9 +35,51 @@ _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is l
 
 
 def beam_pixels(beam: Beam, pixel: float) -> NDArray[np.float64]:
-    """Sample the restoring beam on pixels of `pixel` radians, with a peak of 1 in the middle."""
+    """Sample the restoring beam on pixels of `pixel` radians, with a peak of 1 in the middle.
+
+    It reaches no further than a box's margin. `add_far_wings` gives the rest.
+    """
     reach = min(MARGIN, math.ceil(_REACH * beam.major / pixel))
     return _gaussian(beam, *np.mgrid[-reach : reach + 1, -reach : reach + 1] * pixel)
+
+
+def add_far_wings(
+    restored: Pixels,
+    region: Region,
+    model: Callable[[Region], Pixels],
+    beam: Beam,
+    image: ImageGeometry,
+) -> None:
+    """Add what a very wide beam brings to a region from beyond any box's margin, in place.
+
+    Args:
+        restored: [y, x], Jy/beam, of the region.
+        region: Its place in the image.
+        model: Reads any region of the model, in Jy/pixel.
+        beam: The restoring beam.
+        image: The whole image.
+    """
+    if (reach := math.ceil(_REACH * beam.major / image.pixel)) <= MARGIN:
+        return
+    y, x = (slice(max(0, s.start - reach), min(image.size, s.stop + reach)) for s in region)
+    for source in boxes((y, x), image.size):
+        if not (components := model(source.core)).any():
+            continue
+        for target in boxes(region, image.size):
+            north, west = (
+                np.arange(to.start - of.stop + 1, to.stop - of.start)
+                for to, of in zip(target.core, source.core, strict=True)
+            )
+            if max(np.abs(north).min(), np.abs(west).min()) <= reach:
+                wings = _gaussian(beam, north[:, None] * image.pixel, west * image.pixel)
+                wings[np.ix_(np.abs(north) <= MARGIN, np.abs(west) <= MARGIN)] = 0
+                shape = [scipy.fft.next_fast_len(side) for side in wings.shape]
+                spectrum = scipy.fft.rfft2(wings, shape)
+                spectrum *= scipy.fft.rfft2(components.astype(np.float64), shape)
+                whole = tuple(map(slice, np.subtract(components.shape, 1), wings.shape))
+                restored[relative_slices(target.core, region)] += scipy.fft.irfft2(spectrum, shape)[
+                    whole
+                ]
 
 
 def _gaussian(
