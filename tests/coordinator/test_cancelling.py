@@ -216,7 +216,7 @@ def test_any_residual_takes_the_kernel_that_its_model_needs(client, job):
     samples = Samples(IMAGE, near.uvw[lengths > 0.3 * lengths.max()], near.frequencies)
     push(client, job, samples, np.zeros(samples.shape), weights := np.ones(samples.shape))
     y, x = np.indices((128, 128))
-    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 3.5**2))
+    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 4.0**2))
     model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
     if job == "clean":
         run = client.invert(job, IMAGE, subtract=model, cleaning=Cleaning(niter=1, nmiter=1))
@@ -245,9 +245,9 @@ def test_a_branch_of_a_branch_copies_only_images_that_have_its_sub_bands(client)
     samples = Samples.scattered(IMAGE, 600, band(16, 0.5), reach=0.5, w_depth=0.1)
     push(client, "wide", samples, 1 + 0.01 * noise(*samples.shape), np.ones(samples.shape))
     parent, brief = None, Cleaning(niter=20, nmiter=1)
-    first = [Cycle(brief, Calibration("phase"), refined=False)]
+    first = [Cycle(replace(brief, spectral_terms=2), Calibration("phase"), refined=False)]
     for cycles, terms in (first, 2), ([], 2), ([], 1):
         settings = {"cycles": cycles, "cleaning": replace(brief, spectral_terms=terms)}
         run = client.wait(client.selfcal("wide", IMAGE, parent=parent, **settings).id)
-        assert bool(client.manifest(run.id, "psf").image.sub_bands) == (terms > 1)
+        assert bool(client.manifest(run.id, "dirty").image.sub_bands) == (terms > 1)
         parent = Parent(run=run.id, cycle=1)
