@@ -1,5 +1,7 @@
+import errno
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -9,6 +11,7 @@ import numpy as np
 import psutil
 import pytest
 
+from skyfacet.errors import UnavailableError
 from skyfacet.killable import ChildDiedError, DeadlineError, ForkServer, StoppedError
 from tests.support.clusters import await_end
 
@@ -70,3 +73,12 @@ def test_a_caller_that_is_killed_leaves_nothing_running():
         family = [child, child.parent()]
         caller.send_signal(signal.SIGKILL)
     await_end(family)
+
+
+def test_a_process_that_is_out_of_files_says_to_try_again(monkeypatch):
+    def refuse():
+        raise OSError(errno.EMFILE, "Too many open files")
+
+    monkeypatch.setattr(socket, "socketpair", refuse)
+    with pytest.raises(UnavailableError, match="Cannot start a process"):
+        SERVER.fork()

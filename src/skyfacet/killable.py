@@ -133,14 +133,14 @@ class ForkServer:
         """Start a child process that may allocate `memory` more bytes, or any amount if
         that is 0.
         """
-        ours, theirs = socket.socketpair()
-        with self._lock, ours, theirs:
-            try:
+        try:
+            ours, theirs = socket.socketpair()
+            with self._lock, ours, theirs:
                 socket.send_fds(self._control_socket(), [b"%d" % memory], [theirs.fileno()])
-            except OSError as error:
-                raise UnavailableError(f"Cannot start a process ({error}): try again.") from error
-            ours.setblocking(True)
-            return Child(Connection(ours.detach()))
+                ours.setblocking(True)
+                return Child(Connection(ours.detach()))
+        except OSError as error:
+            raise UnavailableError(f"Cannot start a process ({error}): try again.") from error
 
     def _control_socket(self) -> socket.socket:
         if self._server is None or self._server[0].poll() is not None:

@@ -1,6 +1,7 @@
 import json
 import socket
 import threading
+from contextlib import nullcontext
 
 import httpx
 import numpy as np
@@ -9,7 +10,7 @@ import pytest
 from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, connection, new_id
 from skyfacet.client.client import RunEndedError
-from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
+from skyfacet.errors import BadInputError, DamagedError, UnauthorisedError, UnavailableError
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 
@@ -216,3 +217,18 @@ def test_verifying_a_large_run_is_given_the_time_to_read_it(service):
     with Client(service.url, TOKEN, transport=Wire(enlarge)) as client:
         client.verify(run)
     assert timeouts and min(timeouts) > 10**12 / 100e6
+
+
+@pytest.mark.parametrize("misreading", [["127.0.0.1"], ["127.0.0.1", "localhost"]])
+def test_damage_is_believed_only_when_a_second_node_finds_it(service, misreading):
+    other, asked = service.url.replace("127.0.0.1", "localhost"), []
+
+    def misread(request, response):
+        asked.append(request.url.host)
+        damaged = httpx.Response(500, json={"error": "damaged", "message": "It is damaged."})
+        return damaged if request.url.host in misreading else response
+
+    outcome = pytest.raises(DamagedError) if misreading[1:] else nullcontext()
+    with Client(f"{service.url},{other}", TOKEN, transport=Wire(misread)) as client, outcome:
+        client.runs()
+    assert asked == ["127.0.0.1", "localhost"]

@@ -10,12 +10,15 @@ from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model, upload_model
 from skyfacet.data.merging import FileSetDescription, SourceFile
-from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError
+from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
+from skyfacet.formats.ms import write_simulation
 from skyfacet.service import callers
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
+from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
 from skyfacet.state.observations import Observations
+from skyfacet.state.runs import Runs
 from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
@@ -204,3 +207,32 @@ def test_stokes_q_of_another_owner_or_source_is_never_taken(service, owner, same
     Observations(service.catalog, service.store).open("obs.Q", owner, pointing, source)
     with pytest.raises(ConflictError, match="another owner or source"):
         ann.invert("obs", IMAGE, stokes="Q")
+
+
+def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monkeypatch):
+    write_simulation(SIMULATION, path := tmp_path / "obs.ms")
+    ann = service.user("ann", max_bytes=2**40)
+    sealed = ann.ingest(path, "obs")
+    ann.put_chunk(opened := ann.open("other", NEW), 0, SIMULATION.chunk(0))
+    monkeypatch.setattr(StorageUsage, "_refusal", lambda *_: "There is no room.")
+    ann.put_chunk(opened, 0, SIMULATION.chunk(0))
+    with pytest.raises(ForbiddenError):
+        ann.put_chunk(opened, 1, SIMULATION.chunk(1))
+    for key in list(service.store.keys(f"observations/{sealed.id}/chunks/")):
+        service.store.delete(key)
+    ann.ingest(path, "obs")
+    assert ann.chunk("obs", 0).weight_sum
+
+
+def test_a_regrouping_that_is_sent_again_is_charged_once(service, monkeypatch):
+    service.add_node()
+    service.simulate()
+    ann, submit = service.user("ann", max_bytes=2**40), Runs.submit
+
+    def fail_once(*_):
+        monkeypatch.setattr(StorageUsage, "_refusal", lambda *_: "There is no room.")
+        monkeypatch.setattr(Runs, "submit", submit)
+        raise UnavailableError("The store is away.", 0.0)
+
+    monkeypatch.setattr(Runs, "submit", fail_once)
+    assert ann.regroup("obs", "copy").state == "queued"

@@ -35,7 +35,13 @@ from skyfacet.api.schemas import (
     Problem,
 )
 from skyfacet.client.address import Address, Locator
-from skyfacet.errors import BadInputError, SkyfacetError, UnauthorisedError, UnavailableError
+from skyfacet.errors import (
+    BadInputError,
+    DamagedError,
+    SkyfacetError,
+    UnauthorisedError,
+    UnavailableError,
+)
 from skyfacet.hedging import HedgedRequest
 from skyfacet.machine import loopback_sockets
 from skyfacet.store import Bytes, checksum
@@ -153,14 +159,14 @@ class Connection:
         if parts:
             size = sum(len(part) for part in parts)
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
-        timeout, fence, in_doubt = manner.timeout, None, False
+        timeout, fence, in_doubt, was_damaged = manner.timeout, None, False, False
         bare_path = unquote(path.partition("?")[0])
         fenced = not manner.spread and is_command(method, bare_path)
 
         def exchange(
             route: _Route, method: str, path: str, headers: dict[str, str], **content: Any
         ) -> httpx.Response:
-            nonlocal timeout
+            nonlocal timeout, was_damaged
             address, url = route
             try:
                 response = self._client(url).request(
@@ -192,6 +198,12 @@ class Connection:
                 if not isinstance(error, FencedError):
                     self._note_failure(url)
                 raise
+            except DamagedError as error:  # one node may misread a sound store
+                if was_damaged or {*address.urls, *self._learnt} == {url}:
+                    raise
+                was_damaged = True
+                self._note_failure(url)
+                raise NoAnswerError(str(error)) from error
 
         def send(route: _Route) -> httpx.Response:
             content = _body_pieces(parts) if parts else None

@@ -54,11 +54,20 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     submission = context.run_in_child_process(partial(_build_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
-    context.holdings.require_room(caller, Usage(run.stored_bytes, records, receipt_bytes(run)))
+    if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
+        context.holdings.require_room(caller, Usage(run.stored_bytes, records, receipt_bytes(run)))
     context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         return _require_same_request(_submit_regrouping(context, new, submission, caller), new)
     return _require_same_request(context.runs.submit(submission), new)
+
+
+def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
+    """Tell whether an earlier try of this request has been given its room."""
+    with suppress(NotFoundError):
+        copy = context.observations.versioned(new.name)[0]
+        return (copy.made_by, copy.owner, copy.state) == (run, new.owner, "open")
+    return False
 
 
 def _submit_regrouping(
@@ -68,7 +77,8 @@ def _submit_regrouping(
     run, observations = submission.run, context.observations
     observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
-    context.holdings.require_room(caller, usage)
+    if not _has_reserved(context, new, run.id):
+        context.holdings.require_room(caller, usage)
     observations.reserve_copy(new.name, new.owner, run.observation, run.id)
     try:
         return context.runs.submit(submission)

@@ -599,6 +599,11 @@ class Observations:
                     summaries[index] = chunk_table.summarise(chunk)
         return summaries
 
+    def has_accepted(self, name: str, indices: Sequence[int]) -> bool:
+        """Tell whether sending chunks with these indices could at most repeat or mend some."""
+        observation = self.versioned(name)[0]
+        return observation.state != "open" or not self._not_yet_accepted(observation.id, indices)
+
     def _not_yet_accepted(self, observation_id: str, indices: Sequence[int]) -> list[int]:
         """Return those of the chunk indices that have not been accepted yet."""
         keys = {index: _keys_naming(observation_id, index) for index in indices}

@@ -22,7 +22,7 @@ from skyfacet.api.schemas import (
     Seal,
 )
 from skyfacet.data.contents import Contents
-from skyfacet.errors import NotFoundError
+from skyfacet.errors import ForbiddenError, NotFoundError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.quotas import Usage, record_bytes
@@ -93,7 +93,12 @@ def declare_files(
 
     It is safe to repeat.
     """
-    context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
+    try:
+        context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
+    except ForbiddenError:
+        declared_before = context.observations.deliveries(context.observations.get(name)).each
+        if not any((e.sender, e.fingerprint) == (sender, new.fingerprint) for e in declared_before):
+            raise
     context.catalog.admit()
     declared = context.observations.declare(
         name, sender, new.fingerprint, new.description, id, caller, new.version
@@ -129,7 +134,9 @@ def _remember_writer(context: Context, caller: User, name: str) -> None:
     context.writers.add((caller.name, name))
 
 
-def _upload_check(context: Context, caller: User, name: str) -> Callable[[int], None] | None:
+def _upload_check(
+    context: Context, caller: User, name: str, indices: list[int]
+) -> Callable[[int], None] | None:
     """Return the check of ownership and quota to make before an upload, or None if none is needed.
 
     Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
@@ -140,7 +147,11 @@ def _upload_check(context: Context, caller: User, name: str) -> Callable[[int], 
         if not known:
             context.observations.versioned(name, by=caller)
             _remember_writer(context, caller, name)
-        context.holdings.require_room(caller, Usage(size), afresh=False)
+        try:
+            context.holdings.require_room(caller, Usage(size), afresh=False)
+        except ForbiddenError:
+            if not context.observations.has_accepted(name, indices):  # a repeat takes no room
+                raise
 
     return None if known and caller.max_bytes is None else authorise
 
@@ -200,7 +211,8 @@ async def put_chunk(
     Sending the same chunk again is harmless.
     """
     keep = partial(_accept, context, caller, name, id, [index])
-    await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
+    check = _upload_check(context, caller, name, [index])
+    await upload(request, context.uploads, checksum, check, keep)
 
 
 @router.put("/{name}/chunks", status_code=204, openapi_extra=BINARY_REQUEST)
@@ -218,7 +230,8 @@ async def put_chunks(
     They share one object and commit.
     """
     keep = partial(_accept, context, caller, name, id, index)
-    await upload(request, context.uploads, checksum, _upload_check(context, caller, name), keep)
+    check = _upload_check(context, caller, name, index)
+    await upload(request, context.uploads, checksum, check, keep)
 
 
 @router.get("/{name}/chunks/{index}", response_class=Response, responses=BINARY_RESPONSE)
