@@ -9,7 +9,7 @@ import pytest
 from astropy.io import fits
 from astropy.wcs import WCS
 
-from skyfacet.client.models import Model
+from skyfacet.client.models import Model, model_named
 from skyfacet.data.directions import direction_cosines
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
@@ -253,3 +253,37 @@ def test_planes_that_lie_on_no_polynomial_each_hold_throughout_their_sub_band(pa
         Model.from_sub_bands([path, path])
     with pytest.raises(BadInputError, match="give at most 64"):
         Model.from_fits(rewrite(path, np.random.default_rng(0).normal(size=(1, 65, 50, 50))))
+
+
+def by_wsclean(path, middles, widths, command="wsclean"):
+    """Write sub-bands that lie on no polynomial, under the prefix `sky`."""
+    for number, (middle, width) in enumerate(zip(middles, widths, strict=True)):
+        own = shutil.copy(path, path.with_name(f"sky-{number:04}-model.fits"))
+        keywords = {"CRVAL3": middle, "CDELT3": width, "WSCIMGWG": 1.0, "HISTORY": command}
+        rewrite(own, PIXELS[None, None] * (1 + number**2 % 5), **keywords)
+    return str(path.with_name("sky"))
+
+
+@pytest.mark.parametrize(("before", "count"), [(12, 6), (7, 6), (3, 2)])
+def test_sub_bands_that_an_earlier_run_of_wsclean_left_are_refused(path, before, count):
+    for each in (before, count):
+        middles = 1e9 + 3e8 * (np.arange(each) + 0.5) / each
+        prefix = by_wsclean(path, middles, [3e8 / each] * each, f"wsclean -channels-out {each}")
+    with pytest.raises(BadInputError, match="different runs of WSClean"):
+        model_named(prefix)
+
+
+def test_a_missing_sub_band_is_refused(path):
+    prefix = by_wsclean(path, [1e9, 1.1e9, 1.2e9], [1e8] * 3)
+    path.with_name("sky-0001-model.fits").unlink()
+    with pytest.raises(BadInputError, match=r"0001-model\.fits is missing"):
+        model_named(prefix)
+
+
+def test_each_channel_of_a_descending_window_gets_its_own_sub_band(path):
+    counts, channels = np.array([1, 2, 1, 2, 2, 1]), 1e9 + 1e7 * np.arange(9)
+    middles = [each.mean() for each in np.split(channels, counts.cumsum()[:-1])]
+    model = model_named(by_wsclean(path, middles, 1e7 * (counts - 2)))
+    wanted = np.repeat(1 + np.arange(6) ** 2 % 5, counts) * PIXELS[7, 9]
+    for offset in (-4e6, 0, 4e6):
+        np.testing.assert_allclose(spectrum_of(model, channels + offset), wanted, rtol=1e-6)

@@ -2,10 +2,13 @@
 
 import json
 import shutil
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
-from skyfacet.site import witness
+from skyfacet.site import ceph, witness
+from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
 
 
@@ -105,3 +108,31 @@ def test_a_disk_with_no_record_is_current_only_if_no_witness_has_heard_of_one(di
     for file in disk.folder.glob("launcher.*"):
         file.unlink()
     assert reopened(disk).judge([heard], is_complete=True) is verdict
+
+
+def test_a_disk_that_is_mounted_after_its_launcher_has_started_is_judged_afresh(disk):
+    disk.note({1: 7})
+    away = disk.folder.rename(disk.folder.with_name("unmounted"))
+    early = reopened(disk)
+    assert early.judge([100], is_complete=True) is Verdict.OLD
+    away.rename(disk.folder)
+    early.note({2: 9})
+    assert reopened(disk).record.heard == {1: 7, 2: 9}
+    for each in (early, reopened(disk)):
+        assert each.judge([100], is_complete=True) is Verdict.CURRENT
+    assert early.judge([101], is_complete=True) is Verdict.OLD
+
+
+@pytest.mark.parametrize("children", [[3], [3, 4]], ids=["being removed", "replaced"])
+def test_an_osd_takes_its_share_back_only_from_another_disk(children):
+    host = {"id": -2, "name": bucket_name("a"), "crush_weight": 1, "children": children}
+    tree, sent = {"nodes": [host, {"id": 3, "name": "osd.3", "crush_weight": 0}]}, []
+
+    def command(name, **_):
+        sent.append(name)
+        return tree
+
+    site = CephSite(["a"], ["a", "b", "c"], 10)
+    with mock.patch.object(ceph, "give_up"):
+        ceph._take_place(SimpleNamespace(monitor_command=command), 3, "a", site)
+    assert ("osd crush add" in sent) == (len(children) > 1)

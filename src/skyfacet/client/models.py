@@ -162,7 +162,11 @@ def sub_band_files(name: str) -> list[str]:
     WSClean's mean over the band, whose name has MFS, is left out.
     """
     pattern = name if glob.has_magic(name) else f"{name}-[0-9][0-9][0-9][0-9]-model.fits"
-    return sorted(each for each in glob.glob(pattern) if "-MFS-" not in Path(each).name)  # noqa: PTH207
+    files = sorted(each for each in glob.glob(pattern) if "-MFS-" not in Path(each).name)  # noqa: PTH207
+    for number in range(len(files)) if pattern != name else ():
+        if not Path(missing := f"{name}-{number:04}-model.fits").exists():
+            raise BadInputError(f"{missing} is missing: restore it, or name the rest by a pattern.")
+    return files
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:

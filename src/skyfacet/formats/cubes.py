@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import permutations
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,6 +52,7 @@ class SpectralModel:
             )
         self._span = self._frequencies.min(), self._frequencies.max()
         widths = np.array([each.channel_width for each in files for _ in each.frequencies])
+        _require_one_run(files)
         self._kept = ~np.concatenate([each.blank for each in files])
         if not self._kept.any():
             raise BadInputError(f"No plane of {files[0].path} has data: give a model that has.")
@@ -121,3 +123,15 @@ class SpectralModel:
         inner = middles[:-1] + gaps / 2 + np.where(np.abs(shifts) < gaps / 2, shifts, 0)
         edges = np.r_[middles[0], inner, middles[-1]]
         return TaylorTerms(float(middles.mean()), count, edges=tuple(edges.tolist()))
+
+
+def _require_one_run(files: Sequence[FitsModel]) -> None:
+    """Raise if WSClean has left the last sub-bands of an earlier run, which had more of them."""
+    for one, other in permutations((each for each in files if each.frequencies), 2):
+        commands = one.wsclean_command, other.wsclean_command
+        is_within = abs(other.frequencies[0] - one.frequencies[0]) < one.channel_width / 2
+        if all(commands) and commands[0] != commands[1] and is_within:
+            raise BadInputError(
+                f"{one.path} and {other.path} overlap in frequency, and are from different runs of "
+                "WSClean: remove the older run's files."
+            )

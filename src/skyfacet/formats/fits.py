@@ -159,6 +159,7 @@ class FitsModel:
             self.centre = axes.centre
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
             self._planes, self.frequencies, self.channel_width = self._find_planes(hdu, axes)
+            self.wsclean_command = str(hdu.header.get("HISTORY")) * ("WSCIMGWG" in hdu.header)
             self.blank = self._find_blank_planes(hdu.header.get("WSCIMGWG") == 0)
             if not (sub_band or self.frequencies[1:]) and self.blank[0]:
                 self._require_finite([0])
@@ -221,7 +222,9 @@ class FitsModel:
             return planes, [], 0.0
         values = axes.first_pixel[axis] + axes.matrix[axis, axis] * np.arange(channels)
         hertz = frequency.spellings.get(str(hdu.header.get(f"CUNIT{axis + 1}", "")).strip(), 1.0)
-        return planes, (values * hertz).tolist(), abs(axes.matrix[axis, axis]) * hertz
+        width = axes.matrix[axis, axis] * hertz
+        # WSClean's is two channels short if they descend, so only its sign keeps differences right.
+        return planes, (values * hertz).tolist(), width if "WSCIMGWG" in hdu.header else abs(width)
 
     def _pixel_scale(self, axes: Axes, sides: tuple[int, int]) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:

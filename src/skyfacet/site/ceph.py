@@ -521,9 +521,9 @@ def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> No
     bucket, weight = bucket_name(host), site.disk_gb / 1000
     nodes = admin.monitor_command("osd tree")["nodes"]
     if any(node["id"] == number and not node["crush_weight"] for node in nodes):
-        admin.monitor_command(
-            "osd in", ids=[str(number)]
-        )  # it is an earlier disk that has come back
+        if any(node["name"] == bucket and node["children"] == [number] for node in nodes):
+            return  # no other disk took its share, so an operator is removing it
+        admin.monitor_command("osd in", ids=[str(number)])  # an earlier disk has come back
     admin.monitor_command(
         "osd crush add", id=number, weight=weight, args=["root=default", f"host={bucket}"]
     )

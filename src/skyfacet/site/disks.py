@@ -114,12 +114,14 @@ class Disk:
     def count_up(self, **changes: object) -> int:
         """Add one to the count, and return it once it is on the disk with the other changes."""
         with self._lock:
+            self._save()
             self._save(count=self.record.count + 1, **changes)
             return self.record.count
 
     def note(self, heard: Mapping[int, int]) -> None:
         """Save the peers' counts."""
         with self._lock:
+            self._save()
             old = self.record.heard
             self._save(heard=old | {i: max(n, old.get(i, 0)) for i, n in heard.items()})
 
@@ -161,7 +163,9 @@ class Disk:
 
     def _save(self, **changes: object) -> None:
         with self._lock:
-            record, found = msgspec.structs.replace(self.record, **changes), self._read()
+            if (found := self._read()) and found.files and not self.record.files:
+                self.record = found  # it was mounted late, and is not the folder that was judged
+            record = msgspec.structs.replace(self.record, **changes)
             if found and found.count < self.record.count:  # rolled back under this very launcher
                 record = msgspec.structs.replace(record, condemned=True)
             if record != self.record:

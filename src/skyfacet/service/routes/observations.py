@@ -96,8 +96,8 @@ def declare_files(
     try:
         context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
     except ForbiddenError:
-        declared_before = context.observations.deliveries(context.observations.get(name)).each
-        if not any((e.sender, e.fingerprint) == (sender, new.fingerprint) for e in declared_before):
+        observation = context.observations.versioned(name)[0]
+        if not context.observations.deliveries(observation).of(sender):  # it can only repeat itself
             raise
     context.catalog.admit()
     declared = context.observations.declare(
