@@ -128,7 +128,7 @@ def test_an_osd_takes_its_share_back_only_from_another_disk(children):
     host = {"id": -2, "name": bucket_name("a"), "crush_weight": 1, "children": children}
     tree, sent = {"nodes": [host, {"id": 3, "name": "osd.3", "crush_weight": 0}]}, []
 
-    def command(name, **_):
+    def command(name, /, **_):
         sent.append(name)
         return tree
 
