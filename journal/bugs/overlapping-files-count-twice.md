@@ -20,11 +20,18 @@ repeats a run of channels whose outer edges are its own, and a dump repeats a sh
 whose centres, dumps or channels differ have their rows compared by baseline, time and length. A repeat is refused. A shifted copy of at most 2^20 samples is
 first shifted back, and compared sample by sample in time, baseline, frequency, weight, uvw and value. If all agree it is left out, which counts each sample once.
 
+An average has its middle on one of its dumps or between two. So a dump that is a whole number of steps from the nearest of the others only fills a gap among them, and is no repeat, whatever length it claims.
+Where an earlier version stored no length, the step between dumps stands for it.
+
+A window whose channels were interpolated or relabelled has the coordinates of a second window that the correlator made, so it is known by its values. If two windows of one run share most of a band and no channel,
+up to 64 channels of each are read in up to 256 rows that they share. The run is refused if channels of one are sums of the other's, with the same coefficients in every row, to within 1e-7 of the noise's power.
+
 **Test.** `tests/client/test_reuse.py::test_files_and_observations_are_joined_only_if_they_share_no_sample`,
 `test_observations_may_share_samples_that_are_not_selected`,
-`test_a_description_that_is_cut_short_claims_more_and_never_less`, `test_a_shifted_copy_is_a_repeat_and_another_beam_is_not` and the tests after it
+`test_a_description_that_is_cut_short_claims_more_and_never_less`, `test_a_shifted_copy_is_a_repeat_and_another_beam_is_not` and the tests after it,
+`test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest`, `test_an_average_is_a_repeat_although_an_earlier_version_ingested_it`, `test_a_copy_with_other_channels_is_known_by_its_values`, `test_a_second_window_on_the_same_sky_is_no_copy`
 
-**Cost.** A set whose dumps overlap by their stated lengths, as those of `m87` do, is refused if it is split into every fifth dump and the rest (`test_every_fifth_of_some_overlapping_dumps_repeats_none_of_the_rest` is expected to fail). An ingest of several files reads their times and antennas once more, and a declaration has the new field
+**Cost.** Submitting a run whose windows overlap so reads up to 2^23 samples of each, for up to four pairs of windows in each pair of observations. An ingest of several files reads their times and antennas once more, and a declaration has the new field
 `coverage`. That and `Contents` have the new field `interval`. Very large files whose rows are interleaved differently in every dump may be refused although they share
 nothing; they can be ingested apart and imaged together.
 
@@ -44,6 +51,9 @@ the next free place only after it has been checked against all before it.
 A third review found that one huge sample hid any difference in the rest, since the comparison was of sums of squares. Values are now compared a second time, with the larger half scaled down
 (`test_one_huge_sample_does_not_make_different_data_pass_for_a_copy`). The test whose copy now has its phases turned is as strict, since the data that it had before must be refused, and the test of other values demands that.
 
-**Why it stays open.** Channels that were interpolated have the coordinates of a second window that the correlator made, which is ordinary and must be accepted.
-Earlier versions did not store the length of a dump, without which an average looks like dumps that lie between the others. A copy that has
-[lost its pointing](beam-at-phase-centre.md) is taken for another beam. `test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat` shows the first two, and is expected to fail.
+The expected failure for an interpolated copy gave it the very values that `test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_repeats` gave to a window that must be accepted, so no code could pass both.
+The second window of that test now has noise of its own, as a correlator's has, and the data that it had before must be refused. Of the real sets, `lwa` and `uvceti` have several channels. An interpolation of each was recognised, and their odd channels were not taken for a copy of the even ones.
+
+**Why it stays open.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise,
+and no such data were at hand from which to set a looser limit. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` shows it, and is expected to fail. A copy that has
+[lost its pointing](beam-at-phase-centre.md) is taken for another beam. A sliver of a recording that holds the middle of none of its averages can pass for dumps beside them.

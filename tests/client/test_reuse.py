@@ -1,7 +1,7 @@
 """An ingest is never reused for changed files, and no sample is counted twice."""
 
 import os
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -266,16 +266,25 @@ def test_a_copy_whose_coordinates_were_rounded_is_a_repeat(service, whole):
         service.client.invert(["a", "b"], SIMULATION.image)
 
 
-@pytest.mark.xfail(strict=True, raises=BadInputError, reason="They look like an average.")
-def test_every_fifth_of_some_overlapping_dumps_repeats_none_of_the_rest(service, whole):
+@pytest.mark.parametrize("few", [(0, 5), (2,), (1, 4), (0, 3)])
+@pytest.mark.parametrize("has_lengths", [True, False])
+def test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest(
+    service, whole, monkeypatch, few, has_lengths
+):
     with edit(whole) as main:
         main.putcol("INTERVAL", 4 * np.full(main.nrows(), DUMPS[1] - DUMPS[0]))
-    parts = part(whole, "a.ms", on_dumps(0, 5)), part(whole, "b.ms", on_dumps(1, 2, 3, 4))
+    if not has_lengths:
+        monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
+    parts = part(whole, "a.ms", on_dumps(*few)), part(whole, "b.ms", f"not ({on_dumps(*few)})")
+    service.add_node()
     service.client.ingest(list(parts), "together")
+    for name, path in zip("ab", parts, strict=True):
+        service.client.ingest(path, name)
+    service.client.invert(["a", "b"], SIMULATION.image)
 
 
-def still_open(page):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{page}.md")
+def still_open(page, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{page}.md")
 
 
 @pytest.mark.parametrize(
@@ -292,19 +301,88 @@ def test_a_file_that_was_ingested_without_its_pointing_gets_its_beam(
     assert earlier.pointing.aim == SIMULATION.pointing.direction
 
 
-@still_open("overlapping-files-count-twice")
-@pytest.mark.parametrize("how", ["interpolated", "averaged, and ingested by an earlier version"])
-def test_a_copy_that_nothing_stored_shows_to_be_one_is_a_repeat(service, whole, monkeypatch, how):
-    if how == "interpolated":
+@pytest.mark.parametrize("earlier", ["a", "b", "ab"])
+@pytest.mark.parametrize("rows", ["TRUE", on_dumps(2)])
+def test_an_average_is_a_repeat_although_an_earlier_version_ingested_it(
+    service, whole, monkeypatch, earlier, rows
+):
+    service.add_node()
+    for name, path in zip("ab", (whole, averaged(whole, "b.ms", rows, 1, 0)), strict=True):
+        with monkeypatch.context() as older:
+            if name in earlier:
+                older.setattr(survey, "_dump_length", lambda *_: 0.0)
+            service.client.ingest(path, name)
+    for names in (["a", "b"], ["b", "a"]):
+        with pytest.raises(BadInputError, match="counted twice"):
+            service.client.invert(names, SIMULATION.image)
+
+
+def with_new_noise(path, level=1.0):
+    with edit(path) as main:
+        data = main.getcol("DATA")
+        noise = np.random.default_rng(2).normal(size=(*data.shape, 2)) @ [level, 1j * level]
+        main.putcol("DATA", data + noise)
+    return path
+
+
+def regridded(path, shift=0.0):
+    """A copy with wider channels, which are interpolated, and then called by other frequencies."""
+    with edit(copy := part(path, "b.ms", "TRUE"), "SPECTRAL_WINDOW") as windows:
+        old, widths = windows.getcell("CHAN_FREQ", 0), windows.getcell("CHAN_WIDTH", 0)
+        new = old + (0.37 + 0.011 * np.arange(len(old))) * widths
+        windows.putcell("CHAN_FREQ", 0, new + shift * widths)
+    factors = np.array([np.interp(new, old, each) for each in np.eye(len(old))])
+    with edit(copy) as main:
+        main.putcol("DATA", np.einsum("rop,on->rnp", main.getcol("DATA"), factors))
+        main.putcol("FLAG", np.einsum("rop,on->rnp", main.getcol("FLAG"), factors) > 0)
+    return copy
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        *("relabelled", "interpolated", "in another frame"),
+        pytest.param(
+            "compressed", marks=still_open("overlapping-files-count-twice", pytest.fail.Exception)
+        ),
+    ],
+)
+def test_a_copy_with_other_channels_is_known_by_its_values(service, whole, how):
+    if how == "relabelled":
         copy = averaged(whole, "b.ms", "TRUE", 0, 0.3)
     else:
-        copy = averaged(whole, "b.ms", "TRUE", 1, 0)
-        monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
+        write_simulation(
+            Simulation("demo", 1, antennas=10, channels=96, dumps=6, size=64),
+            whole := whole.with_name("wide.ms"),
+        )
+        copy = regridded(whole, 7.2 * (how == "in another frame"))
+    if how == "compressed":
+        with_new_noise(copy, 0.05)
     service.add_node()
-    size = service.client.ingest(whole, "a").accepted.visibilities
-    service.client.ingest(copy, "b")
-    with suppress(BadInputError):
-        assert service.client.invert(["a", "b"], SIMULATION.image).visibilities == size
+    for name, paths in (("a", whole), ("b", copy), ("together", [whole, copy])):
+        service.client.ingest(paths, name)
+    service.client.invert("together", SIMULATION.image, selection=Selection(windows=(1,)))
+    for names in (["a", "b"], ["b", "a"], ["together"]):
+        with pytest.raises(BadInputError, match="made from the other"):
+            service.client.invert(names, SIMULATION.image)
+
+
+@pytest.mark.parametrize("noise", [0, 1])
+@pytest.mark.parametrize("channels", [4, 8, 96])
+def test_a_second_window_on_the_same_sky_is_no_copy(service, tmp_path, noise, channels):
+    sky = Simulation("demo", 1, antennas=10, channels=channels, dumps=6, size=64)
+    write_simulation(sky, first := tmp_path / "a.ms")
+    rng = np.random.default_rng(1)
+    sources = rng.normal(size=(3, 20)) * 1e-3
+    for path in (paths := [first, regridded(first)]):
+        with edit(path, "SPECTRAL_WINDOW") as windows, edit(path) as main:
+            metres = main.getcol("UVW") @ sources
+            turns = metres[..., None] * windows.getcell("CHAN_FREQ", 0) / SPEED_OF_LIGHT
+            data = np.exp(2j * np.pi * turns).sum(axis=1)[..., None]
+            main.putcol("DATA", data + noise * rng.normal(size=main.getcol("DATA").shape))
+    service.add_node()
+    service.client.ingest(paths, "together")
+    service.client.invert("together", SIMULATION.image)
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -352,7 +430,7 @@ def test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_r
     service, whole
 ):
     later = averaged(whole, "later.ms", on_dumps(2, 4), 1, 1)
-    other = averaged(whole, "other.ms", on_dumps(0, 1), 0, 0.3)
+    other = with_new_noise(averaged(whole, "other.ms", on_dumps(0, 1), 0, 0.3))
     paths = part(whole, "early.ms", on_dumps(0, 1)), later, other
     service.add_node()
     for name, path in zip("abc", paths, strict=True):

@@ -4,10 +4,13 @@ An average of samples repeats them, although its time and its frequency are new.
 that merely overlap do not, since a correlator may be set up so.
 """
 
+import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
+from itertools import pairwise
+from typing import NamedTuple, Self
 
 from skyfacet.data.contents import Contents
 from skyfacet.errors import BadInputError
@@ -71,6 +74,50 @@ def repeat_seconds(one: float, other: float, gap: float) -> float:
     short, long = sorted((one, other))
     may_be_average = is_averaged(one, other) and gap <= short / 2
     return max(_SAME_TIME, 0.35 * long if may_be_average else min(_ROUNDED_TIME, long / 10))
+
+
+class Cadence(NamedTuple):
+    """The length of some dumps, and the step between neighbours, in seconds. 0 is not known."""
+
+    length: float
+    step: float
+
+    @classmethod
+    def of(cls, length: float, dumps: Sequence[float]) -> Self:
+        """Find the step of some ascending dumps, many of which may have gaps between them."""
+        least = max(_ROUNDED_TIME, length / 10)  # the rows of one dump may differ a little in time
+        steps = sorted(late - early for early, late in pairwise(dumps) if late - early > least)
+        return cls(length, steps[len(steps) // 4] if steps else 0.0)
+
+
+class Nearness:
+    """The test of whether a dump of one recording repeats a dump of another, by their times."""
+
+    def __init__(self, one: Cadence, other: Cadence, gap: float) -> None:
+        """Take the seconds from the end of one recording to the start of the other."""
+        lengths = one.length, other.length
+        if not all(lengths):  # earlier versions stored none, so the steps must show an average
+            fine, coarse = sorted(
+                (one, other), key=lambda each: each.length or each.step or math.inf
+            )
+            short = fine.length or fine.step
+            guessed = short, coarse.length or min(coarse.step or math.inf, 2 * short)
+            lengths = guessed if is_averaged(*guessed) else lengths
+        else:
+            fine = min(one, other)
+        self.is_averaged = is_averaged(*lengths)
+        self.seconds = repeat_seconds(*lengths, gap)
+        self._step = fine.step or fine.length
+
+    def repeats(self, apart: float) -> bool:
+        """Return whether dumps that are so many seconds apart do.
+
+        An average has its middle on one of its dumps or between two. One that is a whole number of
+        steps from the nearest fills a gap among them, as when a recording has been split.
+        """
+        step = self._step
+        fills_a_gap = 0 < step < 2 * apart and abs(math.remainder(apart, step)) < step / 10
+        return apart <= self.seconds and not (self.is_averaged and fills_a_gap)
 
 
 class Channels:
@@ -156,6 +203,13 @@ def shared_frequency(
         repeats = channels(0, here, there).repeats(channels(1, there, here))
         return next((frequency for frequency, _ in repeats), None)
 
+    @cache
+    def cadence(side: int, interval: float) -> Cadence:
+        spend(len(parts := (ours, theirs)[side]))
+        alike = (part.dumps for part in parts if part.interval == interval)
+        return Cadence.of(interval, sorted({time for dumps in alike for time in dumps}))
+
+    gap = gap_between(our_contents, others)
     for one, other in _simultaneous(ours, theirs):
         spend(1 + (len(one.windows) + len(other.windows)) // 8)
         if (found := shared(one.windows, other.windows)) is None:
@@ -163,7 +217,8 @@ def shared_frequency(
         spend(min(len(one.baselines), len(other.baselines)))
         if _share_a_baseline(one.baselines, other.baselines):
             spend(min(len(one.dumps), len(other.dumps)))
-            if _share_a_dump(one, other, gap_between(our_contents, others)):
+            nearness = Nearness(cadence(0, one.interval), cadence(1, other.interval), gap)
+            if _share_a_dump(one, other, nearness):
                 return found
     return None
 
@@ -193,11 +248,13 @@ def _share_a_baseline(one: tuple[int, ...], other: tuple[int, ...]) -> bool:
     return False
 
 
-def _share_a_dump(one: Coverage, other: Coverage, gap: float) -> bool:
-    near = repeat_seconds(one.interval, other.interval, gap)
-    if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + near:
+def _share_a_dump(one: Coverage, other: Coverage, nearness: Nearness) -> bool:
+    if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + nearness.seconds:
         return False
     few, many = sorted((one.dumps, other.dumps), key=len)
+    places = ((time, bisect_left(many, time)) for time in few)
     return not few or any(
-        bisect_left(many, time - near) < bisect_right(many, time + near) for time in few
+        nearness.repeats(abs(time - each))
+        for time, place in places
+        for each in many[max(0, place - 1) : place + 1]
     )

@@ -11,18 +11,18 @@ import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from functools import cache, cached_property
-from itertools import combinations
+from itertools import combinations, combinations_with_replacement
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Sampling
-from skyfacet.data.coverage import Channels, gap_between, is_averaged, repeat_seconds
+from skyfacet.data.coverage import Cadence, Channels, Nearness, gap_between
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.service.context import Context
+from skyfacet.service.interpolated import Band, baseline_numbers, interpolated_pair
 from skyfacet.state.chunk_table import ChunkTable
 from skyfacet.state.observations import copy_id
 from skyfacet.state.records import Observation
@@ -58,14 +58,22 @@ class _Member:
         self.dumps = {time for time in contents.dumps if self.first <= time <= self.last}
         self.channels = defaultdict[float, list[tuple[int, int]]](list)  # window and channel
         self._widths = dict[float, float]()
+        self.bands = list[Band]()
         for window in contents.windows:
-            for channel in np.flatnonzero(selection.wanted(window.number, 0, window.frequencies)):
+            wanted = np.flatnonzero(selection.wanted(window.number, 0, window.frequencies))
+            if own := [window.frequencies[channel] for channel in wanted]:
+                self.bands.append(Band(source, window, min(own), max(own)))
+            for channel in wanted:
                 self.channels[window.frequencies[channel]].append((window.number, int(channel)))
                 self._widths[window.frequencies[channel]] = window.widths[channel]
 
     @cached_property
     def _band(self) -> Channels:
         return Channels(self._widths)
+
+    @cached_property
+    def _cadence(self) -> Cadence:
+        return Cadence.of(self._contents.interval, self._contents.dumps)
 
     def is_whole_copy(self, other: "_Member") -> bool:
         """Return whether every sample of each is shown to be the other's, but for the phase centre.
@@ -93,7 +101,7 @@ class _Member:
             sampling, own = chunk.sampling, np.empty(chunk.sampling.shape, _SAMPLE)
             assert sampling.times is not None
             own["baseline"], own["time"] = (
-                self._baselines(sampling)[:, None],
+                baseline_numbers(self._contents, sampling)[:, None],
                 sampling.times[:, None],
             )
             own["frequency"], own["uvw"] = sampling.frequencies, sampling.uvw[:, None]
@@ -102,25 +110,18 @@ class _Member:
         samples = np.concatenate(parts)
         return samples[np.lexsort([samples[name] for name in _PLACE])]
 
-    def _baselines(self, sampling: Sampling) -> NDArray[np.uint64]:
-        """Number each row's baseline by its antennas' names, in either order."""
-        assert sampling.antennas is not None
-        used, places = np.unique(sampling.antennas, return_inverse=True)
-        names = [zlib.crc32(self._contents.antennas[each].encode()) for each in used]
-        ends = np.sort(np.array(names, np.uint64)[places].reshape(-1, 2), axis=1)
-        return ends[:, 0] << np.uint64(32) | ends[:, 1]
-
     def copied_frequency(self, other: "_Member") -> float | None:
         """Return a frequency at which one is an averaged or shifted copy of the other, if any."""
         one, two = self.observation.pointing, other.observation.pointing
-        lengths = self._contents.interval, other._contents.interval
-        near = repeat_seconds(*lengths, gap_between(self._contents, other._contents))
+        gap = gap_between(self._contents, other._contents)
+        nearness = Nearness(self._cadence, other._cadence, gap)
+        near = nearness.seconds
         apart = max(self.first, other.first) > min(self.last, other.last) + near
         if apart or separation(one.aim, two.aim) > SAME_POINTING:
             return None
         channels = [*self._band.repeats(other._band)]
-        times = self._near_times(other, near) if channels else []
-        is_alike = one.direction == two.direction and not is_averaged(*lengths)
+        times = self._near_times(other, nearness) if channels else []
+        is_alike = one.direction == two.direction and not nearness.is_averaged
         is_alike = is_alike and all(ours == theirs for ours, theirs in times)
         pairs = {
             (self.channels[ours][0][0], other.channels[theirs][0][0]): (ours, theirs)
@@ -134,15 +135,16 @@ class _Member:
                 return ours
         return None
 
-    def _near_times(self, other: "_Member", seconds: float) -> list[tuple[float, float]]:
-        """Pair our dumps with the other's that are so near them, in an order that is spread."""
+    def _near_times(self, other: "_Member", nearness: Nearness) -> list[tuple[float, float]]:
+        """Pair our dumps with the other's that they repeat, in an order that is spread."""
         if not (self._contents.dumps and other._contents.dumps):
             return [(time, time) for time in self.shared_times(other)]
         if not (self.dumps and other.dumps):
             return []
         ours, theirs = (np.array(sorted(each.dumps)) for each in (self, other))
         nearest = theirs[np.searchsorted((theirs[1:] + theirs[:-1]) / 2, ours)]
-        pairs = np.column_stack([ours, nearest])[np.abs(ours - nearest) <= seconds].tolist()
+        pairs = np.column_stack([ours, nearest]).tolist()
+        pairs = [pair for pair in pairs if nearness.repeats(abs(pair[0] - pair[1]))]
         return sorted(map(tuple, pairs), key=lambda pair: zlib.crc32(pair[0].hex().encode()))
 
     def shared_times(self, other: "_Member") -> list[float]:
@@ -190,7 +192,7 @@ class _Member:
         assert times is not None
         assert pairs is not None
         rows = np.empty(len(times), _ROW)
-        rows["baseline"] = self._baselines(sampling)
+        rows["baseline"] = baseline_numbers(self._contents, sampling)
         hashes = rows["baseline"] * _MIXER
         for column in np.column_stack([times, np.abs(sampling.uvw)]).view(np.uint64).T:
             hashes = (hashes ^ hashes >> np.uint64(29) ^ column) * _MIXER
@@ -288,10 +290,28 @@ def require_distinct_samples(
             for each, source in zip(observations, sources, strict=True)
             if each.pointing.stokes == stokes and (each.contents or each.streamed)
         ]
-        if pairs[1:]:
+        if pairs[1:] or any(source.contents.windows[1:] for _, source in pairs):
             _compare(members := [_Member(*pair, selection) for pair in pairs])
             copies |= _whole_copies(members)
+            _require_none_interpolated([m for m in members if m.observation.name not in copies])
     return copies
+
+
+def _require_none_interpolated(members: list[_Member]) -> None:
+    for one, other in combinations_with_replacement(members, 2):
+        times = max(one.first, other.first), min(one.last, other.last)
+        centres = one.observation.pointing.direction, other.observation.pointing.direction
+        if times[0] > times[1] or separation(*centres) > SAME_POINTING:
+            continue
+        if found := interpolated_pair(one.bands, other.bands, times):
+            names = (
+                f"{band.window.number} of {(one if band in one.bands else other).observation.name}"
+                for band in found
+            )
+            raise BadInputError(
+                f"One of the windows {' and '.join(names)} was made from the other, so its samples "
+                "would be counted twice: name only one of them, or choose with --spw."
+            )
 
 
 def _whole_copies(members: list[_Member]) -> dict[str, str]:
