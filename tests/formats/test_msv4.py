@@ -1,4 +1,4 @@
-"""MSv4 as xradio writes it. Every set here has passed xradio's own check of the schema."""
+"""MSv4 as xradio writes it. Every set without pointings has passed xradio's check of the schema."""
 
 import json
 import shutil
@@ -9,6 +9,9 @@ from pathlib import Path
 import numpy as np
 import pytest
 import zarr
+from astropy.coordinates import AltAz, EarthLocation, SkyCoord
+from astropy.time import Time
+from astropy.utils import iers
 
 from skyfacet import imaging, reference
 from skyfacet.data.sky import ImageGeometry
@@ -16,6 +19,7 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting
 from skyfacet.formats.msv4 import partitions, reading
 from skyfacet.formats.recordings import open_chunked_file
+from tests.formats.test_fields import record_pointings
 from tests.support.measurement_sets import all_chunks, edit
 from tests.support.polarised import CIRCULAR, SIZE, build_polarised
 from tests.support.service import running_service
@@ -214,3 +218,28 @@ def test_a_chunk_of_flags_that_is_lost_with_its_folders_is_as_one_that_had_no_fl
     lose_a_chunk_with_its_folders(tmp_path / "lost")
     flagged_partition(tmp_path / "whole")
     assert files(tmp_path / "lost") == files(tmp_path / "whole")
+
+
+def test_a_converted_set_is_judged_by_its_antennas_directions_as_its_original_is(tmp_path):
+    cases = [(frame, north) for frame in ("J2000", "AZELGEO", "AZEL") for north in (0, 0.01)]
+    for number, (frame, north) in enumerate(cases):
+        build_polarised(path := tmp_path / f"{number}.ms")
+        east, own = open_chunked_file(path).pointing.direction
+        with edit(path) as main, edit(path, "ANTENNA") as antennas:
+            times = np.unique(main.getcol("TIME"))
+            site = EarthLocation.from_geocentric(*antennas.getcell("POSITION", 0), unit="m")
+        directions = np.tile([east, own + north], (len(times), 1))
+        if frame != "J2000":
+            with iers.conf.set_temp("auto_download", False):
+                horizon = AltAz(obstime=Time(times / 86400, format="mjd"), location=site)
+                seen = SkyCoord(east, own + north, unit="rad").transform_to(horizon)
+            directions = np.c_[seen.az.rad, seen.alt.rad]
+        record_pointings(path, frame, directions, TIME=times)
+    # xradio's own check of the schema refuses the table of pointings that it writes.
+    convert = "from xradio.measurement_set import convert_msv2_to_processing_set as convert\n"
+    convert += f"for n in range({len(cases)}): convert(f'{{n}}.ms', f'{{n}}.ps.zarr')"
+    subprocess.run([XRADIO, "-c", convert], cwd=tmp_path, check=True)
+    for number, (_, north) in enumerate(cases):
+        old, new = (open_chunked_file(tmp_path / f"{number}{end}") for end in (".ms", ".ps.zarr"))
+        assert new.pointing == old.pointing
+        assert bool(new.pointing.peculiarities) == bool(north)

@@ -19,6 +19,9 @@ from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
 from skyfacet.errors import BadInputError, SkyfacetError
+from skyfacet.formats.archive import Aim
+from skyfacet.formats.frames import to_j2000
+from skyfacet.formats.pointings import USED_DIRECTIONS, aims_away_from, is_zenith, usable_direction
 
 LARGEST_ZARR_CHUNK = 2**31
 """The most bytes in a Zarr chunk. Each is decompressed whole, so this bounds a reader's memory."""
@@ -79,11 +82,11 @@ class Partition:
     def attributes(self, name: str) -> dict[str, Any]:
         return dict(zarr.open(self.path / name, mode="r").attrs)
 
-    def times(self) -> NDArray[np.float64]:
-        attributes = self.attributes("time")
+    def times(self, name: str = "time") -> NDArray[np.float64]:
+        attributes = self.attributes(name)
         if attributes["format"] not in _EPOCHS or attributes["units"] not in ("s", ["s"]):
             raise BadInputError(f"{self.path} does not count time in seconds from 1970 or MJD 0.")
-        return self.values("time") + _EPOCHS[attributes["format"]]
+        return self.values(name) + _EPOCHS[attributes["format"]]
 
     def diameters(self) -> dict[str, float]:
         """Return the dishes' diameters by their names, unless the file leaves them out."""
@@ -115,6 +118,29 @@ class Partition:
         name = "FIELD_REFERENCE_CENTER_DIRECTION"
         given = (self.path / self.variables["field_and_source"] / name).exists()
         return self._direction(field, name) if given else self.phase_centre(field)
+
+    def recorded_aims(self, field: str) -> tuple[Aim, ...]:
+        """Return the directions that the antennas recorded, unless they are the phase centre."""
+        beam, centre = "pointing_xds/POINTING_BEAM", to_j2000(*self.phase_centre(field)).direction
+        try:
+            with translating_zarr_errors(self.path):
+                times = self.times("pointing_xds/time_pointing")
+                dumps = np.sort(self.times()[self.values("field_name") == field])
+                nearest = dumps[np.searchsorted((dumps[1:] + dumps[:-1]) / 2, times)]
+                used = np.flatnonzero(np.abs(times - nearest) <= self.interval() / 2)
+                used = used[:: len(used) // USED_DIRECTIONS + 1]
+                cells = np.asarray(self.array(beam).oindex[used])
+                frame = self.attributes(beam)["frame"]
+                positions = self.values("antenna_xds/ANTENNA_POSITION")
+        except BadInputError:  # most sets have no such table
+            return ()
+        found = {}
+        for place, (time, antennas) in enumerate(zip(times[used], cells.tolist(), strict=True)):
+            if own := [each for angles in antennas if (each := usable_direction(*angles))]:
+                found[time] = own[place % len(own)]
+        frame = "AZEL" if frame == "altaz" or is_zenith(found.values()) else frame
+        aims = tuple((each, frame) for each in found.values())
+        return aims_away_from(centre, np.array([*found]), aims, positions) or ()
 
     def _direction(self, field: str, name: str) -> tuple[tuple[float, float], str]:
         group = self.variables["field_and_source"]

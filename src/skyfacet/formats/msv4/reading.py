@@ -81,6 +81,8 @@ class ProcessingSet(VisibilityReader):
             telescope = partitions[0].attributes("antenna_xds").get("overall_telescope_name", "")
             sizes = {name: size for each in partitions for name, size in each.diameters().items()}
             aims = tuple(each.aim(self._field) for each in partitions)
+            if set(aims) == centres:
+                aims = partitions[0].recorded_aims(self._field) or aims
             interval = min(each.interval() for each in partitions)
         if len(centres) > 1:
             raise BadInputError(
