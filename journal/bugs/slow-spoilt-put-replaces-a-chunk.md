@@ -12,7 +12,7 @@ On Ceph and S3, a put also took a read that timed out for an object that needed 
 
 **Fix.** A folder store reads its temporary file back from the disk before the rename, and never renames one that is wrong. On Ceph and S3, an outage now fails
 the put and replaces nothing. Before such a put replaces an object that looks wrong, it must get the same bytes back from a trial key. Their first puts were conditional already,
-except on S3 above 64 MiB. So every request to S3 carries a checksum, by which the server refuses spoilt bytes. That cannot cover bytes that change in the sender's memory before the checksum is made.
+except on S3 above 64 MiB. So every request to S3 carries a checksum, by which the server refuses spoilt bytes. Bytes that change in the sender's memory are [another bug](bytes-change-during-a-put.md).
 
 **Test.** `tests/store/test_directory_store.py::test_a_slow_spoilt_put_does_not_replace_what_another_writer_has_stored` and
 `test_an_outage_does_not_pass_for_an_object_that_needs_replacing`; `tests/store/test_store.py::test_a_node_that_spoils_its_reads_too_replaces_no_sound_object`;

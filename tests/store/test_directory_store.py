@@ -180,7 +180,7 @@ def test_a_slow_spoilt_put_does_not_replace_what_another_writer_has_stored(tmp_p
 
 
 def test_an_outage_does_not_pass_for_an_object_that_needs_replacing(tmp_path):
-    write(store := DirectoryStore(tmp_path / "store"), "a/b", b"right")
+    ref = write(store := DirectoryStore(tmp_path / "store"), "a/b", b"right")
     (tmp_path / "store").rename(tmp_path / "away")
     with pytest.raises(UnavailableError):
-        holds(store, "a/b", b"right")
+        holds(store, ref)

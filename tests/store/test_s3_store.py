@@ -12,10 +12,11 @@ from http.client import HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from obstore.exceptions import GenericError
 
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.store import Ref, Store, read, s3, write
+from skyfacet.store import Ref, Store, exists, read, s3, write
 from skyfacet.store.s3 import S3Store
 from tests.support.servers import EtcdCluster, Seaweed, Server, wait_until
 
@@ -172,3 +173,37 @@ def test_a_slow_upload_in_parts_that_is_spoilt_on_its_way_replaces_nothing(seawe
             S3Store("skyfacet", "", [f"http://127.0.0.1:{proxy.server_port}"]).put(key, data)
         proxy.shutdown()
     assert read(sound, named[0]) == data
+
+
+def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_nothing(
+    seaweed, monkeypatch
+):
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
+    store, key, data, named = open_store(seaweed.url), uuid.uuid4().hex, os.urandom(100), []
+
+    def put_zeros(bucket, key, _, **options):
+        monkeypatch.undo()
+        named.append(write(store, key, data))
+        bucket.put(key, iter([bytes(len(data))]), **options)
+
+    monkeypatch.setattr(s3.Bucket, "put", put_zeros)
+    store.put(key, data)
+    assert read(store, named[0]) == data
+
+
+def test_an_upload_in_parts_is_checked_on_a_server_that_takes_no_condition(seaweed, monkeypatch):
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
+    store = S3Store("skyfacet", "", seaweed.endpoints, ca=seaweed.keys.ca)
+    key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), s3.Bucket.put
+
+    def put(bucket, *args, **options):
+        if bucket.client_options.get("default_headers"):
+            raise GenericError("501 Not Implemented: NotImplemented")
+        memory[-1] = 1
+        return real(bucket, *args, **options)
+
+    monkeypatch.setattr(s3.Bucket, "put", put)
+    with pytest.raises(UnavailableError):
+        store.put(key, memory)
+    assert not exists(store, key)
+    assert read(store, write(store, key, memory)) == memory

@@ -187,3 +187,27 @@ def test_a_spoilt_repeat_whose_writer_dies_leaves_the_named_object_sound(store, 
     monkeypatch.undo()
     store.put("a/c", data)
     assert store.get("a/c") == data
+
+
+@pytest.mark.parametrize("size", [100_000, LARGEST_SINGLE_PUT + 1])
+def test_bytes_that_change_in_a_slow_writers_memory_replace_nothing(store, monkeypatch, size):
+    """They change for good just as the put begins to send them, and a rival stores its own."""
+    data, named = os.urandom(size), []
+    memory = bytearray(data)
+
+    def overtaken(real):
+        def call(*args, **more):
+            if memory[0] == data[0]:
+                memory[0] ^= 1
+                named.append(write(store, "a/b", data))
+            return real(*args, **more)
+
+        return call
+
+    if isinstance(store, MemoryStore):
+        pytest.skip("it is never slow")
+    for owner, name in ((Bucket, "put"), (Pool, "write"), (Path, "open")):
+        monkeypatch.setattr(owner, name, overtaken(getattr(owner, name)))
+    with suppress(UnavailableError):
+        write(store, "a/b", memory)
+    assert read(store, named[0]) == data

@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import islice
 from typing import Protocol
 
@@ -69,6 +69,7 @@ class Store(Protocol):
         """Write the parts as one object, which appears whole, and is durable on return.
 
         An object that already holds these bytes is left alone, since a repeat may go wrong.
+        Those are the bytes as they were at the call, whatever becomes of their memory later.
         If it returns although the object was spoilt, another put's bytes must not be readable
         there before they are durable, or they would pass this writer's read-back.
         Once it has returned or raised, it looks at the parts' memory no more.
@@ -120,6 +121,10 @@ def checksum(*parts: Bytes) -> str:
     return digest.hexdigest()
 
 
+def ref_to(key: str, *parts: Bytes) -> Ref:
+    return Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+
+
 def write(store: Store, key: str, *parts: Bytes) -> Ref:
     """Store the parts as one object, and return once it has been read back intact.
 
@@ -129,13 +134,15 @@ def write(store: Store, key: str, *parts: Bytes) -> Ref:
     Raises:
         UnavailableError: if the store fails, or spoils every attempt.
     """
-    ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+    ref = ref_to(key, *parts)
     try:
         for _ in range(WRITE_ATTEMPTS):
             with suppress(SpoiltWriteError):
                 store.put(key, *parts)
                 if not certain_damage_to(store, ref):
                     return ref
+            if checksum(*parts) != ref.checksum:  # a repeat would take them for the right bytes
+                raise UnavailableError(f"{key} changed in memory: check this machine.", 5.0)
         advice = "check its disks and the network"
         raise UnavailableError(
             f"The store damages {key} each time that it is written: {advice}.", 5.0
@@ -165,32 +172,32 @@ def mend(store: Store, ref: Ref, data: bytes) -> None:
         write(store, ref.key, data)
 
 
-def holds(store: Store, key: str, *parts: Bytes) -> bool:
-    """Tell whether an object is exactly these parts. An outage is no reason to replace it."""
-    ref = Ref(key, sum(memoryview(part).nbytes for part in parts), checksum(*parts))
+def holds(store: Store, ref: Ref) -> bool:
+    """Tell whether an object is exactly as described. An outage is no reason to replace it."""
     with suppress(NotFoundError, DamagedError):
-        return not damage_to(store, ref) and not store.get(key, 1, ref.size)
+        return not damage_to(store, ref) and not store.get(ref.key, 1, ref.size)
     return False
 
 
-def needs_putting(store: Store, key: str, *parts: Bytes) -> bool:
+def needs_putting(store: Store, ref: Ref, *parts: Bytes) -> bool:
     """Tell whether a put must go on, although it may replace an object.
 
     An object that looks wrong may be sound, if it is this machine that spoils reads and writes. So
-    the machine must first get the same bytes back from a key that nothing names.
+    the machine must first get the same bytes back from a key that nothing names. `ref` must be
+    from the start of the put, since the parts may have changed in memory by now.
     """
-    if holds(store, key, *parts):
+    if holds(store, ref):
         return False
     try:
         with suppress(DamagedError, SuspectObjectError):
-            store.get(key, 1)
+            store.get(ref.key, 1)
     except NotFoundError:
         return True
     trial = f"probes/trial-{secrets.token_hex(8)}"
     try:
         store.put(trial, *parts)
-        if not holds(store, trial, *parts):
-            raise SpoiltWriteError(f"The store damaged {key}: check the network.", 5.0)
+        if not holds(store, replace(ref, key=trial)):
+            raise SpoiltWriteError(f"The store damaged {ref.key}: check the network.", 5.0)
     finally:
         with suppress(UnavailableError):
             store.delete(trial)

@@ -42,7 +42,7 @@ from skyfacet.errors import (
     SuspectObjectError,
     UnavailableError,
 )
-from skyfacet.store import Bytes, Health, check_key, needs_putting
+from skyfacet.store import Bytes, Health, check_key, needs_putting, ref_to
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.rados import Connection
 
@@ -204,7 +204,8 @@ class CephStore:
         return other
 
     def put(self, key: str, *parts: Bytes) -> None:
-        replaces, key = partial(needs_putting, self, key, *parts), self._prefix + check_key(key)
+        replaces = partial(needs_putting, self, ref_to(key, *parts), *parts)
+        key = self._prefix + check_key(key)
         self._entries.pop(key, None)
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))

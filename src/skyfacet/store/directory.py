@@ -58,11 +58,11 @@ class DirectoryStore:
 
     def put(self, key: str, *parts: Bytes) -> None:
         path = self._root / check_key(key)
-        temporary = self._incoming / uuid.uuid4().hex
+        temporary, expected = self._incoming / uuid.uuid4().hex, checksum(*parts)
         with self._unavailable_on_failure():
             self._require_mounted()
             self._sweep()
-            if _holds(path, parts):  # a repeat that went wrong would replace a sound object
+            if _holds(path, expected):  # a repeat that went wrong would replace a sound object
                 self._make_folder(path.parent)
                 _sync_folder(path.parent)
                 return
@@ -77,7 +77,7 @@ class DirectoryStore:
                     file.flush()
                     _sync_and_uncache(file.fileno())
                 # Another writer's sound object may have taken the key since it was looked for.
-                if not _holds(temporary, parts):
+                if not _holds(temporary, expected):
                     raise SpoiltWriteError(f"The store damaged {key}: check its disks.", 5.0)
                 self._make_folder(path.parent)
                 temporary.replace(path)
@@ -223,15 +223,15 @@ class DirectoryStore:
             ) from error
 
 
-def _holds(path: Path, parts: tuple[Bytes, ...]) -> bool:
-    """Tell whether a file can be read from the disk, and holds exactly these bytes durably."""
+def _holds(path: Path, expected: str) -> bool:
+    """Tell whether a file can be read from the disk, and durably holds bytes of this checksum."""
     with suppress(OSError), FileIO(path) as file:
         _sync_and_uncache(file.fileno())  # it may have been restored by hand
         digest, buffer, done = xxhash.xxh3_128(), memoryview(bytearray(2**20)), 0
         while more := os.preadv(file.fileno(), [buffer], done):
             digest.update(buffer[:more])
             done += more
-        return digest.hexdigest() == checksum(*parts)
+        return digest.hexdigest() == expected
     return False
 
 

@@ -8,16 +8,27 @@ from collections.abc import Callable, Iterator, Sequence
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
+import xxhash
 from obstore import exceptions
 from obstore.store import S3Store as Bucket
 
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import NotFoundError, SpoiltWriteError, UnavailableError
 from skyfacet.failover import Failover
-from skyfacet.store import Bytes, Health, check_key, needs_putting, read_or_suspect
+from skyfacet.store import (
+    Bytes,
+    Health,
+    Ref,
+    check_key,
+    holds,
+    needs_putting,
+    read_or_suspect,
+    ref_to,
+)
 
 T = TypeVar("T")
+_Mode = Literal["create", "overwrite"]
 log = logging.getLogger(__name__)
 
 LARGEST_SINGLE_PUT = 64 * 2**20
@@ -57,21 +68,16 @@ class S3Store:
         return other
 
     def put(self, key: str, *parts: Bytes) -> None:
-        check_key(key)
-        views = [memoryview(part).cast("B") for part in parts if len(part)]
-        if sum(map(len, views)) <= LARGEST_SINGLE_PUT:
-            body = b"".join(parts)
-            is_new = self._request_with_failover(partial(_create, key, body))
-            if not is_new and needs_putting(self, key, body):
-                self._request_with_failover(
-                    lambda bucket: bucket.put(key, body, use_multipart=False)
-                )
-        elif needs_putting(self, key, *parts):  # an upload in parts cannot be conditional
-            self._request_with_failover(
-                lambda bucket: bucket.put(
-                    key, _pieces(views), chunk_size=PART_BYTES, max_concurrency=3
-                )
-            )
+        ref = ref_to(check_key(key), *parts)
+        if ref.size <= LARGEST_SINGLE_PUT:
+            upload = partial(_upload, key, b"".join(parts))
+        elif holds(self, ref):  # the server would say so only after the last part
+            return
+        else:
+            upload = partial(_upload_in_parts, ref, parts)
+        is_new = self._request_with_failover(partial(_create, upload))
+        if not is_new and needs_putting(self, ref, *parts):
+            self._request_with_failover(partial(upload, "overwrite"))
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         request = partial(_download, check_key(key), length, start)
@@ -135,10 +141,26 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path |
     )
 
 
-def _create(key: str, body: bytes, bucket: Bucket) -> bool:
+def _upload(key: str, body: bytes, mode: _Mode, bucket: Bucket) -> None:
+    bucket.put(key, body, mode=mode, use_multipart=False)
+
+
+def _upload_in_parts(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> None:
+    if mode == "create":  # which the library offers only for a single request
+        options: Any = {**(bucket.client_options or {}), "default_headers": {"If-None-Match": "*"}}
+        bucket = Bucket(
+            prefix=bucket.prefix,
+            config=bucket.config,
+            client_options=options,
+            retry_config=bucket.retry_config,
+        )
+    bucket.put(ref.key, _pieces(ref, parts), chunk_size=PART_BYTES, max_concurrency=3)
+
+
+def _create(upload: Callable[[_Mode, Bucket], None], bucket: Bucket) -> bool:
     """Put an object unless the key is taken, or the server cannot tell. Return whether it did."""
     try:
-        bucket.put(key, body, mode="create", use_multipart=False)
+        upload("create", bucket)
     except (exceptions.AlreadyExistsError, exceptions.PreconditionError, FileExistsError):
         return False
     except exceptions.BaseError as error:
@@ -175,7 +197,12 @@ def _probe(bucket: Bucket) -> None:
         bucket.delete(key)
 
 
-def _pieces(views: list[memoryview]) -> Iterator[bytes]:
-    for view in views:
+def _pieces(ref: Ref, parts: Sequence[Bytes]) -> Iterator[bytes]:
+    """Yield copies of the parts, and raise before the upload is completed if they have changed."""
+    digest = xxhash.xxh3_128()
+    for view in (memoryview(part).cast("B") for part in parts if len(part)):
         for start in range(0, len(view), PART_BYTES):
-            yield bytes(view[start : start + PART_BYTES])
+            digest.update(piece := bytes(view[start : start + PART_BYTES]))
+            yield piece
+    if digest.hexdigest() != ref.checksum:
+        raise SpoiltWriteError(f"{ref.key} changed in memory: check this machine.", 5.0)
