@@ -18,7 +18,11 @@ An open connection proves nothing if a partition has lost the close, or the send
 
 **Review.** An independent review closed the case that was expected to fail, in which only a read follows a killed process's command. It had 32 senders seal at once, where a seal took six times their first timeout and one API served them all. The seal ended, but after 48 s instead of 3 s, because the tries that had been given up held the user's places for planning. The changes to `Service.contents()`, `test_metrics.py` and `test_users.py` are as strict as before: they leave out only keys and a route that hold no user's data.
 
-**Why it stays open.** One case is left: a proxy or a tunnel holds a command, and keeps its own connection to the node open after the sender has gone. Take two histories. In one, a user sends a pause through the proxy, gives up, and resumes the run, and then the proxy delivers the pause. In the other, the user resumes the run and then sends the pause, and waits. Every node gets the same bytes on live connections at the same times in both. The first pause must be dropped, and the second must be carried out, so no node can be right in both. Only something that the sender put in the request can tell them apart, and that is the fence. Requiring one would refuse every plain HTTP client. A fenced command of a killed process is in the same position until a later command about the same thing voids its fence: if reads voided it too, a page that polls would refuse its user's commands again and again.
+**Proxies that show themselves.** A command without a fence is now refused if it has a header that proxies add, such as `Via` or `X-Forwarded-For`. The 412 gives a fence, and only a sender who is still there can send the command again with it.
+That costs plain HTTP clients behind a proxy a second request, and stops those that do not send it. Skyfacet's own clients are not affected, unless they are from before there were fences.
+`tests/service/test_fencing.py::test_a_proxy_that_shows_itself_cannot_deliver_a_command_late` fails without it.
+
+**Why it stays open.** One case is left: a tunnel, or a proxy that adds no such header, holds a command, and keeps its own connection to the node open after the sender has gone. Take two histories. In one, a user sends a pause through the proxy, gives up, and resumes the run, and then the proxy delivers the pause. In the other, the user resumes the run and then sends the pause, and waits. Every node gets the same bytes on live connections at the same times in both. The first pause must be dropped, and the second must be carried out, so no node can be right in both. Only something that the sender put in the request can tell them apart, and that is the fence. Requiring one would refuse every plain HTTP client. So would a redirect to a URL with a fence, since curl and httpx follow none unless they are told to. A fenced command of a killed process is in the same position until a later command about the same thing voids its fence: if reads voided it too, a page that polls would refuse its user's commands again and again.
 `tests/service/test_fencing.py::test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow` shows it, and is expected to fail.
 
 **A bug that the fix caused.** Subjects shared 4,096 keys, one each, so a command was sometimes refused with 412 because of another about a different run. `tests/test_overload.py` met that in three runs of four, once among some 155 submissions where it was counted. A subject now has four of those keys, and its fence is the oldest of their versions, so other subjects void it only by rewriting all four. Taking a fence writes three more empty keys in the same commit. `tests/service/test_fencing.py::test_commands_about_different_things_do_not_refuse_each_other` fails without this. An independent review of this change found no late commit, no livelock and no refusal before all four keys were rewritten, by reading and in 20,000 random interleavings, though by calculation a command that waits while its user fences more than about 1,300 other subjects is now more likely to be sent again than it was.

@@ -180,6 +180,19 @@ def test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow(serv
     assert not service.client.status(run).paused
 
 
+@pytest.mark.parametrize("header", ["Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"])
+def test_a_proxy_that_shows_itself_cannot_deliver_a_command_late(service, run, header):
+    wire, headers = LosingWire("/pause"), {**service.http.headers, header: "a-proxy"}
+    with httpx.Client(base_url=service.url, transport=wire, headers=headers) as plain:
+        with pytest.raises(httpx.ReadTimeout):
+            plain.post(f"/runs/{run}/pause")
+        service.http.post(f"/runs/{run}/resume").raise_for_status()
+        assert wire.deliver() == 412
+        assert not plain.get(f"/runs/{run}").json()["paused"]
+        fence = plain.post(f"/runs/{run}/pause").headers[FENCE_HEADER]
+        assert plain.post(f"/runs/{run}/pause", headers={FENCE_HEADER: fence}).json()["paused"]
+
+
 def test_a_client_that_is_interrupted_fences_its_command_off_as_it_closes(service, run):
     wire = LosingWire("/pause", KeyboardInterrupt())
     with pytest.raises(KeyboardInterrupt), Client(service.url, TOKEN, transport=wire) as client:

@@ -24,7 +24,7 @@ The news of that may be lost, so the sender's machine must acknowledge a byte. A
 for a sender who has gone, though. Hence the third, which the sender takes before it sends. Once
 it has changed, only the sender can say that the command is still wanted, by sending it again with
 the fence that the refusal gives. That changes no fence, so concurrent commands cannot keep on
-refusing each other.
+refusing each other. A command that shows a proxy's headers must carry that fence.
 
 An upload expects only the first. It can add nothing but its own bytes to the ingest or model that
 it was sent to, and those are the same whenever they arrive.
