@@ -21,7 +21,7 @@ Power cuts, large images and separate machines were never tried, and the cores w
 Each also saw the open breach of P10. Two alarms of the campaigns at 30df955 were settled. In seed 9201 the test was wrong: a woken upload had mended the planted damage, so the scrub rightly found none.
 `tests/audit/test_operators.py` shows that no other miss is excused. Seed 9203 was overload: four long self-calibrations kept moving, and completed rightly up to 28 s after the limit, which is unchanged.
 
-**One finding at 079fca2 has not been fixed or tried again.** SeaweedFS could not copy a volume that was being written when its disk filled, so `site repair` failed after another disk was lost. It said so, and no object was lost.
+**One finding at 079fca2 was [fixed only after this audit](bugs/seaweed-repair-after-a-full-disk.md).** SeaweedFS could not copy a volume that was being written when its disk filled, so `site repair` failed after another disk was lost. It said so, and no object was lost.
 Four more faults of that soak were not healed in time, because the test did not restart a gateway that had exited before etcd was back.
 
 ## The check at 2ef13c1

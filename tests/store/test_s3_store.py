@@ -15,6 +15,7 @@ import pytest
 from obstore.exceptions import GenericError
 
 from skyfacet.errors import UnavailableError
+from skyfacet.site.seaweed import _recover
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, exists, read, s3, write
 from skyfacet.store.s3 import S3Store
@@ -207,3 +208,50 @@ def test_an_upload_in_parts_is_checked_on_a_server_that_takes_no_condition(seawe
         store.put(key, memory)
     assert not exists(store, key)
     assert read(store, write(store, key, memory)) == memory
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
+def test_a_volume_whose_index_met_a_full_disk_is_copied_with_all_that_it_acknowledged(cluster):
+    store, (full, lost) = open_store(cluster.url), cluster.volumes
+    refs = fill(store)
+    indices = [f"-P{index}" for index in full.directory.glob("*.idx")]
+    command = ["strace", "-f", "--inject=pwrite64:error=ENOSPC", *indices, f"-p{full.process.pid}"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            if "attached" not in tracer.stderr.readline():
+                pytest.skip("this user may not trace processes")
+            while not full.has_logged("no space left"):
+                with suppress(UnavailableError):
+                    refs.append(write(store, f"objects/{uuid.uuid4()}", os.urandom(100_000)))
+        finally:
+            tracer.terminate()
+            tracer.communicate()
+    for index in full.directory.glob("*.idx"):  # a real disk takes the start of an entry
+        with index.open("ab") as file:
+            file.write(bytes(5))
+    wait_until(lambda: full.process.poll() is not None)
+    assert lost.process.poll() is None
+    lost.wipe()
+    wait_until(lambda: cluster.volume_servers_known() == 0)
+    for server in cluster.volumes:  # as `serve` does
+        server.start()
+    cluster.wait_until_whole()
+    cluster.administer("repair")
+    full.wipe()
+    for gateway in cluster.gateways:  # so that no cache can answer
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+    check(store, refs)
+
+
+def test_a_volume_server_does_not_start_with_an_index_that_it_could_not_rebuild(seaweed, tmp_path):
+    fill(open_store(seaweed.url))
+    largest = max(seaweed.volumes[0].directory.glob("*.dat"), key=lambda file: file.stat().st_size)
+    shutil.copy(largest, tmp_path)
+    (index := tmp_path / f"{largest.stem}.idx").symlink_to("/dev/full")
+    with pytest.raises(SystemExit, match="free some room"):
+        _recover(tmp_path)
+    index.unlink()
+    _recover(tmp_path)
+    assert index.stat().st_size

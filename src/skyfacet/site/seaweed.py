@@ -11,10 +11,13 @@ The S3 port takes TLS and signed requests. Every other port takes mutual TLS onl
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -26,6 +29,9 @@ from skyfacet.certificates import Keys
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
 LOOKS = 10
+
+REBUILD_BYTES = 16 * 2**20
+"""The free space that a volume server waits for, before it ends to have its indices rebuilt."""
 
 Masters = Annotated[str, typer.Option(help="Every master's address, with commas between.")]
 KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
@@ -75,6 +81,7 @@ def volume(
     if not _sync_every_write(directory) and not allow_unsynced:
         sys.exit(f"`chattr +S` fails on {directory}: use a folder of your own, on ext4 or XFS.")
     _recover(directory)
+    _end_when_an_index_fails(directory)
     # Without this, servers refuse to copy volumes from a loopback address.
     on_loopback = ["-volume.allowUntrustedRemoteEndpoints"] if address.startswith("127.") else []
     _become(
@@ -210,7 +217,45 @@ def _recover(directory: Path) -> None:
                 file.unlink()
     if any(directory.glob("*.dat")):
         # Rebuilds the indices. An error is a torn end, past all that was acknowledged.
-        subprocess.run([WEED, "fix", "-ignoreError", directory.absolute()], cwd="/", check=True)
+        command = WEED, "fix", "-ignoreError", directory.absolute()
+        errors = subprocess.run(command, cwd="/", check=True, stderr=subprocess.PIPE).stderr
+        with suppress(OSError):  # the log may be on a full disk
+            os.write(2, errors)
+        if b"save to .idx" in errors:  # which it ignores too
+            sys.exit(f"The indices in {directory} cannot be written: free some room on that disk.")
+
+
+def _end_when_an_index_fails(directory: Path) -> None:
+    """Leave a child that passes on this process's log, and ends it if it cannot write an index.
+
+    SeaweedFS still acknowledges that object, which only its memory then lists. It would copy or
+    compact the volume by the index. Only `_recover` mends that, at the next start.
+    """
+    server, (reading, writing) = os.getpid(), os.pipe()
+    if os.fork():
+        os.dup2(writing, 2)
+        return
+
+    def end_once_there_is_room() -> None:
+        while shutil.disk_usage(directory).free < REBUILD_BYTES:  # it serves reads meanwhile
+            time.sleep(1)
+        if os.getppid() == server:
+            os.kill(server, signal.SIGTERM)
+
+    try:
+        os.close(writing)
+        for number in (signal.SIGINT, signal.SIGTERM):  # it ends with the log
+            signal.signal(number, signal.SIG_IGN)
+        ending = threading.Thread(target=end_once_there_is_room)
+        for line in os.fdopen(reading, "rb"):
+            # An error of another server is quoted with its URL.
+            if not ending.ident and re.search(rb"write \S+\.idx: ", line) and b"://" not in line:
+                line += b"An index has failed, so this server ends once its disk has room.\n"
+                ending.start()
+            with suppress(OSError):  # the log may be on the same disk
+                os.write(2, line)
+    finally:
+        os._exit(0)
 
 
 @patiently
