@@ -68,15 +68,29 @@ Three power cuts in the middle of writes, two of them with an OSD still to be fi
 `--trust-disk` brought back every object from before the snapshots. A blamed disk is renamed only once the others have every placement group, and is deleted only once every group is clean. With copies, no log is read.
 Merging placement groups, which Skyfacet never does, was not tried.
 
+**Two more cases that were closed.** With a code, the OSDs that kept running could be too few to go on without the one that was rolled back, and Ceph does not tell what a running OSD calls final.
+A held OSD now *summons* the running members of each of its groups that is not active. Each stops in good order, publishes its logs and starts again, and the same comparison follows. So an OSD that merely crashed in the middle of writes
+still keeps its disk, and comes up unaided. To wait whenever its log was shorter would have stopped the store after any such crash beside an absent machine.
+
+With copies, OSDs that waited for each other were let in together, and the one that had the writes could stall while the others agreed without it. Now their logs are compared too. One that has writes which another lacks, and lacks none of the other's,
+goes first. The other waits until it answers and its groups have settled.
+
+`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part` and `test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts` replace the expected failures of the same names.
+The first waited for the old disk to come up, and now also accepts that it is found old. It demands the same objects, and has a case without a rollback. The second could never have passed, since it demanded to read objects whose only holder
+was never started. That OSD now starts, stalls while it is called ready, and then goes on, after which every object must be sound.
+
+These cost availability. With copies, a held OSD now reads its logs too, which takes as long as with a code. A summoned OSD is away for that long, and so are its other groups if several are summoned. Each OSD of a code asks the monitors one more question a second.
+A launcher of an earlier version answers no summons, so the held OSD waits until that machine is upgraded, or for `--trust-disk`.
+
 **Why it stays open.** Three cases are left.
 
-*An erasure code, when the other OSDs of a group can neither go on without the one that was rolled back nor show it up.* That is so if some keep running, but too few to write, while too few are held to be witnesses. Ceph does not tell
-what a running OSD calls final. A longer log alone proves nothing, because any crash in the middle of a write leaves one, and to replace the OSD then would cost the last spare part. Nor is a write
-yet called final in the moment after it is acknowledged. `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part` is expected to fail.
+*With a code, a write that the others do not yet call final.* They note that a moment after it is acknowledged. If they lose their power in that moment, and one disk is rolled back to just before the write, every disk is as it would be
+had the power failed during the write. To keep every such write would mean replacing disks after each power cut, or changing how Ceph chooses a log.
+`tests/site/test_ceph_disks.py::test_a_write_that_is_not_yet_called_final_shows_a_rollback` is expected to fail.
 
-*The one other server that has a write fails just as they start,* or an operator gives `--trust-disk`. For an OSD, a stall of a second or so counts as failing. The flags of a group are lifted by one command, but each daemon
-then comes up by itself, and Ceph peers with those that have. It takes three faults: an OSD that lags, a rollback, and that stall.
-`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts` is expected to fail.
+*With copies, the one other OSD that has a write fails just as the rolled-back one comes up,* or an operator gives `--trust-disk`. That is still harmful if the two had to start together, because each lacked a write of the other's,
+or if the lagging OSD joins only afterwards. Ceph peers with the OSDs that are up, and has no way to bring up two as one. It takes three faults: an OSD that lags, a rollback, and a failure within about a second.
+To forbid Ceph to mark the holder down meanwhile would close part of this, but a launcher that died then would leave the store hanging on a dead OSD. That was not tried.
 
 *A lone etcd member.* Its disk has the only copy of a commit, so the rollback itself destroys the commit, and no wait could bring it back. Nor can anything be sure to notice. Take one site that lost its power
 just before a commit arrived, and another that acknowledged it, lost its power and was rolled back. Every disk of the two is the same, the store's included, unless the commit was also written to another disk before it was

@@ -2,7 +2,7 @@
 
 import itertools
 import os
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext, suppress
 from unittest.mock import Mock
 
 import psutil
@@ -10,18 +10,13 @@ import pytest
 
 from skyfacet.site.ceph import OsdLauncher, _make_osd
 from skyfacet.site.ceph_admission import Admission, starting_together
-from skyfacet.site.ceph_logs import Log, forgetful
+from skyfacet.site.ceph_logs import Log, forgetful, leads
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_store
-from skyfacet.state.probes import is_damaged
 from skyfacet.store import Ref, find_damage, write
 from tests.support.ceph import Ceph
 from tests.support.servers import Server, wait_until
-
-STILL_OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
-)
 
 
 def disk_of(server: Server) -> Disk:
@@ -100,7 +95,6 @@ def test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forge
         assert old.has_logged(f"were up with it: osd.{ceph.number_of(informed)} on")
 
 
-@STILL_OPEN
 def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts(tmp_path):
     with Ceph(tmp_path) as ceph:
         old, lagging, informed = ceph.osds
@@ -109,19 +103,32 @@ def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_i
         with old.last_moments_lost():
             refs = put_objects(ceph)
             informed.kill()
-        old.start()
-        lagging.start()
-        wait_until(lambda: old.has_logged("waits for those that were up with it"))
+        informed.start()
+        wait_until(lambda: informed.has_logged("waits for those that were up with it"))
+        key = f"skyfacet/ready/{ceph.number_of(informed)}"
+        with informed.paused():
+            old.start()
+            lagging.start()
+            wait_until(lambda: old.has_logged("waits for those that were up with it"))
+            goal = disk_of(old).record.count + 8
 
-        def has_come_up() -> bool:
-            """Say that `informed` is ready, as its launcher would have just before the stall."""
-            key = f"skyfacet/ready/{ceph.number_of(informed)}"
-            ceph.admin.monitor_command("config-key set", key=key, val=f"0 {os.urandom(4).hex()}")
-            return is_up(ceph, old)
+            def has_had_its_chance() -> bool:
+                """Say that `informed` is ready, as its launcher did just before the stall."""
+                sign = f"{disk_of(informed).record.epoch} {os.urandom(4).hex()}"
+                ceph.admin.monitor_command("config-key set", key=key, val=sign)
+                return disk_of(old).record.count >= goal
 
-        wait_until(has_come_up)
-        wait_until(lambda: is_damaged(open_store(ceph.url), refs[0]) is not None)
-        assert is_damaged(open_store(ceph.url), refs[0]) is False
+            wait_until(has_had_its_chance)
+        ceph.wait_until_whole()
+        assert list(find_damage(open_store(ceph.url), refs)) == []
+
+
+def test_an_osd_goes_first_only_if_it_lacks_none_of_the_others_writes():
+    def logs(*numbers: int) -> dict[str, Log]:
+        return {f"1.{group}": Log(5, (5, last), (0, 0)) for group, last in enumerate(numbers)}
+
+    assert leads({0: logs(1, 2), 1: logs(2, 2, 9)}) == [(1, 0)]
+    assert leads({0: logs(1, 2), 1: logs(2, 1)}) == leads({0: logs(1), 1: logs(1), 2: {}}) == []
 
 
 def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
@@ -134,10 +141,14 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
         assert_all_kept(ceph, refs)
 
 
-@STILL_OPEN
-def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part(tmp_path):
+@pytest.mark.parametrize("is_rolled_back", [True, False])
+def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part(
+    tmp_path, is_rolled_back
+):
+    """One that has only crashed, in the middle of writes, keeps its disk and comes up unaided."""
     with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
         old, absent = ceph.osds[:2]
+        number = ceph.number_of(old)
         absent.stop()
 
         def all_go_on_without_it() -> bool:
@@ -146,15 +157,21 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_par
             return all({"active", "undersized"} <= each for each in states)
 
         wait_until(all_go_on_without_it)
-        with old.last_moments_lost():
+        with old.last_moments_lost() if is_rolled_back else nullcontext():
             refs = put_objects(ceph)
+            pool = ceph.site.connect(ceph.keys, 2).pool(ceph.site.pool)
+            with old.paused():
+                for name in "abc":
+                    with suppress(TimeoutError):
+                        pool.write(name, memoryview(b"unfinished"))
+                old.kill()
         old.start()
         wait_until(lambda: has_daemon(old))
-        let_count(old)
-        wait_until(lambda: is_up(ceph, old))
+        wait_until(lambda: old.has_logged("is old") or "up" in ceph.osd_states()[number])
         absent.start()
         ceph.wait_until_whole()
         assert list(find_damage(open_store(ceph.url), refs)) == []
+        assert old.has_logged("is old") == is_rolled_back
 
 
 @pytest.mark.parametrize("rolled_back", [1, 2])
@@ -188,6 +205,15 @@ def test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback
     filling = sure._replace(is_filling=True)
     assert not old(short, filling, filling) and not old(short, filling, filling, unsure)
     assert old(short, filling, sure) == {0}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
+)
+def test_a_write_that_is_not_yet_called_final_shows_a_rollback():
+    """No rule can pass both this and the case above in which the power failed during the write."""
+    short, unsure = Log(5, (5, 1), (5, 1)), Log(5, (5, 2), (5, 1))
+    assert forgetful({osd: {"1.0": unsure if osd else short} for osd in range(4)}, 2) == {0}
 
 
 @pytest.mark.parametrize("remedy", ["an empty disk", "the runbook's command"])

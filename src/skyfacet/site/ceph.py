@@ -278,6 +278,7 @@ class OsdLauncher:
         self._site, self._host, self._admin = site, host, admin
         self._disk = Disk.of_ceph(Path.cwd())
         self._is_held = not self._disk.record.is_at_rest  # see `ceph_admission`
+        self._is_summoned = False
         self._witnessed = self._disk.record.witnessed
 
     def prove_or_replace_disk(self, trust_disk: bool) -> None:
@@ -303,13 +304,18 @@ class OsdLauncher:
         )  # or a later, empty disk would claim to be this
 
     def run(self) -> bool:
-        """Run the OSD until it ends or must stop, and return whether it was held and found old."""
-        data, ended, is_old = self._disk.folder, threading.Event(), False
+        """Run the OSD until it ends or must stop, and return whether to start it again at once.
+
+        That is if it was held and found old, or was summoned.
+        """
+        data, ended, again = self._disk.folder, threading.Event(), False
         grants = {"mgr": "allow profile osd", "mon": "allow profile osd", "osd": "allow *"}
         _fetch_key(self._admin, f"osd.{self._number}", data / "keyring", **grants)
         _take_place(self._admin, self._number, self._host, self._site)
         admission = Admission(self._site, self._host, self._admin, self._number, self._disk)
         admission.begin(self._is_held)
+        admission.answer_summons()
+        self._is_summoned = False
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         options = f"--osd-data={data}", f"--keyring={data / 'keyring'}"
         counter = threading.Thread(target=self._keep_count, args=[admission, ended], daemon=True)
@@ -320,13 +326,13 @@ class OsdLauncher:
                 with _daemon("ceph-osd", self._number, *options) as daemon:
                     while daemon.poll() is None and counter.is_alive():
                         time.sleep(RETRY_SECONDS / 3)
-                is_old = self._is_held and self._disk.record.condemned
+                again = self._is_summoned or (self._is_held and self._disk.record.condemned)
         finally:
             ended.set()
             self._disk.count_up(is_at_rest=not self._is_held)
         if counter.is_alive():
             counter.join(2 * COUNT_SECONDS)  # the monitors may be stopping too
-        return is_old
+        return again
 
     @property
     def _number(self) -> int:
@@ -411,6 +417,9 @@ class OsdLauncher:
                     return
                 if self._is_held:
                     self._is_held = not admission.review(epoch)
+                elif admission.is_summoned():
+                    self._is_summoned = True
+                    return
                 elif self._disk.predecessors() and self._has_caught_up():
                     self._disk.delete_predecessors()
 

@@ -5,7 +5,10 @@ is on another OSD too, and is lost only if its placement group becomes active wi
 such an OSD is *held*: its daemon runs, but the flag `noup` on its machine keeps it down. It is let
 in once the others have agreed on every placement group without it, or else once all that were up
 with it are up again. OSDs that wait for each other, as after a power cut, are let in together.
-With a code, they first compare their logs, and leave out one that was rolled back (`ceph_logs`).
+
+They first compare their logs (`ceph_logs`). With copies, one that is ahead of another goes first,
+so that it may stall without harm. With a code, one that was rolled back is left out. Running OSDs
+that cannot go on without it are *summoned*: they stop for a moment, to have their logs read too.
 """
 
 import json
@@ -42,7 +45,10 @@ _LOST = "skyfacet/lost/"
 """Likewise: the OSDs that nobody should wait for."""
 
 _LOGS = "skyfacet/logs/"
-"""Likewise, with a code: the logs of each OSD, as they were when it was last held."""
+"""Likewise: the logs of each OSD, as they were when it was last held or summoned."""
+
+_SUMMONED = "skyfacet/summoned/"
+"""Likewise: the OSDs that have been summoned, and have not published their logs since."""
 
 
 def give_up(admin: Connection, number: int) -> None:
@@ -77,6 +83,9 @@ class Admission:
         self._number, self._disk = number, disk
         self._signs: dict[int, tuple[str, float]] = {}  # each OSD's last sign, and when it changed
         self._last_awaited: set[int] = set()
+        self._summoned: set[int] = set()
+        self._is_behind = False  # it has let another go first
+        self._data_parts = int(site.redundancy.partition("+")[0]) if "+" in site.redundancy else 0
 
     def begin(self, is_held: bool) -> None:
         """Call this before the daemon starts."""
@@ -84,10 +93,18 @@ class Admission:
         if is_held:
             self._admin.monitor_command("osd set-group", flags="noup", who=[self._bucket])
             self._admin.monitor_command("osd down", ids=[str(self._number)])
-            if "+" in self._site.redundancy:
-                self._publish_logs()
+            self._publish_logs()
         elif self._is_held(self._admin.monitor_command("osd dump")):
             self._let_in({self._number})
+
+    def is_summoned(self) -> bool:
+        return bool(self._data_parts) and self._number in self._read_keys(_SUMMONED)
+
+    def answer_summons(self) -> None:
+        """Call this before the daemon starts."""
+        if self.is_summoned():
+            self._publish_logs()
+            self._admin.monitor_command("config-key rm", key=f"{_SUMMONED}{self._number}")
 
     def review(self, epoch: int) -> bool:
         """Let the OSD in if that is safe, and return whether it has been.
@@ -114,13 +131,15 @@ class Admission:
             number: {each["osd"] for each in absent if each["up"] or each["down_at"] > since}
             for number, since in (self._ready() | {self._number: epoch}).items()
         }
+        logs = self._read_logs(awaited.keys())
+        if not self._data_parts:
+            for first, second in ceph_logs.leads(logs):
+                if first in awaited[second]:
+                    awaited[first].discard(second)
+                    self._is_behind |= second == self._number
         group = starting_together(self._number, awaited)
-        if old := self._forgetful(group):
-            if self._number in old:
-                self._disk.condemn()
-            return False
         # With a code, Ceph trusts the shortest log, unless the others have become active since.
-        if not group or "+" in self._site.redundancy:
+        if not group or self._data_parts or self._is_behind:
             self._say(awaited[self._number] - awaited.keys())
             groups = fresh_groups(self._admin, reports)
             served = [each for each in groups if each["acting_primary"] in reports]
@@ -129,6 +148,12 @@ class Admission:
             agreed = [each for each in served if {"active", "peered"} & _states(each)]
             if len(agreed) == sum(pool["pg_num"] for pool in cluster["pools"]):
                 group = {self._number}
+            if group and self._data_parts:
+                held = {name for number in group for name in logs.get(number, ())}
+                stuck = [e for e in served if e["pgid"] in held and "active" not in _states(e)]
+                witnesses = reports.keys() & {osd for each in stuck for osd in each["acting"]}
+                if not self._summon(witnesses) or self._has_forgetful(group, logs):
+                    return False
         if group:
             self._let_in(group)
         return bool(group)
@@ -136,21 +161,33 @@ class Admission:
     def _publish_logs(self) -> None:
         logs = {}
         try:
-            logs = ceph_logs.read(self._disk.folder)
+            logs = ceph_logs.read(self._disk.folder, only_parts=bool(self._data_parts))
         except (OSError, ValueError, subprocess.CalledProcessError) as error:
             log.warning("osd: Its logs cannot be compared with the others': %s", error)
         value = msgspec.json.encode(logs)
         self._admin.monitor_command("config-key set", value, key=f"{_LOGS}{self._number}")
 
-    def _forgetful(self, group: set[int]) -> set[int]:
-        if len(group) < 2 or "+" not in self._site.redundancy:
-            return set()
-        logs = {
+    def _read_logs(self, numbers: Collection[int]) -> dict[int, dict[str, ceph_logs.Log]]:
+        return {
             number: msgspec.json.decode(value, type=dict[str, ceph_logs.Log])
             for number, value in self._read_keys(_LOGS).items()
-            if number in group
+            if number in numbers
         }
-        return ceph_logs.forgetful(logs, int(self._site.redundancy.partition("+")[0]))
+
+    def _summon(self, witnesses: set[int]) -> bool:
+        """Ask each of these OSDs once for its logs, and return whether all have published them."""
+        for number in sorted(witnesses - self._summoned):
+            log.warning("osd: It did not stop in good order, so it needs osd.%d's logs.", number)
+            self._admin.monitor_command("config-key set", key=f"{_SUMMONED}{number}", val="1")
+            self._summoned.add(number)
+        return witnesses.isdisjoint(self._read_keys(_SUMMONED))
+
+    def _has_forgetful(self, group: set[int], logs: dict[int, dict[str, ceph_logs.Log]]) -> bool:
+        """Return whether one of the group was rolled back, and condemn this disk if it was."""
+        old = ceph_logs.forgetful(logs | self._read_logs(self._summoned), self._data_parts)
+        if self._number in old:
+            self._disk.condemn()
+        return bool(old & group)
 
     def _has_settled(self, group: Mapping[str, Any]) -> bool:
         is_busy = _states(group) & {"peering", "activating", "stale", "unknown"}

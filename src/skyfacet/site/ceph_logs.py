@@ -1,13 +1,14 @@
-"""Finding an OSD that has forgotten writes to an erasure code, from the logs on stopped disks.
+"""Finding an OSD that has forgotten writes, from the logs on stopped disks.
 
-Ceph takes a write that one part lacks for unfinished, and undoes it on the others. But once all
-the parts have a write, each notes that it will never be undone. An OSD that lacks such a write has
-therefore been rolled back. The functions below follow the encodings of Ceph 16.
+With a code, Ceph takes a write that one part lacks for unfinished, and undoes it on the others. But
+once all the parts have a write, each notes that it will never be undone. An OSD that lacks such a
+write has therefore been rolled back. The functions below follow the encodings of Ceph 16.
 """
 
 import struct
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import permutations
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,8 +29,8 @@ class Log(NamedTuple):
     is_filling: bool = False  # it lacks objects, and so may call any write final at once
 
 
-def read(folder: Path) -> dict[str, Log]:
-    """Return a stopped OSD's log of each placement group of a code.
+def read(folder: Path, only_parts: bool) -> dict[str, Log]:
+    """Return a stopped OSD's log of each placement group, or of each that has a code.
 
     Raises:
         ValueError: if a value is not understood.
@@ -41,10 +42,24 @@ def read(folder: Path) -> dict[str, Log]:
         part, _, name = key.rpartition(".")
         parts[part][name] = value
     try:
-        logs = sorted(filter(None, map(_decode, parts.values())))
+        logs = sorted(filter(None, (_decode(part, only_parts) for part in parts.values())))
     except (struct.error, LookupError) as error:
         raise ValueError(f"a placement group's record is incomplete: {error!r}") from None
     return dict(logs)  # the latest, if it still has another part of the same group
+
+
+def leads(logs: Mapping[int, Mapping[str, Log]]) -> list[tuple[int, int]]:
+    """Return each pair of OSDs of which the first has writes that the second lacks.
+
+    That proves nothing, since the writes may have been under way. Nor is a pair listed if each
+    lacks some of the other's.
+    """
+    ahead = {
+        (one, other)
+        for (one, its), (other, theirs) in permutations(logs.items(), 2)
+        if any(its[group].last > theirs[group].last for group in its.keys() & theirs.keys())
+    }
+    return [(one, other) for one, other in ahead if (other, one) not in ahead]
 
 
 def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int]:
@@ -67,7 +82,7 @@ def forgetful(logs: Mapping[int, Mapping[str, Log]], data_parts: int) -> set[int
     return old
 
 
-def _decode(part: Mapping[str, bytes]) -> tuple[str, Log] | None:
+def _decode(part: Mapping[str, bytes], only_parts: bool) -> tuple[str, Log] | None:
     info = part["_info"]
 
     def number(at: int) -> int:
@@ -81,7 +96,7 @@ def _decode(part: Mapping[str, bytes]) -> tuple[str, Log] | None:
     at = after_frame(after_frame(after_frame(59)))  # an object's name, statistics and history
     at += 4 + 16 * number(at)  # purged snapshots
     shard = after_frame(at + 12)
-    if info[shard] == _NO_SHARD:
+    if only_parts and info[shard] == _NO_SHARD:
         return None
     # Backfill has reached the greatest object: one with no name, and this flag after its hash.
     is_backfilled = number(shard + 7) == number(shard + 11) == 0 and info[shard + 27]
