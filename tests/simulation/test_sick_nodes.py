@@ -17,6 +17,7 @@ from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.blame import NodeBlame
 from skyfacet.service.app import list_nodes
+from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.drains import request_drain
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.runs import Runs
@@ -247,6 +248,25 @@ def a_checkpoint_is_suspect(desk: Desk) -> None:
 
 def test_a_checkpoint_that_keeps_failing_is_passed_over_and_not_discarded() -> None:
     play(a_checkpoint_is_suspect, 2)
+
+
+def a_chunk_is_suspect(desk: Desk) -> None:
+    def fail(chunk: StoredChunk, *_: object) -> None:
+        if is_failing and suspects.setdefault("key", chunk.key) == chunk.key:
+            raise SuspectObjectError(chunk.key)
+
+    real, suspects, is_failing = StoredChunk.read, dict[str, str](), True
+    id = desk.submit("invert", "run", facets=4)
+    StoredChunk.read = lambda *each, **more: fail(*each) or real(*each, **more)
+    desk.wait(lambda: desk.status(id).warnings, 100)
+    time.sleep(100)
+    is_failing = False
+    [warning] = desk.completed(id).warnings
+    assert suspects["key"] in warning
+
+
+def test_a_run_names_an_object_that_keeps_failing_and_goes_on_once_it_is_back() -> None:
+    play(a_chunk_is_suspect, 2)
 
 
 def a_stale_facet_is_adopted(desk: Desk) -> None:

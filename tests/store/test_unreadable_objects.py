@@ -137,10 +137,7 @@ def test_an_object_with_no_sound_copy_on_ceph_is_damage(tmp_path, redundancy, os
         assert list(store.keys("a/")) == [sound.key]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/bad-sector-hangs-run.md"
-)
-def test_one_bad_copy_is_mended_beside_an_object_with_no_sound_copy(tmp_path):
+def test_one_bad_copy_is_passed_over_beside_an_object_with_no_sound_copy(tmp_path):
     with Ceph(tmp_path) as ceph:
         store, pool = open_store(ceph.url), ceph.site.pool
         index, by_group = ceph.admin.pool(index_pool(pool)), dict[str, tuple[Ref, bytes]]()
@@ -160,7 +157,35 @@ def test_one_bad_copy_is_mended_beside_an_object_with_no_sound_copy(tmp_path):
             osd.start()
         ceph.wait_until_whole()
         wait_until(lambda: is_damaged(store, first))
-        assert is_damaged(store, second) is False
+        wait_until(lambda: is_damaged(store, second) is not None)
+        assert read(store, second) == data and is_damaged(store, first)
+
+        def affinities() -> list[float]:
+            return [e["primary_affinity"] for e in ceph.admin.monitor_command("osd dump")["osds"]]
+
+        assert sorted(affinities()) == [0, 1, 1]
+        primary = ceph.admin.monitor_command("osd map", pool=pool, object=stripe)["acting_primary"]
+        ceph.admin.osd(primary, "pg", pgid=place["pgid"], cmd="mark_unfound_lost", mulcmd="delete")
+        wait_until(lambda: affinities() == [1, 1, 1])
+        wait_until(lambda: read(store, second) == data)
+
+
+def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        for (_, role), server in ceph.servers.items():
+            if role == "watch":
+                server.kill()
+        store, data = open_store(ceph.url), os.urandom(2**16)
+        lost = write(store, "a/lost", data)
+        chunk = StoredChunk(lost.key, 0, lost.checksum, [lost.size], [lost.checksum])
+        for osd in ceph.osds:
+            osd.stop()
+            spoil(osd, data[5000:5032])
+        for osd in ceph.osds:
+            osd.start()
+        ceph.wait_until_whole()
+        wait_until(lambda: chunk.repair(store, data) is None)
+        wait_until(lambda: chunk.read(store, Section.COORDINATES, Section.COORDINATES) == [data])
 
 
 def test_an_object_whose_sound_copy_is_on_an_absent_osd_is_no_damage(tmp_path):

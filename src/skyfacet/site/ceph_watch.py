@@ -5,9 +5,9 @@ client. So each storage machine times a few of the others, and *fences* one that
 the rest: it marks the OSD down, and forbids it to come up. Every client then routes around it.
 
 The monitors' machines lift those fences again, publish the table by which writers place their
-stripes and the list of stripes that are lost, and remove OSDs whose disks have been replaced. All
-of them do so, and may repeat each other. Nothing here is needed for the safety of data, and nothing
-reads the wall clock.
+stripes and the list of stripes that are lost, lead reads around bad copies, and remove OSDs whose
+disks have been replaced. All of them do so, and may repeat each other. Nothing here is needed for
+the safety of data, and nothing reads the wall clock.
 """
 
 import statistics
@@ -78,6 +78,7 @@ def run(site: CephSite, host: str, keys: Keys) -> None:
         duties.append((Fences(admin).review, 1.0))
         duties.append((Publisher(admin, site.pool).publish, 2 * period))
         duties.append((LostStripes(admin, site.pool).publish, 2 * period))
+        duties.append((lambda: read_around_bad_copies(admin), 2 * period))
         duties.append((HealthLog(admin).report, 2.0))
         duties.append((lambda: remove_replaced(admin), 10 * period))
     threads = [threading.Thread(target=_repeat, args=duty, daemon=True) for duty in duties]
@@ -341,6 +342,26 @@ class LostStripes:
                     each["status"] == "already probed" for each in found["might_have_unfound"]
                 ):
                     yield from (each["oid"]["oid"] for each in found["objects"])
+
+
+def read_around_bad_copies(admin: Connection) -> None:
+    """Take the lead from an OSD that waits to mend a bad copy beside an object that is unfound.
+
+    Only a group's primary serves reads, and it mends a copy only once the group is clean, which
+    it then never is. The OSD may lead again when every group is clean.
+    """
+    summary = admin.monitor_command("status")["pgmap"]
+    if summary.get("unfound_objects"):
+        groups = admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
+        for number in {each["acting_primary"] for each in groups if "unfound" in each["state"]}:
+            requests = admin.osd(number, "dump_ops_in_flight")["ops"]
+            if "waiting for clean to repair" in (r["type_data"]["flag_point"] for r in requests):
+                admin.monitor_command("osd primary-affinity", id=number, weight=0.0)
+                _say(f"osd.{number} cannot mend a bad copy yet, so others serve its reads")
+    elif all("clean" in each["state_name"] for each in summary["pgs_by_state"]):
+        for osd in admin.monitor_command("osd dump")["osds"]:
+            if not osd["primary_affinity"]:
+                admin.monitor_command("osd primary-affinity", id=osd["osd"], weight=1.0)
 
 
 class HealthLog:

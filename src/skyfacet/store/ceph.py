@@ -231,6 +231,13 @@ class CephStore:
                         return self._read_unless_lost(session, key, entry, length, start)
         raise NotFoundError(f"The store has no object {key}.")
 
+    def require_working(self) -> None:
+        """Raise `UnavailableError` unless a new object can be written and read."""
+        key = f"probes/{secrets.token_hex(16)}"
+        self.put(key, bytes(2 * MAX_INLINE_BYTES))
+        self.get(key)
+        self.delete(key)
+
     def keys(self, prefix: str) -> Iterator[str]:
         folder = self._prefix + (f"{check_key(prefix.removesuffix('/'))}/" if prefix else "")
         with self._session() as session:

@@ -106,7 +106,8 @@ class HedgedStore:
             with self._reads.timing(length) as expected:
                 return self._race(lambda store: store.get(key, length, start), length, expected)
 
-        # A server of S3 may try a bad object for longer than the deadline before it says so.
+        # A server of S3 may try a bad object for longer than the deadline before it says so, and
+        # Ceph never answers for one.
         if probe := getattr(self._routes[0], "require_working", None):
             return read_or_suspect(key, read, lambda: self._promptly(lambda _: probe()))
         return read()

@@ -19,6 +19,7 @@ from skyfacet.errors import (
     DamagedError,
     MissingObjectError,
     SkyfacetError,
+    SuspectObjectError,
     UnavailableError,
 )
 from skyfacet.killable import ChildDiedError
@@ -67,6 +68,7 @@ SLOWEST_CORE = 100.0  # times the planner's estimate
 SLOWEST_STORE = 1e6  # bytes/s
 CONTROL_SECONDS = 60.0
 FAREWELL_SECONDS = 0.5
+SUSPECT_SECONDS = 10.0  # for which one object fails before the run names it
 NUMBERS_PER_FENCE = 1 << 32
 """How many numbers each coordinator has for a pass's attempts, and for its facets' incarnations."""
 
@@ -143,6 +145,7 @@ class Pass(ABC, Generic[S, O]):
         schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = PassProgressReport(schedule, self._now())
         self._missing: dict[str, MissingObjectError] = {}  # what workers have not found, by message
+        self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
         self._adopted_facets: list[FacetIncarnation] = []
         self._tasks: set[asyncio.Task[None]] = set()
@@ -313,8 +316,7 @@ class Pass(ABC, Generic[S, O]):
             await self._fleet.check_on(error.peer)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError as error:
-            self._store_watch.suspect(attempt.gridder.node, error.unwritten_bytes)
-            self.schedule.pause(self._now())
+            self._pause_for_store(attempt.gridder.node, error)
             self.schedule.on_attempt_abandoned(attempt)
         except Exception as error:
             self._log.warning("Unit %d failed on %s: %r", attempt.unit, attempt.gridder.name, error)
@@ -334,8 +336,7 @@ class Pass(ABC, Generic[S, O]):
             try:
                 return await step(incarnation)
             except UnavailableError as error:
-                self._store_watch.suspect(incarnation.host.node, error.unwritten_bytes)
-                self.schedule.pause(self._now())
+                self._pause_for_store(incarnation.host.node, error)
                 await asyncio.sleep(STORE_PAUSE)
             except (WorkerLostError, WorkAbandonedError):
                 self.schedule.evict_facet(incarnation)
@@ -388,6 +389,20 @@ class Pass(ABC, Generic[S, O]):
             raise
         except Exception as error:
             raise FacetError(describe_error(error)) from error
+
+    def _pause_for_store(self, node: str, error: UnavailableError) -> None:
+        """Pause the pass. Name the first object that fails again while the store serves others."""
+        self._store_watch.suspect(node, error.unwritten_bytes)
+        self.schedule.pause(self._now())
+        if isinstance(error, SuspectObjectError) and self._suspects is not None:
+            first_failed = self._suspects.setdefault(str(error), self._now())
+            if self._now() - first_failed >= SUSPECT_SECONDS:
+                self._suspects = None
+                self._spawn_task(self._warn(f"The run has had to wait. {error}"))
+
+    async def _warn(self, warning: str) -> None:
+        async with self._committing:
+            await retry_until_available(self._fenced.warn, warning)
 
     def _note_if_missing(self, error: BaseException | None) -> None:
         if isinstance(error, MissingObjectError):
