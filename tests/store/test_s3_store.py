@@ -39,6 +39,13 @@ def check(store: Store, refs: list[Ref]) -> None:
         read(store, ref)
 
 
+def empty_caches(cluster: Seaweed, store: Store) -> None:
+    for gateway in cluster.gateways:
+        gateway.kill()
+        gateway.start()
+    wait_until(lambda: store.get("ready"))
+
+
 def syncs_while_filling(store: Store, server: Server) -> int:
     command = ["strace", "-f", "-e", "trace=fsync", f"-p{server.process.pid}"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
@@ -95,10 +102,7 @@ def test_a_volume_server_is_replaced(cluster, disk):
     cluster.administer("repair")
     refs += fill(store)
     other.wipe()
-    for gateway in cluster.gateways:  # so that no cache can answer
-        gateway.kill()
-        gateway.start()
-    wait_until(lambda: store.get("ready"))
+    empty_caches(cluster, store)
     check(store, refs)
 
 
@@ -115,10 +119,7 @@ def test_volumes_that_a_power_cut_left_empty_or_torn_do_not_stop_their_servers(c
     for server in cluster.volumes:
         server.start()
     cluster.wait_until_whole()
-    for gateway in cluster.gateways:  # so that no cache can answer
-        gateway.kill()
-        gateway.start()
-    wait_until(lambda: store.get("ready"))
+    empty_caches(cluster, store)
     check(store, refs + fill(store))
 
 
@@ -238,10 +239,7 @@ def test_a_volume_whose_index_met_a_full_disk_is_copied_with_all_that_it_acknowl
     cluster.wait_until_whole()
     cluster.administer("repair")
     full.wipe()
-    for gateway in cluster.gateways:  # so that no cache can answer
-        gateway.kill()
-        gateway.start()
-    wait_until(lambda: store.get("ready"))
+    empty_caches(cluster, store)
     check(store, refs)
 
 

@@ -114,18 +114,22 @@ def spoil(osd: Server, marker: bytes) -> None:
             at += 2**24 if found < 0 else found + 1
 
 
+def spoil_every_copy(ceph: Ceph, marker: bytes) -> None:
+    for osd in ceph.osds:
+        osd.stop()
+        spoil(osd, marker)
+    for osd in ceph.osds:
+        osd.start()
+    ceph.wait_until_whole()
+
+
 @pytest.mark.parametrize(("redundancy", "osds"), [("3", 3), ("2+2", 4)])
 def test_an_object_with_no_sound_copy_on_ceph_is_damage(tmp_path, redundancy, osds):
     with Ceph(tmp_path, osds, redundancy=redundancy) as ceph:
         store, block = open_store(ceph.url), os.urandom(2**16)
         data = block + bytes(2**16) + block * 6  # so the code's first parity holds it too
         lost, sound = write(store, "a/lost", data), write(store, "a/sound", os.urandom(2**19))
-        for osd in ceph.osds:
-            osd.stop()
-            spoil(osd, block[5000:5032])
-        for osd in ceph.osds:
-            osd.start()
-        ceph.wait_until_whole()
+        spoil_every_copy(ceph, block[5000:5032])
         wait_until(lambda: is_damaged(store, lost))
         with pytest.raises(DamagedError, match=lost.key):
             read(store, lost)
@@ -178,12 +182,7 @@ def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path
         store, data = open_store(ceph.url), os.urandom(2**16)
         lost = write(store, "a/lost", data)
         chunk = StoredChunk(lost.key, 0, lost.checksum, [lost.size], [lost.checksum])
-        for osd in ceph.osds:
-            osd.stop()
-            spoil(osd, data[5000:5032])
-        for osd in ceph.osds:
-            osd.start()
-        ceph.wait_until_whole()
+        spoil_every_copy(ceph, data[5000:5032])
         wait_until(lambda: chunk.repair(store, data) is None)
         wait_until(lambda: chunk.read(store, Section.COORDINATES, Section.COORDINATES) == [data])
 
