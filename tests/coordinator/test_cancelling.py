@@ -183,6 +183,26 @@ def test_a_mean_of_sub_bands_that_cancel_is_made_from_the_data(client, tmp_path,
     assert {each.stem[2:-6] for each in tmp_path.iterdir()} == {"0000", "0001", "MFS"}
 
 
+@pytest.mark.parametrize("flux", [1, 0])
+def test_sub_bands_whose_briggs_weights_are_tiny_keep_their_shares_of_the_mean(client, flux):
+    # No two rows share a cell, so each sub-band's imaging weights are in proportion to the data's.
+    steps = np.arange(1, 20) * 0.024 / IMAGE.pixel
+    uvw = np.stack([*np.meshgrid(steps, steps), np.zeros((19, 19))], -1).reshape(-1, 3)
+    samples = Samples(IMAGE, uvw, BAND * [1 + 1e-9, 1])
+    values = samples.visibilities_of(([3], [7]), [1.0]) * [1, 0.02 - 4 * flux]
+    weights = np.ones(samples.shape) * [2.0**-48, 2.0**-50]
+    push(client, name := f"tiny-{flux}", samples, values := values.astype(np.complex64), weights)
+
+    briggs = Weighting("briggs", -10)
+    run = client.wait(client.invert(name, IMAGE, channels_out=2, weighting=briggs).id)
+
+    assert [step.name for step in run.steps if step.expired] == ["coarse-MFS-image"] * flux
+    y, x = np.indices((128, 128))[:, 3::4, 3::4].reshape(2, -1)
+    data = uvw, samples.frequencies, values, weights
+    true = reference.direct_invert(*data, 128, IMAGE.pixel, y, x)
+    assert reference.error(client.image(run.id)[y, x], true) <= 1e-6
+
+
 def test_branches_keep_the_finer_kernel_of_the_run_whose_dirty_image_they_copy(cluster, client):
     samples, values, weights = beside_a_source(1.1)
     push(client, "branched", samples, values + 1e-3, weights)

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet import reference
+from skyfacet import operations, reference
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.operations import Invert
@@ -80,3 +80,18 @@ def test_imaging_weights_that_single_precision_cannot_hold_are_refused() -> None
     cluster.chunks = [replace(x, weights=x.weights * np.float32(1e-36)) for x in cluster.chunks]
     with pytest.raises(BadInputError, match="too small"):
         cluster.run(Invert(weighting=Weighting(taper=20 * cluster.simulation.image.pixel)))
+
+
+@pytest.mark.parametrize(("scale", "robust"), [(2.0**-50, -10), (2.0**-120, -2), (2.0**-140, -10)])
+def test_briggs_weights_are_right_however_small_they_come_out(scale, robust) -> None:
+    cluster = InlineCluster(SimulationSpec("standin", 1, {"antennas": 8, "dumps": 2, "size": 64}))
+    chunks, briggs, found = cluster.chunks, Weighting("briggs", robust), []
+    for factor in (1, scale):
+        cluster.chunks = [replace(x, weights=np.float32(factor) * (x.weights > 0)) for x in chunks]
+        density = cluster.run(operations.Density(weighting=briggs))
+        image = cluster.run(Invert(weighting=briggs, density=density))
+        weight = float(image.read(cluster.store).counted[0].gridded_weight)
+        found.append((cluster.pixels(image), weight / factor))
+    images, weights = zip(*found, strict=True)
+    assert reference.error(*images) < 1e-6
+    assert weights[1] == pytest.approx(weights[0], rel=1e-6, abs=0)

@@ -78,7 +78,8 @@ class Density(Reduce):
             raise BadInputError(NOTHING_TO_IMAGE)
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
         mean = squares / total if total else 1
-        density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles)
+        scale = factors.scale_for(self.weighting, total / max(gathered.counted[0].visibilities, 1))
+        density = StoredDensity(gathered.job.layout.facets_per_axis, mean, tiles, scale)
         return Result(gathered.manifest(density=density), {})
 
     def _gain_flags(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
@@ -122,12 +123,19 @@ def gain_table(gains: Input | None, job: Job, store: Store) -> GainTable | None:
     return open_gains(store, stored, job.observation.pointing) if stored else None
 
 
+def common_scale(bands: Sequence[BandDensity], store: Store) -> float:
+    """Return the factor in the weights that `open_weigher` gives, which suits the heaviest band."""
+    stored = (each.density.read(store).density for each in bands if each.density)
+    return min((each.scale for each in stored if each and any(each.tiles)), default=1.0)
+
+
 def open_weigher(
     weighting: Weighting, bands: Sequence[BandDensity], job: Job, store: Store
 ) -> Callable[[Chunk], NDArray[np.float32]]:
     """Return a function that gives a chunk's imaging weights, by the density of each sub-band."""
     room = max(factors.CACHE_BYTES // len(bands), 4 * LARGEST_TILE**2)
-    weighers = [_factors(weighting, e.density, job, store, room).imaging_weights for e in bands]
+    means = job, store, room, common_scale(bands, store)
+    weighers = [_factors(weighting, each.density, *means).imaging_weights for each in bands]
     if len(bands) == 1:
         return weighers[0]
     lowest = np.array([each.lowest for each in bands])
@@ -143,7 +151,12 @@ def open_weigher(
 
 
 def _factors(
-    weighting: Weighting, density: Input | None, job: Job, store: Store, cache_bytes: int
+    weighting: Weighting,
+    density: Input | None,
+    job: Job,
+    store: Store,
+    cache_bytes: int,
+    scale: float,
 ) -> factors.WeightFactors:
     stored = density.read(store).density if density else None
     if stored is None:
@@ -154,7 +167,8 @@ def _factors(
         return np.frombuffer(read(store, ref), "<f4") if ref else np.zeros(1, np.float32)
 
     grid = WeightGrid(job.layout.image, stored.shards_per_axis)
-    return factors.WeightFactors(weighting, grid, factors.Density(stored.mean, tile), cache_bytes)
+    cells = factors.Density(stored.mean, tile, scale)
+    return factors.WeightFactors(weighting, grid, cells, cache_bytes)
 
 
 def _grid_of(job: Job) -> WeightGrid:

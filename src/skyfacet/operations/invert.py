@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
+from fractions import Fraction
 from typing import Any, ClassVar, NamedTuple
 
 import numpy as np
@@ -26,7 +27,13 @@ from skyfacet.operations.base import (
     Result,
     Unit,
 )
-from skyfacet.operations.density import NOTHING_TO_IMAGE, BandDensity, gain_table, open_weigher
+from skyfacet.operations.density import (
+    NOTHING_TO_IMAGE,
+    BandDensity,
+    common_scale,
+    gain_table,
+    open_weigher,
+)
 from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
@@ -82,6 +89,10 @@ class Invert(Reduce):
     def planes(self) -> int:
         return max(len(self.band_edges), 1)
 
+    @property
+    def _densities(self) -> tuple[BandDensity, ...]:
+        return self.band_densities or (BandDensity(0.0, self.density),)
+
     def grid(self, unit: Unit) -> Gridding:
         return unit.invert(map(unit.cached(self.chunk_preparer), unit.chunks))
 
@@ -103,8 +114,7 @@ class Invert(Reduce):
         """
         edges, weights_of = piece_edges(job.observation.pointing), None
         if self.weighting != NATURAL:
-            densities = self.band_densities or (BandDensity(0.0, self.density),)
-            weights_of = open_weigher(self.weighting, densities, job, store)
+            weights_of = open_weigher(self.weighting, self._densities, job, store)
 
         def weigh(chunk: Chunk) -> Chunk:
             tally = chunk.tally
@@ -126,11 +136,25 @@ class Invert(Reduce):
         return (_SumsWithPeak if self.precision else ImageSums)(facet, sums, self)
 
     def result(self, gathered: PassResults) -> Result:
+        unscaled = self._unscaled(gathered)
         if not self.precision:
-            return Result(gathered.manifest(image=self.image_of(gathered, gathered.parts)), {})
+            return Result(unscaled.manifest(image=self.image_of(unscaled, gathered.parts)), {})
         tiles, peaks = zip(*gathered.parts, strict=True)
-        image, errors = self.image_of(gathered, tiles), self._errors(gathered, max(peaks))
-        return Result(gathered.manifest(image=image, accuracy=errors.get("accuracy")), errors)
+        image, errors = self.image_of(unscaled, tiles), self._errors(gathered, max(peaks))
+        return Result(unscaled.manifest(image=image, accuracy=errors.get("accuracy")), errors)
+
+    def _unscaled(self, gathered: PassResults) -> PassResults:
+        """Return a pass's results with the true sums of its imaging weights, for its manifest."""
+        scale = common_scale(self._densities, gathered.store)
+        counted = (
+            replace(
+                tally,
+                gridded_weight=tally.gridded_weight / Fraction(scale),
+                band_sums=tuple(each / scale for each in tally.band_sums),
+            )
+            for tally in gathered.counted
+        )
+        return gathered if scale == 1 else replace(gathered, counted=tuple(counted))
 
     def _errors(self, gathered: PassResults, peak: float) -> dict[str, float]:
         """Return the `accuracy`, and the parts of the error that a mean of sub-bands would inherit.

@@ -97,6 +97,7 @@ class StoredDensity:
     shards_per_axis: int
     mean: float  # sum D^2 / sum D
     tiles: tuple[Ref | None, ...]
+    scale: float = 1.0  # by which a pass multiplies the imaging weights, until it has its result
 
 
 @dataclass(frozen=True)

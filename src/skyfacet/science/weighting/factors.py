@@ -27,6 +27,8 @@ CACHE_BYTES = 48 * 2**20
 SMALLEST_MEAN = 1e-30
 """The least mean imaging weight. Near 1e-38, single precision has too few digits left."""
 
+_FAINT, _MOST_OCTAVES = 1e-15, 180  # Briggs weights below the first are raised, by up to the second
+
 _HUGE = 2.0**64
 """A larger factor, which single precision may not hold, is kept divided by minus this."""
 
@@ -36,6 +38,18 @@ class Density(NamedTuple):
 
     mean: float  # as a sample sees it: sum D^2 / sum D
     tile: Callable[[int], NDArray[np.float32]]
+    scale: float = 1.0  # by which every factor is multiplied: see `scale_for`
+
+
+def scale_for(weighting: Weighting, mean_weight: float) -> float:
+    """Return a power of two that keeps Briggs weights well within single precision.
+
+    It is 1 for any usual data. No image depends on it, since each is divided by its sum of weights.
+    """
+    least = mean_weight / (1 + (5 * 10**-weighting.robust) ** 2)  # that their mean can be
+    if weighting.scheme != "briggs" or not 0 < least < _FAINT:
+        return 1.0
+    return 2.0 ** min(round(-math.log2(least)), _MOST_OCTAVES)
 
 
 class WeightFactors:
@@ -95,6 +109,7 @@ class WeightFactors:
         if self._density:
             density = self._density.tile(tile).astype(np.float64)
             if weighting.scheme == "briggs":
+                factors *= self._density.scale
                 factors /= 1 + density * ((5 * 10**-weighting.robust) ** 2 / self._density.mean)
             else:
                 factors /= np.where(density > 0, density, np.inf)  # Stokes U may be where I is not
