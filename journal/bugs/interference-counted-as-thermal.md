@@ -12,7 +12,8 @@ Found by: the independent review of commit 30df955.
 
 - A pass gathers a histogram of the squares, and takes their mean without those that are over 10 to 20 times that mean. A second histogram, of the samples that are closest in uv, gives the estimate if it is clearly lower.
 - Before a difference is taken, the fringe that the samples around it show is stopped. Its rate is measured without the difference's own samples, so it fits none of their noise.
-- In a row of 24 channels or more, linear prediction cancels up to four fringes. What it leaves replaces the row's differences if it is 30 times less.
+- In a row of 24 channels or more, linear prediction cancels up to four fringes. What it leaves replaces the row's differences if it is 30 times less, and every row's if it is six times less in most of a neighbourhood's, and in over 16.
+- In a row of 8 to 23 channels, it predicts from adjacent channels, forwards and backwards. It must then win before its taps' gain is divided out, since smoothed noise is partly predictable too.
 
 | channels | sources outside the image | estimate over truth, before | now |
 |---|---|---|---|
@@ -20,16 +21,25 @@ Found by: the independent review of commit 30df955.
 | 1, 4, 16 and 128 | one of 100 sigma | 20, 95, 95 and 36 | 1.16, 1.15, 0.98 and 1.00 |
 | 8 to 128 | one of 1 to 3 sigma | 1.2 to 2.1 | 1.2 to 1.4 |
 | 32 | two of 100 sigma, and three | not measured | 1.00 and 1.00 |
-| 32 | two of 3 sigma | not measured | 3.2 |
-| 16 | two of 100 sigma | not measured | 107 |
+
+The last changes to prediction gave these, with a tenth of the samples flagged. The estimates of noise alone, smoothed or not, changed by 0.01 at most.
+
+| channels | sources outside the image | before them | now |
+|---|---|---|---|
+| 8 and 16 | two of 100 sigma | 107 and 120 | 0.89 and 0.92 |
+| 8 and 16 | four of 100 sigma | 171 and 186 | 1.21 and 1.17 |
+| 8 and 16 | two of 100 sigma, with Hanning smoothing | 107 and 120 | 0.33 and 0.24 |
+| 8, 16 and 24 | two of 10 sigma | 12, 13 and 7.4 | 1.25, 2.6 and 0.83 |
+| 8 and 16 | two of 3 sigma | 3.5 and 4.1 | 3.0 and 2.5 |
+| 24, 32 and 128 | two of 3 sigma | 3.4, 1.9 and 2.3 | 0.84, 0.95 and 0.97 |
 
 For bursts, the redundant baselines of one dump count as one neighbour. A run of four or more raised dumps on one baseline is rejected too, if at either end it leaps from two quiet dumps to a level that it keeps. The sky changes smoothly along a track, and no row of twelve drawn ridges was taken for such a run.
 
-**Test.** `tests/science/test_thermal_noise.py::test_interference_is_not_taken_for_noise`, `::test_a_very_bright_source_twenty_fields_out_is_not_taken_for_noise`, `::test_several_sources_far_outside_are_not_taken_for_noise`, `tests/science/test_outliers.py::test_a_burst_that_lasts_for_many_dumps_is_rejected`, `::test_a_ridge_of_sky_is_no_long_burst`
+**Test.** `tests/science/test_thermal_noise.py::test_interference_is_not_taken_for_noise`, `::test_a_very_bright_source_twenty_fields_out_is_not_taken_for_noise`, `::test_several_sources_far_outside_are_not_taken_for_noise`, `::test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels`, `::test_two_sources_far_outside_are_not_taken_for_noise`, `tests/science/test_outliers.py::test_a_burst_that_lasts_for_many_dumps_is_rejected`, `::test_a_ridge_of_sky_is_no_long_burst`
 
 **Cost.** Looking for outliers sorts each block's rows once more, and twice if some are raised. Measuring the noise takes more work for each of the 8,192 samples that a neighbourhood gives. Data whose weights overstate a minority of samples more than tenfold get an estimate that is too low. A flare with a sudden start is now an outlier however long it lasts, until a self-calibration finds that [its outliers add up to a source](outliers-erase-sources.md).
 
-**Why it stays open.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Prediction needs more than that least number, since its samples must lie three channels apart to be independent after Hanning smoothing. Several sources of a few sigma each are not cancelled either, as prediction must win by a wide margin or it would be chosen whenever it had fitted the noise. `test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels` is expected to fail.
+**Why it stays open.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Under 8 channels have no prediction. With under 24, sources of up to about 10 sigma are not cancelled, as prediction must win by a wide margin or smoothed noise would pass for sky. `test_nor_are_they_in_fewer_channels` is expected to fail. Predicting from a baseline's neighbouring dumps has not been tried. Hanning smoothing makes the estimate too low in so few channels, with sources or without: 0.26 with 8 channels and 0.6 with 16 for noise alone, as it was before.
 
 Three kinds of long burst are kept because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.
 

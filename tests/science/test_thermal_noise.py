@@ -92,11 +92,21 @@ def test_several_sources_far_outside_are_not_taken_for_noise(channels, out):
     assert 0.8 < estimate_over_truth(channels, 8, sky=100 * SIGMA, out=out) < 1.25
 
 
+def test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels():
+    assert estimate_over_truth(8, 20, sky=100 * SIGMA, out=(20, -7, 12, -15)) < 1.25
+
+
+@pytest.mark.parametrize(("channels", "sigmas"), [(12, 100), (23, 100), (24, 10), (32, 3)])
+def test_two_sources_far_outside_are_not_taken_for_noise(channels, sigmas):
+    assert 0.8 < estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
 )
-def test_several_sources_far_outside_are_not_taken_for_noise_in_a_few_channels():
-    assert estimate_over_truth(8, 20, sky=100 * SIGMA, out=(20, -7, 12, -15)) < 1.25
+@pytest.mark.parametrize(("channels", "sigmas"), [(4, 100), (16, 3)])
+def test_nor_are_they_in_fewer_channels(channels, sigmas):
+    assert estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
 
 
 def test_hanning_smoothing_does_not_hide_the_noise():

@@ -38,9 +38,10 @@ _MARGIN = 6  # standard errors by which the closest samples must give less, were
 _MAX_AVERAGED = 4  # channels: neighbours share noise after Hanning smoothing, but blocks hardly do
 _FRINGE_CHANNELS, _FRINGE_DUMPS = 16, 2  # on either side; a track curves, and so its rate changes
 _CLEAR_FRINGE = 4.0  # times the power that noise gives it, which passes this once in 50
-_FRINGES, _MIN_PREDICTED = 4, 24  # so many fringes can be cancelled, given so many channels
-_APART = 3  # channels, which share no noise after Hanning smoothing
+_FRINGES = 4  # so many can be cancelled, given twice as many channels
+_APART, _MIN_APART = 3, 24  # channels that share no noise after Hanning smoothing, in so long a row
 _FAR_LESS = 30  # times: a row's differences give way to a prediction that leaves so much less
+_LESS, _MANY_ROWS = 6, 16  # all rows' do, if it leaves so much less in most, and in so many
 _RUN_DUMPS = 64
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
@@ -104,10 +105,8 @@ def _sums_of_neighbourhood(
     elif channels < _MIN_BLOCKS:  # the dumps before and after show the fringe across the band
         series, reach = [each.reshape(1, -1) for each in series], channels
     scales, importance, steps = _differences(width, reach, *series)
-    if channels >= _MIN_PREDICTED:
-        left = _unpredictable(np.sqrt(weights) * residuals)[:, None]
-        usual = _safe_divide((scales * importance).sum(axis=1), importance.sum(axis=1))[:, None]
-        scales = np.where(_FAR_LESS * left < usual, left, scales)
+    if channels >= 2 * _FRINGES:
+        scales, importance = _with_predictions(np.sqrt(weights) * residuals, scales, importance)
     factor = row_count / len(rows)
     importance *= factor
     usable = (importance > 0) & (scales > 0) & np.isfinite(scales)  # rejected rows are all 0
@@ -176,12 +175,40 @@ def _fringe_rates(
     return np.angle(turn) * (shows & moves & (count > 1))
 
 
-def _unpredictable(values: Complexes) -> Floats:
+def _with_predictions(
+    values: Complexes, scales: Floats, importance: Floats
+) -> tuple[Floats, Floats]:
+    """Return the `_differences` of some rows, but with what prediction leaves if that is far less.
+
+    A row's own figures must differ widely, or it would be chosen whenever it had fitted the noise.
+    """
+    apart = _APART if values.shape[1] >= _MIN_APART else 1
+    left, gains = _unpredictable(values, apart)
+    usual = _safe_divide((scales * importance).sum(axis=1), importance.sum(axis=1))
+    known = np.isfinite(left)
+    if apart == 1:  # smoothed noise is partly predictable from adjacent channels, by large taps
+        wins = _FAR_LESS * left * gains < usual
+    elif np.count_nonzero(known & (_LESS * left < usual)) > max(known.sum() / 2, _MANY_ROWS):
+        wins = known
+    else:
+        wins = _FAR_LESS * left < usual
+    if wins.sum() > known.sum() / 2:  # then the rows with too many flags have that sky too
+        importance = importance * known[:, None]
+    return np.where(wins[:, None], left[:, None], scales), importance
+
+
+def _unpredictable(values: Complexes, apart: int) -> tuple[Floats, Floats]:
     """Estimate each row's s from what linear prediction leaves of it, or give infinity.
 
-    That cancels any `_FRINGES` fringes. The [row, channel] values have the variance s, or are 0.
+    That cancels any `_FRINGES` fringes. The [row, channel] values have the variance s, or are 0,
+    and each is predicted from some that lie so many channels `apart`.
+
+    Returns:
+        The estimates, and the factors by which the taps magnify the variance of independent noise.
     """
-    windows = sliding_window_view(values, _FRINGES * _APART + 1, axis=1)[..., ::_APART]
+    windows = sliding_window_view(values, _FRINGES * apart + 1, axis=1)[..., ::apart]
+    if apart == 1:  # a short row needs them both ways, and a fringe's conjugate runs backwards
+        windows = np.concatenate([windows, windows[..., ::-1].conj()], axis=1)
     whole = (windows != 0).all(axis=-1) & np.isfinite(windows).all(axis=-1)
     windows, freedom = np.where(whole[..., None], windows, 0), whole.sum(axis=1) - _FRINGES
     products = windows.conj().swapaxes(1, 2) @ windows
@@ -190,7 +217,7 @@ def _unpredictable(values: Complexes) -> Floats:
     taps = np.linalg.solve(normal, products[:, 1:, :1])
     left = np.square(np.abs(windows[..., :1] - windows[..., 1:] @ taps)).sum(axis=(1, 2))
     gains = 1 + np.square(np.abs(taps)).sum(axis=(1, 2))
-    return np.where(freedom >= _FRINGES, left / (2 * gains * freedom.clip(1)), np.inf)
+    return np.where(freedom >= _FRINGES, left / (2 * gains * freedom.clip(1)), np.inf), gains
 
 
 def _histogram(scales: Floats, importance: Floats) -> Scatter:
