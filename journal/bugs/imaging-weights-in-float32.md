@@ -13,6 +13,11 @@ lost their digits.
 **Fix.** A huge factor is kept scaled down, and its products are scaled back, so uniform weights are right at any scale. A pass
 whose imaging weights are below 1e-30 on average is refused in one sentence, before it writes a tile.
 
-**Test.** `tests/science/test_weights.py`, the last two tests.
+That refusal met about one in 200 of a fuzzer's cases, all with Briggs weights. So a density now stores a power of two, by which a pass multiplies
+Briggs weights that could be under 1e-15. Its manifest has the true sums, so sub-bands keep their shares of a mean. The fuzzer's seeds 7200482 and 7200618
+failed, and are now within a fifth of their accuracy.
 
-**Cost.** That refusal comes at the end of the first pass, and not at submission.
+**Test.** `tests/science/test_weights.py`, the last three tests, and
+`tests/coordinator/test_cancelling.py::test_sub_bands_whose_briggs_weights_are_tiny_keep_their_shares_of_the_mean`.
+
+**Cost.** The refusal remains for weights that a taper leaves so small. It comes at the end of the first pass, and not at submission.
