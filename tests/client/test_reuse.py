@@ -403,6 +403,24 @@ def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_o
     assert solving.covers(source.contents, first) and not solving.covers(source.contents, within)
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_an_earlier_versions_gains_are_not_for_trimmed_channels_that_a_window_overlaps(
+    service, whole, is_deleted
+):
+    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a")
+    store, trimmed = service.store, Selection(channels=(1, len(SIMULATION.frequencies)))
+    observation = Observations(service.catalog, store).get("a")
+    source = whole_source(store, observation)
+    run = SimpleNamespace(observation=View.choose([observation], [source], trimmed).observation)
+    present = GainSolveSetup.of(Calibration(), [source.contents], trimmed)
+    older = replace(present, trimmed_windows=())  # as 1ba19d1 stored it
+    if is_deleted:
+        store.delete(observation.contents.key)
+    solving, second = setup_of(store, run, SimpleNamespace(solving=older)), Selection(windows=(1,))
+    assert solving.for_data(source.contents).limits == present.limits
+    assert solving.covers(source.contents, trimmed) and not solving.covers(source.contents, second)
+
+
 def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole):
     paths = whole, averaged(whole, "b.ms", "TRUE", 0, 1)
     store, declarations = MemoryStore(), []

@@ -72,7 +72,7 @@ def test_a_window_that_overlaps_a_solved_one_gets_no_gains(tmp_path, through, ch
     table = GainTable(solving.intervals, row)
     if chain:
         table = ChainTable(solving.intervals, row, BandpassBins(solving.bins))
-    table.solved_spans, table.unsolved_windows = solving.solved_spans, solving.unsolved_windows
+    table.solved_spans, table.limits = solving.solved_spans, solving.limits
     write_h5parm(tmp_path / "g.h5", table, CENTRE, [wide, narrow], "run")
     if through == "another program":  # which can only give a frequency of both windows its gain
         narrow = narrow[1:]
@@ -124,3 +124,28 @@ def test_a_direction_may_have_any_name(tmp_path, name):
         centre, own = (each.decode() for each in file["sol000/phase000/dir"])
     assert centre != own == name
     np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2, 1e-6)
+
+
+@pytest.mark.parametrize("chain", [False, True])
+@pytest.mark.parametrize("offset", [4, 4.5])
+def test_trimmed_channels_get_no_gains_from_a_window_that_overlaps_them(tmp_path, offset, chain):
+    first = 1e9 + 1e6 * np.arange(8)
+    channels = first, first[::-1] + offset * 1e6
+    windows = tuple(Window(n, tuple(own.tolist()), (1e6,) * 8) for n, own in enumerate(channels))
+    contents, chosen = replace(CONTENTS, windows=windows), Selection(channels=(1, 6))
+    solving = GainSolveSetup.of(Calibration(), [contents], chosen)
+    assert solving.covers(contents, chosen)
+    assert not solving.covers(contents, Selection(windows=(0,), channels=(1, 8)))
+    info = SimpleNamespace(solving=solving, product="gains", tiles=1, chain=None)
+    table = fetch_gain_table(SimpleNamespace(gain_tile=lambda *_, **__: row(0).tobytes()), "", info)
+    if chain:
+        table = ChainTable(solving.intervals, row, BandpassBins(solving.bins))
+        table.solved_spans, table.limits = solving.solved_spans, solving.limits
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, channels, "run")
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    labels = np.array([5e9]), np.array([[0, 1]])
+    for own in channels:
+        wanted = chosen.wanted(0, 0, own)
+        [written] = _corrections(table, Sampling(np.ones((1, 3)), own, np.arange(1), 0, 0, *labels))
+        [read] = file.gains(labels[0], own, np.arange(1), "X", slice(1, 8))
+        assert (written != 0).tolist() == wanted and (read != 0).tolist() == wanted[1:]

@@ -83,7 +83,7 @@ def with_gains(
     """Add a table's gains to what is to be written. `info` describes the table."""
     if info.solving.unchecked:
         table, contents = copy(table), api.contents(destination.observation)
-        table.unsolved_windows = info.solving.for_data(contents).unsolved_windows
+        table.limits = info.solving.for_data(contents).limits
     overall = copy(table)
     overall.directions = ()
     correction = replace(destination.correction, gains=partial(_corrections, overall))
@@ -210,7 +210,5 @@ def _corrected(table: GainTable, sampling: Sampling, value: int) -> NDArray[np.c
     values, weights = np.full(sampling.shape, value, np.complex64), np.ones((1, 1), np.float32)
     chunk = Chunk(sampling, values, weights.repeat(len(values), axis=0))
     corrected = table.correct(chunk).with_gain_factors_applied()
-    channels = sampling.frequencies  # of a whole window
-    left_out = (channels.min(), channels.max()) in table.unsolved_windows
-    solved = table.was_solved(channels) & (not left_out)
+    solved = table.was_solved(sampling.frequencies)  # which are those of a whole window
     return corrected.visibilities * (corrected.weights > 0) * solved

@@ -159,7 +159,7 @@ class RemoteImage:
 def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:
     table = _fetch_solutions(api, run, info)
     table.solved_spans = info.solving.solved_spans
-    table.unsolved_windows = info.solving.unsolved_windows
+    table.limits = info.solving.limits
     table.known_channels = info.solving.bin_ends if info.solving.unchecked else ()
     return table
 

@@ -23,7 +23,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats import marks
 from skyfacet.formats.archive import ALL_CHANNELS, change_stamp
 from skyfacet.formats.output import atomic_output
-from skyfacet.science.calibration import Span
+from skyfacet.science.calibration import Span, WindowLimits
 from skyfacet.science.calibration.directions import unused_name
 from skyfacet.science.calibration.gain_sums import find_spans
 from skyfacet.science.calibration.gain_table import ChainTable, GainTable
@@ -35,6 +35,7 @@ _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
 _CENTRE = "POINTING"
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
+_TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solved channels
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
@@ -72,8 +73,7 @@ def write_h5parm(
     )
     times = _samples_of(table.intervals.times)
     channels = np.unique(np.hstack(windows))
-    taken = [each for each in windows if span_of(each) not in table.unsolved_windows]
-    solved = table.was_solved(channels) & np.isin(channels, np.hstack([[], *taken]))
+    solved = np.isin(channels, np.hstack([each[table.was_solved(each)] for each in windows]))
     frequencies = _frequencies(table, channels, solved, len(times) * len(names) * len(sources))
     solved = solved[_nearest(channels, frequencies)]
     axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
@@ -82,10 +82,10 @@ def write_h5parm(
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
-        if table.unsolved_windows:
-            solutions[_UNSOLVED] = np.array(table.unsolved_windows)
-        if table.known_channels:
-            solutions[_KNOWN] = np.array(table.known_channels)
+        notes = {_UNSOLVED: table.limits.unsolved, _TRIMMED: table.limits.trimmed}
+        for name, note in (*notes.items(), (_KNOWN, table.known_channels)):
+            if note:
+                solutions[name] = np.array(note)
         solutions["antenna"], solutions["source"] = antennas, sources
         for kind in ("amplitude", "phase"):
             group = solutions.create_group(f"{kind}000")
@@ -122,10 +122,6 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
     return (
         middles if ((ends[:-1, 1] < borders) & (borders < ends[1:, 0])).all() else np.unique(ends)
     )
-
-
-def span_of(frequencies: Any) -> Span:
-    return float(np.min(frequencies)), float(np.max(frequencies))
 
 
 def _frequencies(
@@ -249,7 +245,12 @@ class H5parm:
             if wanted:
                 raise self._refusal(f"has nothing named {min(wanted)}", "check the name")
             self._terms = [self._term(each, direction) for each in tables]
-            self._unsolved = set(map(tuple, np.asarray(solutions.get(_UNSOLVED, ())).tolist()))
+            unsolved, trimmed = (
+                np.asarray(solutions.get(name, ())).tolist() for name in (_UNSOLVED, _TRIMMED)
+            )
+            self._limits = WindowLimits(
+                [*map(tuple, unsolved)], [(tuple(whole), tuple(part)) for whole, part in trimmed]
+            )
             self._known = np.asarray(solutions.get(_KNOWN, ()))
 
     def check_times(self, first: float, last: float) -> None:
@@ -283,7 +284,7 @@ class H5parm:
             channels: The part of the window that is wanted.
         """
         is_known = not len(self._known) or np.isin(frequencies, self._known).any()
-        has_gains = is_known and span_of(frequencies) not in self._unsolved
+        has_gains = np.array(self._limits.allow(frequencies.tolist()))[channels] & is_known
         frequencies = frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:

@@ -51,14 +51,16 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
 
 
 def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
-    """Return how a run solved, with the windows left out, which earlier versions did not note."""
+    """Return how a run solved, with the channels left out, which earlier versions did not note."""
     solving, solved = gains.solving, run.observation
-    if solved.selection.has_conditions and not solving.unsolved_windows:
+    if solved.selection.has_conditions and not solving.trimmed_windows:
         with suppress(MissingObjectError):  # the gains outlive their observation
             contents = [whole_source(store, each).contents for each in solved.originals]
             return solving.limited(contents, solved.selection)
         chose_windows = solved.selection.windows is not None or solved.selection.channels
-        if chose_windows and not solving.windows:  # which came in with `unsolved_windows`
+        is_oldest = not solving.windows  # which came in with `unsolved_windows`
+        windows_overlap = len(solving.bins) != len(solving.windows)  # bins are cut at every edge
+        if (chose_windows and is_oldest) or (solved.selection.channels and windows_overlap):
             return replace(solving, unchecked=solved.selection)
     return solving
 

@@ -161,6 +161,25 @@ class SolutionIntervals:
 
 
 @dataclass(frozen=True)
+class WindowLimits:
+    """The channels that a solve left out, by window, since another window may overlap them.
+
+    A window is known by its whole span, since its number varies by file.
+    """
+
+    unsolved: Sequence[Span] = ()  # the windows that were left out whole
+    trimmed: Sequence[tuple[Span, Span]] = ()  # the others that lost channels, and what they kept
+
+    def allow(self, window: Sequence[float]) -> list[bool]:
+        """Return whether each channel of a whole window, given in Hz, may be given gains."""
+        whole = min(window), max(window)
+        kept = [part for each, part in self.trimmed if each == whole]
+        if not kept:
+            return [whole not in self.unsolved] * len(window)
+        return [any(low <= channel <= high for low, high in kept) for channel in window]
+
+
+@dataclass(frozen=True)
 class GainSolveSetup:
     """The settings of a gain solve, with the solution intervals that they give on some data."""
 
@@ -176,6 +195,8 @@ class GainSolveSetup:
     """The whole span of each window that was left out, since it may overlap one that was not."""
     unchecked: Selection | None = None
     """The selection of an earlier version's solve, if nothing says which windows it left out."""
+    trimmed_windows: tuple[tuple[Span, Span], ...] = ()
+    """The whole span of each window that was solved on only in part, with the span of that part."""
 
     @classmethod
     def of(
@@ -201,9 +222,16 @@ class GainSolveSetup:
         return cls(calibration, intervals, bins=bins, windows=windows).limited(contents, selection)
 
     def limited(self, contents: Sequence[Contents], selection: Selection) -> Self:
-        """Return this solve with a note of the windows that its selection leaves out."""
-        unsolved = _whole_spans(contents, EVERYTHING) - _whole_spans(contents, selection)
-        return replace(self, unsolved_windows=tuple(sorted(unsolved)))
+        """Return this solve with a note of what its selection leaves out of each window."""
+        parts = _selected_parts(contents, selection)
+        windows = {whole for whole, _ in _selected_parts(contents, EVERYTHING)}
+        unsolved = sorted(windows - {whole for whole, _ in parts})
+        trimmed = sorted(each for each in parts if (each[0], each[0]) not in parts)
+        return replace(self, unsolved_windows=tuple(unsolved), trimmed_windows=tuple(trimmed))
+
+    @property
+    def limits(self) -> WindowLimits:
+        return WindowLimits(self.unsolved_windows, self.trimmed_windows)
 
     def for_data(self, contents: Contents) -> Self:
         """Return this solve with a note of the windows of some data that it may have left out.
@@ -220,7 +248,7 @@ class GainSolveSetup:
             ]
             if own and {min(own), max(own)} <= ends:
                 solved.append(each.number)
-        return self.limited([contents], Selection(windows=tuple(solved)))
+        return self.limited([contents], replace(self.unchecked, windows=tuple(solved)))
 
     @property
     def bin_ends(self) -> tuple[float, ...]:
@@ -235,10 +263,11 @@ class GainSolveSetup:
 
     def covers(self, contents: Contents, selection: Selection) -> bool:
         """Return whether every selected time and channel has been solved on."""
-        if _whole_spans([contents], selection).intersection(
-            self.for_data(contents).unsolved_windows
-        ):
-            return False
+        limits = self.for_data(contents).limits
+        for each in contents.windows:
+            wanted = selection.wanted(each.number, 0, each.frequencies)
+            if not all(compress(limits.allow(each.frequencies), wanted)):
+                return False
         channels = (middle for middle, _ in selection.channels_of(contents))
         in_windows = _all_within_spans(channels, self.solved_spans)
         return in_windows and self.intervals.cover_selection(contents, selection)
@@ -315,13 +344,8 @@ def _bandpass_bins(
 
 def _selected_spans(contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
     """Return the span of each window's selected channels, joining those that overlap."""
-    windows = {window for each in contents for window in each.windows}
-    chosen = (
-        list(compress(each.frequencies, selection.wanted(each.number, 0, each.frequencies)))
-        for each in windows
-    )
     spans = list[Span]()
-    for low, high in sorted((min(own), max(own)) for own in chosen if own):
+    for low, high in sorted(part for _, part in _selected_parts(contents, selection)):
         if spans and low <= spans[-1][1]:
             spans[-1] = spans[-1][0], max(high, spans[-1][1])
         else:
@@ -329,14 +353,14 @@ def _selected_spans(contents: Sequence[Contents], selection: Selection) -> tuple
     return tuple(spans)
 
 
-def _whole_spans(contents: Sequence[Contents], selection: Selection) -> set[Span]:
-    """Return the span of each window that has a selected channel. Its number varies by file."""
-    return {
-        (min(each.frequencies), max(each.frequencies))
-        for own in contents
-        for each in own.windows
-        if any(selection.wanted(each.number, 0, each.frequencies))
-    }
+def _selected_parts(contents: Sequence[Contents], selection: Selection) -> set[tuple[Span, Span]]:
+    """Return the whole span of each window that has selected channels, with the span of those."""
+    parts = set()
+    for window in {window for each in contents for window in each.windows}:
+        channels = window.frequencies
+        if own := [*compress(channels, selection.wanted(window.number, 0, channels))]:
+            parts.add(((min(channels), max(channels)), (min(own), max(own))))
+    return parts
 
 
 def _all_within_spans(values: Iterable[float], spans: Sequence[Span]) -> bool:

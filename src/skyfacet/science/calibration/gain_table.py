@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration import Flag, SolutionIntervals, Span, _loops
+from skyfacet.science.calibration import Flag, SolutionIntervals, Span, WindowLimits, _loops
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
@@ -95,10 +95,10 @@ class GainTable:
     directions: Sequence[Direction] = ()
     solved_spans: Sequence[Span] = ()
     """The frequencies that were solved on, in Hz, if they are known better than by the bands."""
-    unsolved_windows: Sequence[Span] = ()
-    """The whole spans of the windows that have no gains, even where they overlap one that has."""
+    limits = WindowLimits()
+    """The channels that have no gains, even where they overlap a window that has."""
     known_channels: Sequence[float] = ()
-    """Where those windows are not known, some frequencies of each window that has gains."""
+    """Where those limits are not known, some frequencies of each window that has gains."""
 
     def __init__(
         self, intervals: SolutionIntervals, row: Callable[[int], NDArray[np.void]]
@@ -114,11 +114,14 @@ class GainTable:
         """Frequencies in Hz, ascending, that sample the gains well."""
         return np.mean(self.intervals.bands, axis=1)
 
-    def was_solved(self, frequencies: Floats) -> NDArray[np.bool_]:
-        """Return which frequencies were solved for. A chain's own correction would extrapolate."""
+    def was_solved(self, window: Floats) -> NDArray[np.bool_]:
+        """Return which channels of a whole spectral window, given in Hz, were solved for.
+
+        A chain's own correction would extrapolate.
+        """
         spans = self.intervals.bands, self.solved_spans or self.intervals.bands
-        in_band, solved = (find_spans(np.transpose(each), frequencies) >= 0 for each in spans)
-        return in_band & solved
+        in_band, solved = (find_spans(np.transpose(each), window) >= 0 for each in spans)
+        return in_band & solved & np.array(self.limits.allow(window.tolist()))
 
     def evaluate(
         self, times: Floats, frequencies: Floats, direction: int | None = None
