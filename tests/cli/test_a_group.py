@@ -104,3 +104,9 @@ def stored_objects(home):
     """All but the store's identity."""
     paths = (home / "store").rglob("*")
     return [path for path in paths if path.is_file() and path.parent.name != "identity"]
+
+
+def test_a_users_token_holds_while_no_cluster_is_up(tmp_path):
+    home = tmp_path / "home"
+    token = Shell(home, tmp_path).run("users add ann").strip()
+    assert Shell(home, tmp_path, SKYFACET_TOKEN=token).run("whoami").startswith("ann")

@@ -157,3 +157,15 @@ def test_ctrl_c_leaves_no_sender_behind_and_the_ingest_resumes(tmp_path):
         assert service.client.received("obs")
         shell.run(line)
         assert service.client.observation("obs").accepted.visibilities == 19900 * 1600
+
+
+def test_verify_names_the_lost_observation_of_a_prediction(tmp_path):
+    shell = Shell(home := tmp_path / "home", tmp_path)
+    with local_cluster(home, nodes=1, cores_per_node=1), Client(home=home) as client:
+        shell.run(f"{SIMULATE} --name obs --model sky.fits")
+        run = client.wait(shell.run("predict obs --model sky.fits --detach").strip()).id
+        assert "is sound" in shell.run(f"verify {run}")
+        chunks = home / "store/observations" / client.observation("obs").id / "chunks"
+        next(each for each in chunks.rglob("*") if each.is_file()).unlink()
+        command = shell.start(f"verify {run}")
+        assert "has lost observations/" in command.communicate()[1] and command.returncode

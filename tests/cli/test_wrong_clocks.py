@@ -3,6 +3,7 @@
 import time
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -75,3 +76,13 @@ def test_an_old_ingest_that_is_sealed_during_the_command_is_kept(service, monkey
     for _, remove in targets:
         remove()
     assert len(client.observations()) == 1
+
+
+def test_an_old_model_stays_while_a_run_that_used_it_does(service):
+    service.simulate()
+    client = service.client
+    run = client.predict("obs", Model(SIMULATION.image, SIMULATION.model))
+    with mock.patch.object(client, "runs", lambda: [run.model_copy(update={"owner": "bob"})]):
+        assert not list(queue._old_targets(client, time.time() + DAY, None, False))
+    with mock.patch.object(client, "runs", list):
+        assert len(list(queue._old_targets(client, time.time() + DAY, None, False))) == 1

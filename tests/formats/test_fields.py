@@ -230,3 +230,13 @@ def test_names_that_are_not_utf8_are_read_as_latin1(path):
     for file in (path / "FIELD").glob("table.f*"):
         file.write_bytes(file.read_bytes().replace(b"patch0", b"p\xe2tch0"))
     assert open_chunked_file(path).contents.field == "p\xe2tch0"
+
+
+@pytest.mark.parametrize(("used", "name"), [([0], "MeerKAT"), ([1], "EVLA"), ([0, 1], "")])
+def test_the_telescope_is_the_one_that_the_rows_name(path, used, name):
+    with edit(path, "OBSERVATION") as observations:
+        observations.addrows(2 - observations.nrows())
+        observations.putcol("TELESCOPE_NAME", ["MeerKAT", "EVLA"])
+    with edit(path) as main:
+        main.putcol("OBSERVATION_ID", np.resize(used, main.nrows()))
+    assert open_chunked_file(path).pointing.telescope == name

@@ -113,6 +113,7 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
         ({"CDELT1": math.degrees(GEOMETRY.pixel)}, "pixel scales"),
         ({"CROTA2": 10.0}, "rotated"),
         ({"PC1_2": 0.01}, "rotated"),
+        ({"PC01_02": 0.01}, "rotated"),
         ({"LONPOLE": 170.0}, "rotated"),
         ({"BUNIT": "JY/BEAM"}, "is in JY/BEAM"),
         ({"BUNIT": "mJy/beam"}, "is in mJy/beam"),

@@ -14,6 +14,7 @@ from skyfacet.formats.ms import (
     Correction,
     MeasurementSet,
     model,
+    superseded,
     write_corrected_column,
 )
 from skyfacet.formats.ms import corrected as module
@@ -152,9 +153,7 @@ def export_and_die(path, owner, method, calls):
     """Export with the gains of level 3, and be killed just after so many calls of a method."""
     owner = {"writer": module._Writer, "table": table, "path": Path}[owner]
     wanted = correction(path, 3)
-    with table(str(path), ack=False) as main:
-        is_first = "SKYFACET_GAIN_FLAG" not in main.colnames()
-    if method == "replace" and is_first:
+    if method == "replace" and not (path / superseded.LIST).exists():
         calls += 3  # a first export also adds the files of SKYFACET_PREVIOUS_FLAG
     model.SLAB_SAMPLES = 1000
     die_after(owner, method, calls)

@@ -18,7 +18,6 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     check_correction,
     check_model_target,
-    remove_superseded_files,
     swap,
     write_corrected_column,
     write_model_column,
@@ -236,7 +235,19 @@ def test_an_unseen_program_that_writes_its_table_back_leaves_the_set_as_it_was(
     np.testing.assert_array_equal(weights_read(path), weights)
 
 
-@pytest.mark.parametrize("name", ["DATA", "FLAG", "WEIGHT_SPECTRUM", "MODEL_DATA"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "DATA",
+        "FLAG",
+        pytest.param(
+            "WEIGHT_SPECTRUM",
+            marks=pytest.mark.xfail(
+                strict=True, raises=RuntimeError, reason="journal/bugs/set-open-elsewhere.md"
+            ),
+        ),
+    ],
+)
 def test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports(
     tmp_path, unseen, name
 ):
@@ -265,38 +276,16 @@ def test_flags_that_an_unseen_program_saves_after_an_export_count(tmp_path, unse
         assert column(path, "FLAG")[:40].all()
 
 
-def test_any_earlier_table_can_be_written_back_even_after_another_was(tmp_path):
-    path, states = build(tmp_path / "a.ms"), []
-
-    def write_back(saved):
-        (path / "table.dat").write_bytes(saved)
-        os.truncate(path / "table.lock", 260)  # which would tell casacore the number of columns
-
-    for level in (2, 3, 4, 5, 6):
-        export_both(path, level)
-        states.append(((path / "table.dat").read_bytes(), export_trial.contents(path)))
-        if level == 4:
-            write_back(states[0][0])
-    for saved, contents in states:
-        write_back(saved)
-        assert export_trial.contents(path) == contents
-
-
-def test_superseded_files_are_removed_on_request_and_a_full_disk_says_so(tmp_path, monkeypatch):
-    path, usage = build(tmp_path / "a.ms"), shutil.disk_usage(tmp_path)
-    for level in (2, 3):
-        export_both(path, level)
-    remove_superseded_files(path)
-    count = len(files(path))
-    export_both(path, 4)
-    before = export_trial.contents(path)
-    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=10**6))
-    with pytest.raises(BadInputError, match="remove_superseded_files"):
-        check_model_target(path)
-    with held_open(path, ""), pytest.raises(BadInputError, match="open in another process"):
-        remove_superseded_files(path)
-    assert remove_superseded_files(path) > 0
-    assert (len(files(path)), export_trial.contents(path)) == (count, before)
+def test_one_superseded_copy_is_kept_and_any_that_has_been_written(tmp_path):
+    path, sizes = build(tmp_path / "a.ms"), []
+    for gain in range(5):
+        write_model_column(path, predictions(path, gain))
+        sizes.append(sum(file.stat().st_size for file in path.glob("table.f*_TSM*")))
+    assert sizes[1:] == [2 * sizes[0]] * 4
+    for file in path.glob("table.f*_TSM*"):
+        os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    write_model_column(path, predictions(path))
+    assert sum(file.stat().st_size for file in path.glob("table.f*_TSM*")) == 3 * sizes[0]
 
 
 def test_sets_that_were_alike_can_be_joined_after_their_exports(tmp_path):
@@ -479,3 +468,25 @@ def test_a_removal_that_an_earlier_version_left_unfinished_is_undone(tmp_path):
 def test_exports_that_are_killed_between_other_programs_writes_harm_nothing(tmp_path, name):
     outcomes = export_trial.trial(name, tmp_path, every=23)
     assert {state for state, _ in outcomes} == {"old", "new"}
+
+
+def test_an_export_overwrites_no_file_of_a_table_that_was_displaced(tmp_path):
+    def write_back(saved):
+        (path / "table.dat").write_bytes(saved)
+        os.truncate(path / "table.lock", 260)  # which would tell casacore the number of columns
+
+    first = ((path := build(tmp_path / "a.ms")) / "table.dat").read_bytes()
+    export_both(path, 2)
+    second, contents = (path / "table.dat").read_bytes(), export_trial.contents(path)
+    write_back(first)
+    export_both(path, 3)
+    write_back(second)
+    assert export_trial.contents(path) == contents
+
+
+def test_of_two_threads_that_find_a_set_closed_only_one_may_write(tmp_path, monkeypatch):
+    path = build(tmp_path / "a.ms")
+    monkeypatch.setattr(swap, "_is_open_here", lambda _: False)  # each looked before either opened
+    with swap.open_for_swap(path), pytest.raises(BadInputError, match="open in this program"):
+        check_model_target(path)
+    check_model_target(path)

@@ -2,8 +2,9 @@ import pytest
 
 from skyfacet.errors import ConflictError, NotFoundError
 from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.service.routes import drains as routes
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.drains import advance_drain, all_drains
+from skyfacet.state.drains import advance_drain, all_drains, request_drain
 from skyfacet.state.records import Drain, Leader, encode
 from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
@@ -71,3 +72,17 @@ def test_a_drain_is_refused_if_the_rest_cannot_hold_every_running_run(service):
     FencedRun(runs, second, fence).start()
     with pytest.raises(ConflictError, match=f"run {second.id} has too little memory"):
         service.client.drain("a")
+
+
+def test_of_two_drains_at_once_that_would_leave_nobody_one_is_refused(service, monkeypatch):
+    service.add_node("a"), service.add_node("b")
+    judge = routes._reasons_not_to_drain
+
+    def overtaken(*arguments):
+        request_drain(service.catalog, "b")
+        return judge(*arguments)
+
+    monkeypatch.setattr(routes, "_reasons_not_to_drain", overtaken)
+    with pytest.raises(ConflictError, match="no node is left"):
+        service.client.drain("a")
+    assert states(service) == {"a": "active", "b": "draining"}

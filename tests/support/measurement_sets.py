@@ -1,5 +1,6 @@
 """Measurement Sets built by hand, and their Stokes parameters worked out one sample at a time."""
 
+import json
 import math
 import pickle
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from pathlib import Path
 import numpy as np
 from casacore.tables import default_ms, makearrcoldesc, maketabdesc, table
 
+from skyfacet.formats.ms import superseded
 from skyfacet.formats.ms.swap import manager_files
 
 CODES = {"I": 1, "RR": 5, "RL": 6, "LR": 7, "LL": 8, "XX": 9, "XY": 10, "YX": 11, "YY": 12}
@@ -45,9 +47,11 @@ def edit(path, subtable=""):
 
 def count_files(path):
     """How many files a set has, but for those that are kept for programs which have it open."""
+    listed = path / superseded.LIST
+    kept = json.loads(listed.read_text()) if listed.exists() else {}
     with table(str(path), ack=False) as main:
         own = {file.name for name in main.colnames() for file in manager_files(main, name)}
-    return sum(each.name in own or not each.match("table.f*") for each in path.iterdir())
+    return sum(each.name in own or each.name not in kept for each in path.iterdir())
 
 
 def build(path, setups=(PLAIN,), rows=120, fields=1, manager="StandardStMan", blemished=True):

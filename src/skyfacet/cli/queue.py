@@ -103,7 +103,7 @@ def _old_targets(
 ) -> Iterator[Target]:
     """Yield the runs and other data that are old enough for `delete --older-than`.
 
-    An observation counts as being as recent as the last run of it that is kept.
+    An observation or a model counts as being as recent as the last run of it that is kept.
     """
     me = client.users.me().name
     owners = {owner} if owner else {me, client.owner} if me == "cluster" else {me}
@@ -111,14 +111,15 @@ def _old_targets(
     def is_old(whose: str, when: float | None) -> bool:
         return whose in owners and when is not None and when < before
 
-    in_use = set[str]()
+    in_use, models_in_use = set[str](), set[str | None]()
     for run in client.runs():
         if is_old(run.owner, run.finished):
             yield f"run {run.id}", partial(client.delete_run, run.id)
         else:
             in_use.update(run.observation.split(", "))
+            models_in_use.update(map(run.provenance.settings.get, ("model", "subtract", "mask")))
     for model in client.models():
-        if is_old(model.owner, model.created):
+        if is_old(model.owner, model.created) and model.id not in models_in_use:
             yield f"model {model.id}", partial(client.delete_model, model.id)
     for each in client.observations() if observations else ():
         sealed = each.created if each.state == "sealed" else None  # until then, it is its opening

@@ -121,7 +121,7 @@ def verify(run: RunId) -> None:
     """Read a complete run's results back, and check their checksums and counts."""
     with connect() as client:
         total = client.status(run)  # and so finds a node that answers, before the long request
-        problems = client.verify(run)
+        problems = client.verify(run, rows=True)
     if problems:
         raise DamagedError("\n".join(problems))
     print(

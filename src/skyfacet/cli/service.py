@@ -14,7 +14,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from skyfacet.client import Address, Client
-from skyfacet.client.address import default_home
+from skyfacet.client.address import default_home, users_token
 from skyfacet.client.display import aside
 from skyfacet.errors import ConflictError
 from skyfacet.machine import make_private_folder
@@ -90,7 +90,7 @@ def _serve_api_locally(home: Path) -> Iterator[Address]:
     objects = open_cluster_store(str(home / "store"), catalog)
     objects.check()
     with serving(create_app(catalog, objects, token)) as url:
-        yield Address((url,), token)
+        yield Address((url,), users_token() or token)
     deletion = Deletion(catalog, objects)
     for place in deletion.list_deleted_folders():  # no coordinator may ever come to do it
         deletion.empty(place)

@@ -70,18 +70,21 @@ class LocalCluster:
         return Address(tuple(urls), token, ours=True)
 
 
+def users_token() -> str | None:
+    """Return SKYFACET_TOKEN if it is a user's, who must not act as a local cluster unknowingly."""
+    exported = os.environ.get("SKYFACET_TOKEN", "").strip()
+    return exported if "~" in exported else None
+
+
 def locator(url: str | None, token: str | None, home: Path | None) -> Locator:
     """Return a function that finds the service's URLs and token.
 
     The arguments come first, then SKYFACET_URL, then the cluster in SKYFACET_HOME.
     """
     url = url or (None if home else os.environ.get("SKYFACET_URL"))
-    exported = os.environ.get("SKYFACET_TOKEN", "").strip()
     if not url:
-        # Whoever has set a user's token, NAME~..., must not act as the cluster without knowing.
-        own = exported if "~" in exported and not home else None
-        return LocalCluster(home or default_home(), token or own)
-    token = token or exported
+        return LocalCluster(home or default_home(), token or (None if home else users_token()))
+    token = token or os.environ.get("SKYFACET_TOKEN", "").strip()
     if not token:
         raise UnauthorisedError(f"Set SKYFACET_TOKEN to the token of the cluster at {url}.")
     return Address(parse_urls(url), token)

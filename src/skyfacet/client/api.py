@@ -262,12 +262,14 @@ class Api:
         path = f"{_run_path(run)}/manifest?product={escape(product)}"
         return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
 
-    def verify(self, run: str) -> list[str]:
-        """Check a run's results, and list any problems with their checksums and counts."""
+    def verify(self, run: str, rows: bool = False) -> list[str]:
+        """Check a run's results, and list any problems with their checksums and counts.
+
+        With `rows`, the observation whose coordinates a prediction is read with must be there too.
+        """
         seconds = 60 + self.status(run).stored_bytes / _SLOWEST_VERIFYING
-        answer = self._request(
-            "POST", f"{_run_path(run)}/verify", RetryPolicy(seconds, 2 * seconds)
-        )
+        path = f"{_run_path(run)}/verify" + "?rows=true" * rows
+        answer = self._request("POST", path, RetryPolicy(seconds, 2 * seconds))
         return VerificationResult(**answer.json()).problems
 
     def last_pass(self, run: str, observation: str) -> "LastPass":

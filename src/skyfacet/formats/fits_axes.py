@@ -13,7 +13,7 @@ from astropy import units
 from astropy.io.fits import Header
 from numpy.typing import NDArray
 
-_MATRIX_KEY = re.compile(r"(PC|CD)(?:(\d)_(\d)|00(\d)00(\d))")  # the second form is obsolete
+_MATRIX_KEY = re.compile(r"(PC|CD)(?:0*(\d)_0*(\d)|00(\d)00(\d))")  # the zeros are obsolete
 _SLANT_KEY = re.compile(r"PV2_\d+|PROJP\d")
 
 

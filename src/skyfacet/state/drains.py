@@ -12,11 +12,21 @@ from skyfacet.state.nodes import LEADER
 from skyfacet.state.records import Drain, Node, decode, decode_readable_entries, encode
 
 DRAINS = "drains/"
+_LAST_DRAIN = "last-drain"
 
 
-def request_drain(catalog: Catalog, node: str) -> None:
-    """Record that a node is to be drained of work. Asking again changes nothing."""
-    catalog.commit({DRAINS + node: ABSENT}, {DRAINS + node: encode(Drain())})
+def last_drain_request(catalog: Catalog) -> int:
+    """Return a number that changes with each new drain."""
+    return entry.version if (entry := catalog.get(_LAST_DRAIN)) else ABSENT
+
+
+def request_drain(catalog: Catalog, node: str, after: int | None = None) -> bool:
+    """Record that a node is to be drained of work, and return whether that is new.
+
+    Nothing is recorded if another drain has come since `last_drain_request` gave `after`.
+    """
+    expect = {DRAINS + node: ABSENT} | ({} if after is None else {_LAST_DRAIN: after})
+    return catalog.commit(expect, {DRAINS + node: encode(Drain()), _LAST_DRAIN: b""}) is not None
 
 
 def end_drain(catalog: Catalog, node: str) -> None:

@@ -9,7 +9,6 @@ from skyfacet.formats.ms.corrected import (
 from skyfacet.formats.ms.model import Origin, check_model_target, identify, write_model_column
 from skyfacet.formats.ms.reading import MeasurementSet
 from skyfacet.formats.ms.simulated import write_simulation
-from skyfacet.formats.ms.swap import remove_superseded_files
 
 __all__ = [
     "Correction",
@@ -19,7 +18,6 @@ __all__ = [
     "check_correction",
     "check_model_target",
     "identify",
-    "remove_superseded_files",
     "write_corrected_column",
     "write_model_column",
     "write_simulation",

@@ -68,7 +68,9 @@ def read_field(main: Table, number: int) -> Field:
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
     antennas = antenna_names(main), _dish_diameters(main)
-    return Field(name, direction, frame, _telescope(main), *antennas, aims, _interval(main, number))
+    return Field(
+        name, direction, frame, _telescope(main, number), *antennas, aims, _interval(main, number)
+    )
 
 
 def uvw_frame(main: Table, number: int) -> J2000:
@@ -147,8 +149,16 @@ def _direction_frame(fields: Table, column: str, field: int) -> str:
     return frames.get(fields.getcell(measure["VarRefCol"], field), "unknown")
 
 
-def _telescope(main: Table) -> str:
+def _telescope(main: Table, field: int) -> str:
+    """Return the name of the telescope that observed a field, or nothing if several did."""
     if "OBSERVATION" not in main.keywordnames():
         return ""
     with open_subtable(main, "OBSERVATION") as observations:
-        return _text(observations, "TELESCOPE_NAME", 0) if observations.nrows() else ""
+        names = [_text(observations, "TELESCOPE_NAME", row) for row in range(observations.nrows())]
+    if len(set(names)) > 1 and "OBSERVATION_ID" in main.colnames():
+        used = set[int]()
+        for span in segments(main):
+            own = read_column(main, "FIELD_ID", span) == field
+            used.update(np.unique(read_column(main, "OBSERVATION_ID", span)[own]).tolist())
+        names = [name for row, name in enumerate(names) if row in used]
+    return names[0] if len(set(names)) == 1 else ""

@@ -3,10 +3,7 @@
 Casacore has no transactions. It deletes a column's files before it stops naming them, and does not
 sync `table.dat`. So it is never given the user's table to change. It changes a draft, in a folder
 inside the set, which has a copy of `table.dat` and symbolic links to the columns' files. The new
-files are then moved into the set, and one rename of `table.dat` commits.
-
-The old files stay until their owner removes them. A program that uses no locks, on another machine,
-cannot be seen to have the set open, and may write any earlier `table.dat` back.
+files are then moved into the set, and one rename of `table.dat` commits. The old files stay.
 """
 
 import fcntl
@@ -28,6 +25,7 @@ from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms import superseded
 from skyfacet.formats.ms.joined import joined_set_with
 from skyfacet.formats.ms.tables import Table, open_main, segments, select, tiled_manager
 from skyfacet.formats.output import make_durable, reporting_write_errors
@@ -41,9 +39,9 @@ _MOVING = "moving"  # a list of the files that a commit adds
 _LOCK = "table.lock"  # use casacore's descriptor of it: closing another would release the lock
 _LOCK_HEADER_BYTES = 260
 _RESERVE = "reserve"
-_OLD_LIST = "skyfacet.superseded"  # which an earlier version kept
 _RESERVE_BYTES = 2**20
 _COPIED_SAMPLES = 2**22
+_SWAPPING: dict[Path, object] = {}  # by other threads, which the locks of casacore do not exclude
 _MANAGER_FILE = re.compile(r"table\.f(\d+)")
 
 _RENAMING_MANAGERS = {
@@ -100,6 +98,18 @@ def open_for_swap(path: Path) -> Iterator[Table]:
 
     A program that has it open would go on using the old files, and write the old `table.dat` back.
     """
+    claim, key = object(), path.resolve()
+    if _SWAPPING.setdefault(key, claim) is not claim:
+        raise BadInputError(f"{path} is open in this program: close its table and try again.")
+    try:
+        with _open_alone(path) as main:
+            yield main
+    finally:
+        del _SWAPPING[key]
+
+
+@contextmanager
+def _open_alone(path: Path) -> Iterator[Table]:
     _undo_interrupted_removal(path)
     if _is_open_here(path):
         gc.collect()
@@ -149,15 +159,11 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
     with reporting_write_errors(folder):
         _tidy(folder, _manager_numbers(main))  # after a killed export; none is running
         free = shutil.disk_usage(folder).free
+        free += sum(file.stat().st_size for file in _spent_files(main, columns))
         if free < (room := room + 2 * _RESERVE_BYTES):
-            kept = sum(file.stat().st_size for file in _superseded_files(main))
-            advice = (
-                f", of which {kept / 1e6:,.0f} MB can come from closing the set on every machine "
-                "and giving it to skyfacet.formats.ms.remove_superseded_files"
-            )
             raise BadInputError(
                 f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
-                f"{free / 1e6:,.0f} MB free: make room{advice if kept else ' and try again'}."
+                f"{free / 1e6:,.0f} MB free: make room and try again."
             )
         with scratch_folder(main) as scratch:
             _link_draft(main, scratch)  # which some file systems cannot do
@@ -175,6 +181,8 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
     """
     check_swap(main, columns, room)
     with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
+        for file in _spent_files(main, columns):
+            superseded.empty(file, scratch)
         (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
         folder = _link_draft(main, scratch)
         with _open_draft(folder):
@@ -209,40 +217,35 @@ def manager_files(table: Table, column: str) -> list[Path]:
     return _files_of(Path(table.name()), {table.getdminfo(column)["SEQNR"]})
 
 
-def remove_superseded_files(path: str | Path) -> int:
-    """Delete the files of the columns that exports have replaced, and return the bytes freed.
-
-    Close the set on every machine first. A program that has had it open since before an export,
-    and then saves anything, would leave a table that names these files and cannot be opened.
-    """
-    with open_for_swap(Path(path)) as main, reporting_write_errors(path):
-        files = _superseded_files(main)
-        size = sum(file.stat().st_size for file in files)
-        for file in (*files, Path(path, _OLD_LIST)):
-            file.unlink(missing_ok=True)
-        return size
-
-
-def _superseded_files(main: Table) -> list[Path]:
-    folder = Path(main.name())
-    return _files_of(folder, _numbers_on_disk(folder) - _manager_numbers(main))
-
-
-def _numbers_on_disk(folder: Path) -> set[int]:
-    return {int(match[1]) for file in folder.iterdir() if (match := _MANAGER_FILE.match(file.name))}
-
-
 def _pass_over_used_numbers(main: Table, draft: Table) -> None:
     """Make the draft number its new managers beyond every file in the set.
 
     An earlier `table.dat` that was written back would give out the numbers of a later one's files.
     """
-    last, number = max(_numbers_on_disk(Path(main.name()))), max(_manager_numbers(main))
+    matches = (_MANAGER_FILE.match(file.name) for file in Path(main.name()).iterdir())
+    last, number = max(int(each[1]) for each in matches if each), max(_manager_numbers(main))
     while number < last:
         name = _temporary_name()
         draft.addcols(maketabdesc(makearrcoldesc(name, 0, ndim=2)), tiled_manager(name, (1, 1)))
         number = draft.getdminfo(name)["SEQNR"]
         draft.removecols(name)
+
+
+def _spent_files(main: Table, columns: Columns) -> list[Path]:
+    folder = Path(main.name())
+    return superseded.spent(folder, _files_of(folder, _manager_numbers(main)), columns)
+
+
+def _list_superseded(main: Table, numbers: set[int], path: Path) -> None:
+    """Write the list of the files that a table with only these managers will no longer name."""
+    folder = Path(main.name())
+    listed = superseded.read_list(folder, _files_of(folder, _manager_numbers(main)))
+    for manager in main.getdminfo().values():
+        columns = [name for name in manager["COLUMNS"] if not is_temporary(name)]
+        are_flags = "boolean" in map(main.coldatatype, columns)
+        for file in _files_of(folder, {manager["SEQNR"]} - numbers):
+            listed[file.name] = superseded.entry(file, columns, are_flags)
+    superseded.write_list(path, listed)
 
 
 def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
@@ -304,9 +307,10 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     disagrees with it. So the cache is emptied first, once `table.dat` has the true number of rows.
     """
     folder, scratch, old = Path(main.name()), draft.parent, _manager_numbers(main)
-    added = _files_of(draft, numbers - old)
+    added, listed = _files_of(draft, numbers - old), scratch / superseded.LIST
     tables = [scratch / "table.dat", draft / "table.dat"]
-    make_durable([*added, *tables])
+    _list_superseded(main, numbers, listed)
+    make_durable([*added, listed, *tables])
     lock = _descriptors_in(folder)[_LOCK]
     if _is_open_elsewhere(folder):
         raise _in_use_error(folder)
@@ -316,6 +320,7 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
         make_durable([scratch / _MOVING, scratch, folder])
         for file in added:
             file.replace(folder / file.name)
+        listed.rename(folder / listed.name)
         tables[0].replace(folder / "table.dat")
         make_durable([folder])
         os.ftruncate(lock, _LOCK_HEADER_BYTES)

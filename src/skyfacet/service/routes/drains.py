@@ -12,7 +12,13 @@ from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
-from skyfacet.state.drains import all_drains, end_drain, possible_next_leaders, request_drain
+from skyfacet.state.drains import (
+    all_drains,
+    end_drain,
+    last_drain_request,
+    possible_next_leaders,
+    request_drain,
+)
 from skyfacet.state.nodes import all_nodes, leader_of, live_nodes
 from skyfacet.state.records import Node
 
@@ -69,13 +75,18 @@ def _snapshot_with_node(catalog: Catalog, name: str) -> ClusterSnapshot:
 
 
 def _drain(context: Context, name: str, force: bool) -> DrainInfo:
+    last = last_drain_request(context.catalog)
     roll = _snapshot_with_node(context.catalog, name)
     if name in roll.drains:
         return DrainInfo(node=name, state=roll.state(name))
     objections = list(_reasons_not_to_drain(context, roll, name))
     if objections and not force:
         raise ConflictError(f"Without {name}, {objections[0]}: add a node, or give --force.")
-    request_drain(context.catalog, name)
+    if (
+        not request_drain(context.catalog, name, last)
+        and last_drain_request(context.catalog) != last
+    ):
+        return _drain(context, name, force)
     warnings = [f"Without {name}, {objection}." for objection in objections]
     return DrainInfo(node=name, state="draining", warnings=warnings)
 

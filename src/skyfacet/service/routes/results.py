@@ -24,7 +24,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
-from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.deconvolution.sources import with_blank_indices
 from skyfacet.service.context import Context, Shared
@@ -127,15 +127,32 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
 
 
 @router.post("/verify")
-async def verify_run(context: Shared, id: Identifier) -> VerificationResult:
+async def verify_run(
+    context: Shared,
+    id: Identifier,
+    # Finds a prediction that cannot be read for want of its observation. It is off because that is
+    # no fault of the run's own objects. Turn it on to learn whether a result can be exported, as
+    # the command does. Its time was not measured. See
+    # journal/bugs/verify-passes-an-unreadable-predict.md.
+    rows: Annotated[bool, Query(description="Look for a predict's observation too.")] = False,
+) -> VerificationResult:
     """Read every result of a complete run back, and check its checksums and counts."""
-    verify = partial(context.run_in_child_process, partial(_verify, context, id), deadline=False)
+    work = partial(_verify, context, id, rows)
+    verify = partial(context.run_in_child_process, work, deadline=False)
     return VerificationResult(problems=await context.verifying.run(verify))
 
 
-def _verify(context: Context, id: str) -> list[str]:
+def _verify(context: Context, id: str, rows: bool) -> list[str]:
     """Read a run's results back, and list any problems. Its owner's quota bounds the time."""
-    return context.runs.verify(context.runs.get(id))
+    problems = context.runs.verify(run := context.runs.get(id))
+    for each in run.observation.originals if rows and run.kind == "predict" else ():
+        try:
+            problems += context.observations.find_damage(each.name, read_all=False, id=each.id)
+        except (NotFoundError, ConflictError):
+            problems.append(f"{each.name} has been deleted, and its prediction cannot be read.")
+        except DamagedError as error:
+            problems.append(str(error))
+    return problems
 
 
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
