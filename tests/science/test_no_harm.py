@@ -1,11 +1,14 @@
 """Whole self-calibrations of skies that have come to harm, beside the truth and cleaning alone."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
+from skyfacet.api.schemas import Parent
 from skyfacet.client.cycles import cycles
+from skyfacet.errors import NotFoundError
 from skyfacet.science.calibration.antenna_sums import (
     POWER,
     POWER_SQUARES,
@@ -17,10 +20,12 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.centring import shift_in_phases
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.calibration.refinement import refine_fast_terms
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.workflows import WorkflowBuilder
 from skyfacet.simulate import Simulation
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Runs
 from skyfacet.store import read
 from tests.support.inline_runs import InlineService
 from tests.support.random_skies import PIXEL, Case, Source, harms
@@ -106,14 +111,19 @@ def test_large_errors_of_phase_are_corrected_without_a_model(case):
     assert run.has_gains and errors.flux < 0.03 and errors.position < 0.1
 
 
-def from_model(monkeypatch, case: Case, sources: tuple[Source, ...]):
-    """Self-calibrate from a model of these sources."""
+def give_model(monkeypatch, case: Case, sources: tuple[Source, ...]) -> None:
+    """Let the case's service find a model of these sources."""
     sky = replace(case, sources=sources, degrees=0)
     true = sky.service.clean(**sky.request, cleaning=FINAL_CLEANING).history.latest("model")
     model = true.result.image(sky.service.store)
     for tile in filter(None, model.tiles):
         case.service.store.put(tile.key, read(sky.service.store, tile))
-    monkeypatch.setattr(WorkflowBuilder, "_find_model", lambda *_: model)
+    monkeypatch.setattr(WorkflowBuilder, "_find_image", lambda *_: model)
+
+
+def from_model(monkeypatch, case: Case, sources: tuple[Source, ...]):
+    """Self-calibrate from a model of these sources."""
+    give_model(monkeypatch, case, sources)
     return case.service.selfcal(**case.request, model="model")
 
 
@@ -139,6 +149,38 @@ def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
     case = Case(14, BRIGHT, antennas=24, degrees=150, channels=4, band=(1.4499e9, 1.45e9))
     given = tuple(each._replace(flux=scale * each.flux) for each in BRIGHT[:known])
     run = from_model(monkeypatch, case, given)
+    assert run.has_gains and case.errors(run).flux < 0.03
+
+
+def branch_of(monkeypatch, case: Case, parent: Run, count: int):
+    """Go on from the second cycle of a run, with so many cycles more."""
+    monkeypatch.setattr(Runs, "get", lambda *_: parent)
+    origin = Parent(run=parent.id, cycle=2)
+    return case.service.selfcal(**case.request, parent=origin, cycles=default_cycles(count, 2))
+
+
+@pytest.mark.parametrize("count", [0, 1])
+@pytest.mark.parametrize("model", ["stored", "deleted"])
+def test_a_branch_does_not_trust_gains_that_drew_a_far_source(monkeypatch, model, count):
+    case = Case(13, (*BRIGHT, Source(300, 170, 40)), antennas=24)
+    with monkeypatch.context() as for_parent:
+        give_model(monkeypatch if model == "stored" else for_parent, case, BRIGHT)
+        parent = case.service.unfinished("model-3-1", **case.request, model="model")
+    if model == "deleted":
+        monkeypatch.setattr(WorkflowBuilder, "_find_image", Mock(side_effect=NotFoundError("")))
+    run = branch_of(monkeypatch, case, parent, count)
+    cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    assert not run.has_gains and not harms(case.errors(run), case.errors(cleaned))
+
+
+@pytest.mark.parametrize("count", [0, 1])
+@pytest.mark.parametrize("model", [None, "model"])
+def test_a_branch_keeps_the_good_gains_of_a_run_that_has_not_ended(monkeypatch, model, count):
+    narrow = {"degrees": 150, "channels": 4, "band": (1.4499e9, 1.45e9)}
+    case = Case(14, BRIGHT, antennas=24, **narrow if model else {"degrees": 30})
+    give_model(monkeypatch, case, BRIGHT)
+    parent = case.service.unfinished("model-3-1", **case.request, model=model)
+    run = branch_of(monkeypatch, case, parent, count)
     assert run.has_gains and case.errors(run).flux < 0.03
 
 

@@ -17,8 +17,9 @@ from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.workflows import WorkflowBuilder
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.records import Step
+from skyfacet.state.records import Provenance, Run, Step
 from skyfacet.store.memory import MemoryStore
+from skyfacet.workflows import new_submission
 from skyfacet.workflows.base import RunDocuments, StepHistory, Workflow
 from tests.support.inline import InlineWorkers
 
@@ -68,16 +69,33 @@ class InlineService(InlineWorkers):
         builder = WorkflowBuilder(self._context, "run", planner, finer_planner=planner)
         return builder.build(new), builder.documents
 
-    def _finish(self, new: NewInvert | NewSelfcal) -> Finished:
-        (workflow, documents), finished = self._build(new), list[Step]()
+    def unfinished(self, until: str, **request: Any) -> Run:
+        """Return the record of a self-calibration that has just come to the step `until`."""
+        new = NewSelfcal(owner="tester", observation="sky", **request)
+        workflow, documents = self._build(new)
+        fields = {"owner": new.owner, "kind": new.kind, "observation": workflow.data.observation}
+        fields |= {"provenance": Provenance(settings=new.model_dump(mode="json"))}
+        run = new_submission(workflow, documents, checkpoint_seconds=1, **fields).run
+        agenda = workflow.agenda(self._take_steps(workflow, documents, until))
+        return replace(run, state="running", agenda=agenda)
+
+    def _take_steps(
+        self, workflow: Workflow, documents: RunDocuments, until: str | None = None
+    ) -> list[Step]:
+        finished = list[Step]()
         for ref, contents in documents.contents.items():
             self.store.put(ref.key, contents)
-        while (history := workflow.replay(finished)).forecast:
+        while (history := workflow.replay(finished)).forecast and history.forecast[0].name != until:
             step, data = workflow.agenda(finished).steps[-1], history.forecast[0].data
             self.observation = data.observation
             self.plan = Plan.decode(documents.contents[data.plan])
             result = self.run(history.forecast[0].operation)
             finished.append(replace(step, manifest=result.manifest, statistics=self.statistics))
+        return finished
+
+    def _finish(self, new: NewInvert | NewSelfcal) -> Finished:
+        workflow, documents = self._build(new)
+        history = workflow.replay(self._take_steps(workflow, documents))
         image, model = history.outcomes[-1].result, history.latest("model")
         passes = (each.data.observation for each in history.outcomes if each.reads_visibilities)
         return Finished(

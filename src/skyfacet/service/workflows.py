@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from typing import NamedTuple
 
 from skyfacet.api.schemas import (
     NewInvert,
@@ -97,6 +98,16 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
 
 def term_count(model: StoredImage | None) -> int:
     return len(model.term_planes) if model else 1
+
+
+class _Legacy(NamedTuple):
+    """What a branch knows of its parent's gains. See the fields of `SelfCalibrate`."""
+
+    figures: dict[str, float]
+    anchored: bool = False
+    unjudged: bool = False
+    model: StoredImage | None = None
+    model_id: str | None = None
 
 
 class WorkflowBuilder:
@@ -325,8 +336,8 @@ class WorkflowBuilder:
 
     def _selfcal_workflow(self, new: NewSelfcal, inputs: InvertInputs) -> SelfCalibrate:
         parent = self._context.runs.get(new.parent.run) if new.parent else None
-        was_anchored = bool(parent and self._is_anchored(parent))  # or refused, if it was converted
         first = new.parent.cycle + 1 if new.parent else 1
+        legacy = self._legacy_of(parent, str(first - 1), new) if parent else _Legacy({})
         inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
         setups = (self._solve_setup(each.calibration) for each in new.cycles)
         solvings = [replace(each, imaging=new.weighting) for each in setups]
@@ -340,10 +351,12 @@ class WorkflowBuilder:
             inputs,
             duties,
             cleanings,
-            model,
+            model or legacy.model,
             extended=extended,
             inherited=self._inherited_model(parent, str(first - 1)),
         )
+        given_model = clean.model if legacy.model else None
+        clean = replace(clean, model=clean.model if model else None)
         if new.image.size * new.image.pixel >= _VERY_WIDE_FIELD:
             stages[1:-1] = [
                 each.with_cleaning(afresh=True, negative=False)
@@ -384,10 +397,14 @@ class WorkflowBuilder:
             max_reads=max_reads,
             limit_is_firm=bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION,
             comparison=comparison,
-            anchored=bool(model) or was_anchored,
+            anchored=bool(model) or legacy.anchored,
             screened=bool(parent and not stages and _has_screened(parent, new.strategy.outliers)),
             branch=str(first - 1) if parent else None,
             copies=copies,
+            inherited_figures=legacy.figures,
+            unjudged=legacy.unjudged,
+            given_model=given_model,
+            given_model_id=legacy.model_id,
         )
 
     def _plan_like(self, plan: Plan, sample: ImageData, duties: ExtraPassWork) -> Plan:
@@ -459,10 +476,29 @@ class WorkflowBuilder:
             duties = replace(duties, solving=replace(finest, bands=bands))
         return stages, duties
 
-    def _is_anchored(self, parent: Run) -> bool:
-        """Return whether a run, or one that it branched from, began with a user's model."""
-        workflow = workflow_of(self._context.store, parent)
-        return isinstance(workflow, SelfCalibrate) and (workflow.anchored or bool(workflow.model))
+    def _legacy_of(self, parent: Run, series: str, new: NewSelfcal) -> _Legacy:
+        """Find what a branch needs to judge the gains that its parent had at the end of a cycle.
+
+        A run judges its gains as it ends. Until then, a user's model vouches for them only if the
+        branch can still compare its image with that model.
+        """
+        workflow = workflow_of(self._context.store, parent)  # or refused, if it was converted
+        if not isinstance(workflow, SelfCalibrate):
+            return _Legacy({})
+        solve, figures = _last_gains(parent, series), {}
+        if solve:
+            solves = parent.accepted_steps[: parent.accepted_steps.index(solve) + 1]
+            earlier = workflow.inherited_figures, *(each.statistics for each in solves)
+            figures = solve.statistics if solve.reads_data else workflow.inherited_figures
+            if figures and any(each.get("moved_sky") for each in earlier):
+                figures = figures | {"moved_sky": 1.0}
+        id = parent.provenance.settings.get("model") or workflow.given_model_id
+        if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
+            return _Legacy(figures, workflow.anchored or bool(workflow.model), model_id=id)
+        model = None
+        with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
+            model = self._find_image(id, None) if id else None
+        return _Legacy(figures, bool(model), bool(figures), model, id)
 
     def _needed_finer(self, parent: Run) -> bool:
         workflow = workflow_of(self._context.store, parent)

@@ -126,6 +126,17 @@ class SelfCalibrate(Clean):
     branch: str | None = None  # the series of another run that this one goes on from
     copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
     """The steps of a branched run that only copy its parent's results, by name."""
+    inherited_figures: dict[str, float] = field(default_factory=dict)
+    """The statistics of the solve whose gains a branch has copied."""
+    unjudged: bool = False
+    """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
+    given_model: Input | None = None  # the user's, with which such a parent began
+    given_model_id: str | None = None  # by which a branch of this branch finds it
+
+    @property
+    def compares(self) -> bool:
+        """Whether the gains must prove themselves better than cleaning alone."""
+        return bool(self.comparison) or self.unjudged
 
     def steps(self, history: StepHistory) -> None:
         run = SelfCalibrator(self, history)
@@ -164,7 +175,7 @@ class SelfCalibrate(Clean):
         expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
         image = next(each.stored_bytes for each in forecast if each.kind == "image")
         freed = sum(each.stored_bytes + image for each in expiring)
-        return (super().max_bytes(forecast) - freed + 2 * image) * (3 if self.comparison else 1)
+        return (super().max_bytes(forecast) - freed + 2 * image) * (3 if self.compares else 1)
 
 
 class SelfCalibrator(Cleaner):
@@ -178,7 +189,7 @@ class SelfCalibrator(Cleaner):
         """The cycles that have yet to begin."""
         self.thinned = settings.thinned
         """The thinned data for early cycles, or None once every step must read all the data."""
-        self.compares = bool(settings.comparison)
+        self.compares = settings.compares
         """Whether the gains have yet to be held against cleaning alone."""
         self.judges_sample = bool(settings.thinned) and settings.limit_is_firm
         """Whether that is done on the thinned data, since all of them cannot be read so often."""
@@ -489,7 +500,7 @@ class SelfCalibrator(Cleaner):
             rival["rival_rms"] = measure.statistics["rms"]
         elif first and not (self._has_cleaned_alone or self.settings.anchored):
             rival = {"rival_model": first.result}
-        return self.restore(**rival, given_model=self.settings.model)
+        return self.restore(**rival, given_model=self.settings.model or self.settings.given_model)
 
     def _is_plainly_better(self, image: StepOutcome) -> bool:
         """Return whether the gains have corrected errors that cleaning alone could not bear."""
@@ -500,7 +511,8 @@ class SelfCalibrator(Cleaner):
             return safeguards.errors_are_clear(solve) and safeguards.model_confirms(
                 image.statistics
             )
-        if self._doubt_of_positions(solve):
+        # A branch's first model was made with gains, and so cannot show what they have lost.
+        if self.settings.unjudged or self._doubt_of_positions(solve):
             return False
         keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
         return keeps_sources and safeguards.errors_are_clear(solve)
@@ -877,7 +889,8 @@ class SelfCalibrator(Cleaner):
     @property
     def _is_centred(self) -> bool:
         """Whether the antennas' delays have shown where the sky lies."""
-        return any(each.statistics.get("moved_sky") for each in self._finished_solves)
+        solves = self.settings.inherited_figures, *(e.statistics for e in self._finished_solves)
+        return any(each.get("moved_sky") for each in solves)
 
     @property
     def _latest_series(self) -> str:
@@ -903,8 +916,9 @@ class SelfCalibrator(Cleaner):
     @property
     def _figures_of_gains(self) -> dict[str, float]:
         """The statistics of the solve whose gains corrected the present residual, if any."""
-        solves = (e for e in self._finished_solves if e.result == gains_of(self.residual))
-        return next((each.statistics for each in solves), {})
+        gains = gains_of(self.residual)
+        solves = (each.statistics for each in self._finished_solves if each.result == gains)
+        return next(solves, self.settings.inherited_figures if gains else {})
 
     @property
     def _first_round(self) -> StepOutcome | None:
