@@ -8,7 +8,7 @@ import pytest
 from skyfacet import reference
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.errors import NotFoundError
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
 from skyfacet.simulate import Simulation
 from tests.support.clusters import kill_as_steps_begin, local_cluster, wait_for
 from tests.support.selfcal import GAIN_ERRORS, quality
@@ -18,6 +18,8 @@ SKY |= {"density_ratio": 5, "sources": 9, "extended": 0, "noise": 0.2} | GAIN_ER
 SIMULATION = Simulation("standin", 5, **SKY)
 IMAGE = SIMULATION.image
 FOUR = RunOptions(facets=4, checkpoint_seconds=0.5)
+SEVEN_READS = Strategy(max_reads=7)
+"""Six, and one for the dirty image. Without a limit, so few dumps would be thinned less."""
 
 
 @pytest.fixture(scope="module")
@@ -41,7 +43,7 @@ def stored_images(cluster, run: str) -> float:
 @pytest.fixture(scope="module")
 def run(cluster, client):
     """With a worker killed among the thinned data, and the leader as it leaves them."""
-    id = client.selfcal("sky", IMAGE, FOUR).id
+    id = client.selfcal("sky", IMAGE, FOUR, strategy=SEVEN_READS).id
     roles = {"residual-2-2": "facet_worker", "residual-4-1": "coordinator"}
     seen = kill_as_steps_begin(cluster, client, id, roles)
     assert seen == sorted(seen)
@@ -54,8 +56,9 @@ def test_it_reaches_the_noise_of_all_the_data_for_a_part_of_the_reading(client, 
     assert not client.verify(run.id) and not run.warnings
     found = quality(client, run.id, SIMULATION)
     assert found.rms < 1.2 * found.thermal and found.flux_error < 0.01
-    assert all(cycle.data_read < 0.2 * cycle.passes for cycle in run.cycles[:4])
-    assert 2 < sum(cycle.data_read for cycle in run.cycles) <= 6
+    assert all(cycle.data_read < 0.2 * cycle.passes for cycle in run.cycles[1:4])
+    assert 1 < run.cycles[0].data_read < 1.2  # the dirty images of all the data and of the sample
+    assert 2 < sum(cycle.data_read for cycle in run.cycles) - 1 <= 6
     assert sum(cycle.weights_read for cycle in run.cycles) < 1.3
     assert run.chief_gains.startswith("residual-4")
 
@@ -70,11 +73,6 @@ def test_what_it_publishes_is_of_all_the_data(client, run):
     assert reference.error(client.image(run.id, "psf"), right) < 1e-6
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="It would take a read that the limit has no room for.",
-)
 def test_its_dirty_image_is_of_all_the_data_too(client, run):
     counted = client.manifest(run.id, "dirty").counted
     assert {each.visibilities for each in counted} == {SIMULATION.visibilities}
@@ -95,6 +93,7 @@ def test_a_weighted_branch_goes_on_from_a_thinned_cycle(client, run):
     deep = default_cycles()[-1]
     cycle = replace(deep, cleaning=replace(deep.cleaning, nmiter=4), fused=True)
     settings = {"cycles": [cycle], "cleaning": replace(FINAL_CLEANING, nmiter=1)}
+    settings["strategy"] = SEVEN_READS
     parent, briggs = Parent(run=run.id, cycle=3), Weighting("briggs", 1)
     id = client.selfcal("sky", IMAGE, parent=parent, weighting=briggs, **settings).id
     branch = client.wait(id)

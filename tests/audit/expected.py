@@ -119,7 +119,7 @@ class Data:
             )
         residuals, doubts = values - subtracted, np.zeros(len(samples))
         if self.outliers and step["kind"] != "psf" and "uncalibrated" not in step["name"]:
-            known = subtracted if step["name"] != "dirty" else None
+            known = subtracted if not step["name"].endswith("dirty") else None
             outliers = self.find_outliers(samples, residuals, known)
             residuals, doubts = residuals * ~outliers.of_images, abs(residuals) * outliers.doubtful
         terms = np.array([residuals**0] if step["kind"] == "psf" else [residuals, subtracted])

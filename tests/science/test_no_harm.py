@@ -38,6 +38,9 @@ THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
 NO_MODEL_FITS = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
 )
+TOO_FEW_READS = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
+)
 
 
 def beside_cleaning(case: Case):
@@ -251,16 +254,35 @@ def test_slow_errors_on_few_antennas_leave_no_halo_in_the_model():
     assert case.service.selfcal(**case.request).model.sum() == pytest.approx(3.5, rel=0.05)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md")
-def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux():
+@pytest.mark.parametrize(
+    "max_reads", [None, pytest.param(4.3, marks=TOO_FEW_READS)], ids=["default", "firm limit"]
+)
+def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
     options = {"size": 512, "sources": 60, "dynamic_range": 20_000}
     simulation = Simulation("dishes", 405, antennas=40, dumps=8, channels=2048, **options)
     chunks, briggs = map(simulation.chunk, range(simulation.chunk_count)), Weighting("briggs", 0)
     service = InlineService(simulation.pointing, simulation.contents, chunks)
     run = service.selfcal(
-        image=simulation.image, weighting=briggs, strategy=Strategy(max_reads=4.3)
+        image=simulation.image, weighting=briggs, strategy=Strategy(max_reads=max_reads)
     )
     assert "diffuse_flux" not in TrueSky(simulation, briggs).judge(run.image, run.beam).misses
+
+
+@pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])
+def test_only_an_image_of_all_the_data_is_called_the_dirty_image(max_reads, whole):
+    case = Case(3, BRIGHT, **THINNED, degrees=20)
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=max_reads))
+    thin = {each.name: each.data.thin for each in run.history.outcomes if "dirty" in each.name}
+    assert thin == {"thin-dirty": True} | ({"dirty": False} if whole else {})
+    assert run.reads <= (max_reads or np.inf)
+
+
+def test_by_default_only_a_large_observation_has_a_limit_on_reads(monkeypatch):
+    case = Case(3, BRIGHT, antennas=5, dumps=24, channels=2048, band=THINNED["band"])
+    small = case.service.workflow(**case.request)
+    monkeypatch.setattr("skyfacet.service.workflows.SMALL_OBSERVATION", 1000)
+    large = case.service.workflow(**case.request)
+    assert small.thinned and (small.max_reads, large.max_reads) == (None, 6)
 
 
 @pytest.mark.parametrize("radians", [0.1, 1, 4])

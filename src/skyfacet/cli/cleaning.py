@@ -56,10 +56,17 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     from skyfacet.client.primary_beam import beam_named
     from skyfacet.formats.sources import write_catalogue
 
-    beam = beam_named(client, client.status(run).observations, primary_beam)
+    status = client.status(run)
+    beam = beam_named(client, status.observations, primary_beam)
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
-        outputs.write_image(client, run, beside(image, product), product)
+        if product == "dirty" and product not in status.products:
+            print(
+                "There is no dirty image, since the limit on reads had no room for one of all the "
+                "data: `skyfacet invert` makes it."
+            )
+        else:
+            outputs.write_image(client, run, beside(image, product), product)
     spectral = _spectral_products(client, run)
     for name, product in spectral.items():
         outputs.write_image(client, run, beside(image, name), product)
@@ -76,7 +83,7 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     print(f"Wrote {components}.")
     write_catalogue(catalogue, client.sources(run, primary_beam))
     print(f"Wrote {catalogue}.")
-    if client.status(run).chief_gains:
+    if status.chief_gains:
         gains.write_outputs(client, run, *_gain_files(image))
 
 

@@ -42,11 +42,17 @@ from skyfacet.science.calibration import (
 )
 from skyfacet.science.calibration.directions import Chain
 from skyfacet.science.calibration.gain_table import solution_dtype
-from skyfacet.science.calibration.selfcal import MAX_BASELINE_SOLVE, SMALL_OBSERVATION, UNCALIBRATED
+from skyfacet.science.calibration.selfcal import (
+    MAX_BASELINE_SOLVE,
+    READS_WITH_DIRTY,
+    SMALL_OBSERVATION,
+    UNCALIBRATED,
+)
 from skyfacet.science.calibration.thinning import (
     MAX_THINNING,
     MIN_THINNING,
     MIN_VISIBILITIES_PER_PIXEL,
+    safe_thinning,
 )
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.science.weighting import NATURAL
@@ -63,7 +69,7 @@ from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrat
 from skyfacet.workflows.base import COARSE, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
-from skyfacet.workflows.selfcal import SelfcalStage
+from skyfacet.workflows.selfcal import THIN_DIRTY, SelfcalStage
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
@@ -297,7 +303,7 @@ class WorkflowBuilder:
         source = inputs.whole.source
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
-        duties = self._fine_enough(duties, model or inherited, inputs.whole, new.options)
+        duties = self._fine_enough(duties, inherited or model, inputs.whole, new.options)
         tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
 
         def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
@@ -341,7 +347,13 @@ class WorkflowBuilder:
         inherited = self._inherited_gains(parent, str(first - 1)) if parent else None
         setups = (self._solve_setup(each.calibration) for each in new.cycles)
         solvings = [replace(each, imaging=new.weighting) for each in setups]
-        sample = _thinned_data(new, inputs, solvings, self._longer)
+        visibilities = self._longer * inputs.whole.observation.accepted.visibilities
+        is_firm = bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION
+        most = MAX_THINNING
+        if solvings and not is_firm:
+            dumps = self._longer * max(len(each.intervals.times) for each in solvings)
+            most = safe_thinning(len(solvings[0].intervals.antennas), dumps)
+        sample = _thinned_data(new, inputs, solvings, self._longer, most)
         stages, duties = self._stages(new, solvings, first, inherited, thinned=bool(sample))
         model = self._find_model(new.model, new) if new.model else None
         cleanings = [new.cleaning, *(each.cleaning for each in new.cycles)]
@@ -372,13 +384,12 @@ class WorkflowBuilder:
                 for each in stages
             ]
         thinned, comparison, max_reads = None, None, None
-        visibilities = inputs.whole.observation.accepted.visibilities
         if sample:
             if self._longer == 1:  # a short observation's sample says nothing of a long one's
                 plan = self._plan_like(plan, sample, duties)
             thinned = self._imaged(new, sample, plan, duties, thin=True)
             channels = {c for each in self._contents() for c in new.selection.channels_of(each)}
-            max_reads = new.strategy.reads_for(len(channels))
+            max_reads = new.strategy.reads_for(len(channels)) if is_firm else None
             if stages[-1].cycle.thin:  # so it is repeated on all the data
                 cycle, series = replace(stages[-1].cycle, thin=False), str(first + len(stages))
                 stages.append(replace(stages[-1], series=series, cycle=cycle))
@@ -387,15 +398,19 @@ class WorkflowBuilder:
         copies = (
             self._steps_copied_from_parent(new, parent, str(first - 1), clean) if parent else {}
         )
-        if parent and "dirty" in copies:
+        has_room = (max_reads or math.inf) >= READS_WITH_DIRTY
+        whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
+        if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
             clean = replace(clean, inherits_finer=self._needed_finer(parent))
         return SelfCalibrate(
             **vars(clean),
             stages=tuple(stages),
             outliers=new.strategy.outliers if stages or parent else 0.0,
             thinned=thinned,
+            first_image=THIN_DIRTY if thinned else "dirty",
+            whole_dirty=whole_dirty,
             max_reads=max_reads,
-            limit_is_firm=bool(new.strategy.max_reads) or visibilities > SMALL_OBSERVATION,
+            limit_is_firm=is_firm,
             comparison=comparison,
             anchored=bool(model) or legacy.anchored,
             screened=bool(parent and not stages and _has_screened(parent, new.strategy.outliers)),
@@ -503,7 +518,9 @@ class WorkflowBuilder:
     def _needed_finer(self, parent: Run) -> bool:
         workflow = workflow_of(self._context.store, parent)
         assert isinstance(workflow, SelfCalibrate)
-        return workflow.inherits_finer or COARSE + "dirty" in parent.agenda.expired
+        return workflow.inherits_finer or any(
+            COARSE + name in parent.agenda.expired for name in ("dirty", THIN_DIRTY)
+        )
 
     def _inherited_model(self, parent: Run | None, series: str) -> StoredImage | None:
         step = _last_model(parent, series) if parent else None
@@ -566,8 +583,9 @@ class WorkflowBuilder:
         earlier = workflow_of(self._context.store, parent)
         same_bands = isinstance(earlier, Clean) and earlier.band_edges == clean.band_edges
         for step in sound if before.weighting == new.weighting else ():
-            if step.name == "density" or (step.name in ("psf", "dirty") and same_bands):
-                copies[step.name] = copy(step, step.makes[0], step.kind)
+            name = THIN_DIRTY if step.name == "dirty" and step.thin else step.name  # an older run's
+            if name == "density" or (name in ("psf", "dirty", THIN_DIRTY) and same_bands):
+                copies[name] = copy(step, step.makes[0], step.kind)
         return copies
 
     # Inputs
@@ -797,7 +815,7 @@ def _last_gains(run: Run, series: str) -> Step | None:
 
 
 def _thinned_data(
-    new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup], longer: float
+    new: NewSelfcal, inputs: InvertInputs, solvings: list[GainSolveSetup], longer: float, most: int
 ) -> ImageData | None:
     """Choose the thinned data for early self-calibration, or None if that would save too little.
 
@@ -806,7 +824,7 @@ def _thinned_data(
     chosen = [pair for pair in zip(new.cycles, solvings, strict=True) if pair[0].thin]
     visibilities = inputs.whole.observation.accepted.visibilities
     fewest = MIN_VISIBILITIES_PER_PIXEL * new.image.size**2
-    factor = min(MAX_THINNING, int(longer * visibilities / fewest))
+    factor = min(most, int(longer * visibilities / fewest))
     major_cycles = sum(cycle.cleaning.nmiter for cycle, _ in chosen)
     if factor < MIN_THINNING or major_cycles < MIN_MAJOR_CYCLES_TO_THIN:
         return None

@@ -66,6 +66,9 @@ with whole steps it would change its sign for ever."""
 NOISY = 1.2
 """A small observation is read beyond its limit while its residual is this far above the noise."""
 
+THIN_DIRTY = "thin-dirty"
+"""The name of the dirty image of the thinned data."""
+
 _UNREJECTED = "residual-unrejected"
 _CORRECTED_DIRTY = f"residual-{FINAL}-0"
 _SKY_AMONG_OUTLIERS = (
@@ -117,8 +120,11 @@ class SelfCalibrate(Clean):
     stages: tuple[SelfcalStage, ...]
     outliers: float = 0.0  # their threshold in every pass, as for `Invert`
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
+    first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
+    whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
     max_reads: float | None = None  # of all the visibilities, by all the passes together
-    limit_is_firm: bool = True  # or else it gives way until the image has reached the noise
+    limit_is_firm: bool = True
+    """If not, there is no limit. Earlier versions set one, which gives way to a noisy image."""
     comparison: SelfcalStage | None = None
     """The solve that follows a clean without gains. Without one, no comparison is made."""
     anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
@@ -225,9 +231,11 @@ class SelfCalibrator(Cleaner):
         if settings.weighting.needs_density:
             density = Density(weighting=settings.weighting)
             self.density = self.run("density", density, settings.data).result
-        self._require_psf(data, "")
-        dirty = replace(self.imaging(data, subtracts=False), precision=data.precision)
-        self.run("dirty", dirty, data)
+        images = {"dirty": settings.data} if settings.whole_dirty else {}
+        for place, (name, own) in enumerate((images | {settings.first_image: data}).items()):
+            self._require_psf(own, "")
+            precision = None if place else own.precision  # the first chooses the kernel for all
+            self.run(name, replace(self.imaging(own, subtracts=False), precision=precision), own)
         data = self._data_for(self.stages[0]) if self.stages else settings.data
         if series := settings.branch:
             copies = settings.copies
@@ -929,7 +937,8 @@ class SelfCalibrator(Cleaner):
     @property
     def _measure_of_alone(self) -> StepOutcome | None:
         """The step that has measured the last residual of cleaning alone."""
-        last = next((each.name for each in self.alone[::-1] if each.kind == "image"), "dirty")
+        images = (each.name for each in self.alone[::-1] if each.kind == "image")
+        last = next(images, self.settings.first_image)
         readers = (e for e in self.history.outcomes if e.operation.inputs.get("residual") == last)
         first = next((each for each in readers if each.finished), None)
         return self._round_measuring_uncalibrated() or first

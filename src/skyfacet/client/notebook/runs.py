@@ -31,7 +31,7 @@ class Run:
             text += f", {display.saved(now)} saved"
         results = [*now.products, *(f"gains of {step}" for step in now.gain_tables)]
         if now.cycles and now.state == "complete":  # and so has dozens
-            results = ["image", "dirty", "psf", "model", "residual"]
+            results = ["image", *["dirty"] * ("dirty" in results), "psf", "model", "residual"]
             results += ["gains"] * bool(now.chief_gains)
         if results:
             text += f"; has {', '.join(results)}"

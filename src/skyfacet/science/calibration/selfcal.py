@@ -37,7 +37,10 @@ FINAL_CLEANING = Cleaning(niter=1_000_000, mgain=0.95, auto_threshold=1, auto_ma
 """The settings of the final clean, which data that need no gains get alone."""
 
 SMALL_OBSERVATION = 10**11
-"""The most visibilities for which depth matters more than the default limit on reads."""
+"""The most visibilities that have no default limit on reads, which would cost diffuse flux."""
+
+READS_WITH_DIRTY = 7.0
+"""The least firm limit on reads that can spare one for the dirty image of all the data."""
 
 _READS_BY_CHANNELS = {8192: 4.3, 2048: 6.0}
 """The default limit on reads, by the number of channels. 4.3 of 400 TB at 20 GB/s are a day."""

@@ -24,7 +24,17 @@ MIN_VISIBILITIES_PER_PIXEL = 8
 little."""
 
 _ENOUGH_BASELINES = 32  # for each antenna in each dump
+_FEW_ANTENNAS, _FEW_DUMPS = 64, 12
 _GOLDEN = (1 + math.sqrt(5)) / 2
+
+
+def safe_thinning(antennas: int, dumps: float) -> int:
+    """Return the largest factor of thinning that keeps an observation's diffuse flux.
+
+    A small array's few dumps have few short baselines. Gains then absorb the diffuse emission that
+    is too faint for a sample, and all the data give only a part of it back.
+    """
+    return MIN_THINNING if antennas <= _FEW_ANTENNAS and dumps <= _FEW_DUMPS else MAX_THINNING
 
 
 def choose_thinned_chunks(
