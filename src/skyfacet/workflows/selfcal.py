@@ -513,7 +513,7 @@ class SelfCalibrator(Cleaner):
     def _is_plainly_better(self, image: StepOutcome) -> bool:
         """Return whether the gains have corrected errors that cleaning alone could not bear."""
         solve = self._figures_of_gains
-        if not solve or self.outliers != self.settings.outliers:
+        if not solve or self.outliers != self.settings.outliers or self._gains_wander:
             return False
         if self.settings.anchored:
             return safeguards.errors_are_clear(solve) and safeguards.model_confirms(
@@ -531,6 +531,8 @@ class SelfCalibrator(Cleaner):
             return None
         if not (gains_of(self.residual) and measure):
             return "its last cycle had no gains worth applying"
+        if self._gains_wander:
+            return "its gains did not settle beside the sources outside the image"
         found, doubt = image.statistics, self._doubt_of_positions(solve)
         if doubt and not self.settings.anchored:
             return doubt
@@ -543,7 +545,9 @@ class SelfCalibrator(Cleaner):
         depth = sum(isinstance(each.operation, Residual) for each in self.alone)
         deeper = (each.statistics for each in self.rounds if each.series == FINAL)
         as_deep = next(islice(deeper, depth, None), None)
-        return safeguards.reason_to_roll_back(measure.statistics, found, solve, varies, as_deep)
+        doubted = any(each.name == f"gains-{UNCALIBRATED}" for each in self.history.outcomes)
+        figures = measure.statistics, found, solve
+        return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted)
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
         if not solve:
@@ -893,6 +897,10 @@ class SelfCalibrator(Cleaner):
     def _amplitudes_in_use(self) -> bool:
         applied = (each for each in self._finished_solves if each.result == self.gains)
         return any(each.statistics["amplitudes_applied"] for each in applied)
+
+    @property
+    def _gains_wander(self) -> bool:
+        return safeguards.gains_wander([each.statistics for each in self._finished_solves])
 
     @property
     def _is_centred(self) -> bool:

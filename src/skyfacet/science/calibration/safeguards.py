@@ -58,6 +58,7 @@ _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
+_WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
 MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
@@ -123,6 +124,16 @@ def errors_are_large(solve: Figures) -> bool:
     phases = solve["phase_significance"] > SIGNIFICANT and solve["phase_rms"] > LARGE_PHASE_DEGREES
     amplitudes = solve["amplitudes_applied"] and solve["amplitude_rms"] > LARGE_AMPLITUDE
     return bool(phases or amplitudes)
+
+
+def gains_wander(solves: Sequence[Figures]) -> bool:
+    """Return whether the last two of a run's solves still chase a source outside the image.
+
+    Where few baselines constrain the search, it finds several of a far source's aliases in its
+    place. The gains then follow what those leave, and never settle, though the residual falls.
+    """
+    chasing = (each for each in solves[-2:] if each.get("outside_sources", 0) > 1)
+    return sum(each["change"] > _WANDERING for each in chasing) == 2
 
 
 def phases_look_random(solve: Figures) -> bool:
@@ -254,6 +265,7 @@ def reason_to_roll_back(
     solve: Figures,
     varies: bool = False,
     as_deep: Figures | None = None,
+    doubted: bool = False,
 ) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
@@ -274,11 +286,14 @@ def reason_to_roll_back(
         as_deep: The statistics of the residual with gains after as many rounds of the final clean
             as cleaning alone had, if it went on. More rounds lower any residual, so unless the
             errors are clear, the gains must have proved themselves by then.
+        doubted: Whether the first solves showed no clear errors. Later ones then prove nothing, as
+            gains grow in significance while they fit what the model lacks.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     if not _is_lower(calibrated, uncalibrated):
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
-    fair = as_deep if as_deep and not errors_are_clear(solve) else calibrated
+    is_clear = not doubted and errors_are_clear(solve)
+    fair = as_deep if as_deep and not is_clear else calibrated
     if not _is_lower(fair, uncalibrated):
         return "the residual with gains was lower only after more rounds of cleaning"
     most, halved = MAX_FLUX_LOST, DECISIVE_NOISE * rms * (1 - lost)
@@ -288,7 +303,7 @@ def reason_to_roll_back(
         most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
     elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
         return "with gains it had sources that the data without them do not show"
-    if varies and fair["rms"] >= halved and not errors_are_clear(solve):
+    if varies and fair["rms"] >= halved and not is_clear:
         return "its gains may only have absorbed part of a spectral line or a flare"
     if lost > most:
         return f"with gains the sources lost {lost:.0%} of their brightness"
