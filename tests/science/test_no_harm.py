@@ -60,7 +60,7 @@ def beside_cleaning(case: Case):
         Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
         Case.random(3051),
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
-        *map(Case.random, [9114, 10021, 10076]),
+        *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090]),
         pytest.param(Case.random(10102), marks=NO_MODEL_FITS),
     ],
     ids=[
@@ -83,6 +83,9 @@ def beside_cleaning(case: Case):
         "line and flare",
         "lower residual only by more rounds",
         "edge that no model can hold",
+        "gains that wander after a far source",
+        "wandering gains and a residual that has not halved",
+        "errors that grow clear by fitting a flare",
         "diffuse emission and few dumps",
     ],
 )

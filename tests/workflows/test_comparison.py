@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from skyfacet.operations.base import Input
+from skyfacet.science.calibration.safeguards import reason_to_roll_back
 from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
 from tests.support.workflows import REF, THIN, Stepped
@@ -116,6 +117,24 @@ def test_beside_a_line_or_a_flare_a_slightly_lower_residual_proves_nothing(rms, 
 def test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out(found, kept):
     state = finished("starting model", {"rms": 100}, phase_rms=80, rival_misfit=1, **found)
     assert is_cleaning_alone(state) != kept
+
+
+@each_kind
+@pytest.mark.parametrize(
+    ("change", "outside", "kept"), [(0.4, 4, False), (0.1, 4, True), (0.4, 1, True)]
+)
+def test_gains_must_settle_if_several_sources_were_found_outside(kind, change, outside, kept):
+    state = finished(kind, {"rms": 100}, change=change, outside_sources=outside)
+    assert is_cleaning_alone(state) != kept
+
+
+@pytest.mark.parametrize(
+    ("as_deep", "last", "kept"), [(0.97, 0.5, False), (0.85, 0.5, True), (0.97, 0.95, True)]
+)
+def test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth(as_deep, last, kept):
+    alone, image, fair = ({"rms": each, "deepest_negative": -1} for each in (1, last, as_deep))
+    slight = {"phase_rms": 1, "phase_significance": 3}
+    assert bool(reason_to_roll_back(alone, image, slight, as_deep=fair)) != kept
 
 
 FINDINGS = {

@@ -58,6 +58,7 @@ _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
+_FALLING = 0.9
 _WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
 MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
@@ -294,7 +295,9 @@ def reason_to_roll_back(
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     is_clear = not doubted and errors_are_clear(solve)
     fair = as_deep if as_deep and not is_clear else calibrated
-    if not _is_lower(fair, uncalibrated):
+    # While each round still lowers the residual, any two cleans differ by a part of a round.
+    is_falling = calibrated["rms"] < _FALLING * fair["rms"]
+    if not _is_lower(fair, uncalibrated) or (is_falling and fair["rms"] > _FALLING * rms):
         return "the residual with gains was lower only after more rounds of cleaning"
     most, halved = MAX_FLUX_LOST, DECISIVE_NOISE * rms * (1 - lost)
     if calibrated["rms"] < halved:
