@@ -58,7 +58,7 @@ _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
-_FALLING = 0.9
+_FALLING = 0.9  # of the rms: about what one round leaves of sky that no model can hold
 _WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
 MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
@@ -133,8 +133,12 @@ def gains_wander(solves: Sequence[Figures]) -> bool:
     Where few baselines constrain the search, it finds several of a far source's aliases in its
     place. The gains then follow what those leave, and never settle, though the residual falls.
     """
-    chasing = (each for each in solves[-2:] if each.get("outside_sources", 0) > 1)
+    chasing = filter(_has_several_outside, solves[-2:])
     return sum(each["change"] > _WANDERING for each in chasing) == 2
+
+
+def _has_several_outside(solve: Figures) -> bool:
+    return solve.get("outside_sources", 0) > 1
 
 
 def phases_look_random(solve: Figures) -> bool:
@@ -287,13 +291,13 @@ def reason_to_roll_back(
         as_deep: The statistics of the residual with gains after as many rounds of the final clean
             as cleaning alone had, if it went on. More rounds lower any residual, so unless the
             errors are clear, the gains must have proved themselves by then.
-        doubted: Whether the first solves showed no clear errors. Later ones then prove nothing, as
-            gains grow in significance while they fit what the model lacks.
+        doubted: Whether the first solves showed no clear errors. Later ones then prove nothing
+            beside several sources outside, which may be aliases of what the model lacks.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     if not _is_lower(calibrated, uncalibrated):
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
-    is_clear = not doubted and errors_are_clear(solve)
+    is_clear = errors_are_clear(solve) and not (doubted and _has_several_outside(solve))
     fair = as_deep if as_deep and not is_clear else calibrated
     # While each round still lowers the residual, any two cleans differ by a part of a round.
     is_falling = calibrated["rms"] < _FALLING * fair["rms"]
