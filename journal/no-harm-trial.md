@@ -26,21 +26,31 @@ The wing of a source beyond the edge is left out of the error, since a run may r
 | 10000 to 10119 | | 5 | one was mended: data with much interference keep their model |
 | 11000 to 11099 | `1b89120` | 2 | an independent review compared the residuals [at the same depth](bugs/more-rounds-pass-for-gains.md) |
 | 12000 to 12099 | `1b89120`, and with most of that review's repairs | 2, and 1 | |
+| 20000 to 20239 | `1ba19d1` | 5 | with 170 more that have a far source or a flare, [three more rules](bugs/lower-residual-worse-image.md) |
+| 22000 to 22299 | with those rules | 2 | nothing. Both were among the 135 cases with no errors, and `1ba19d1` harmed them alike. It also harmed 22041, which is mended |
 
-**Every miss that remains.** Cleaning alone has the first figure of each pair. No row of the table above was run with all the present rules.
-A star marks a case that `079fca2` did not harm. [Their page](bugs/lower-residual-worse-image.md) says what changed for each, and why that change stays.
+**The misses that remain.** Cleaning alone has the first figure of each pair. A star marks a case that was last run with `1ba19d1`.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
-| 12089\* | 6 east-west, 30 degrees, a source far outside | 81.8, **101** | 32%, **80%** | 0.20, 0.02 |
-| 11052\* | 22 east-west, a source far outside | 22.0, 19.5 | 22%, **31%** | 0.05, 0.04 |
-| 11090\* | 14 east-west, 15 degrees, a flare, thinned | 54.6, **65.4** | 20%, **29%** | 0.11, 0.15 |
+| 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.5 | 4%, **12%** | 0.04, 0.01 |
+| 22038 | 19 east-west, no errors, a line, thinned | 9.4, **10.5** | 2%, 3% | 0.00, 0.00 |
+| 21223 | 33 east-west, 4 degrees, a flare and a source on the edge, thinned | 28.5, **31.3** | 36%, 27% | 0.04, 0.03 |
+| 21140 | 24 east-west, 4 degrees, a flare and a source far outside | 249, 214 | 31%, **41%** | 0.07, 0.14 |
+| 21457\* | 62 in a Y, 8 dumps, no errors, a flare | 10.9, **12.1** | 3%, **17%** | |
+| 21143\* | 34 east-west, 30 degrees, a line and a source far outside | 19.0, **20.7** | 28%, 21% | |
+| 20233\* | 50 east-west, 8 dumps, 4 degrees, a flare | 15.3, **16.2** | 19%, 20% | 0.01, 0.01 |
+| 20180\* | 7 compact, no errors, thinned | 2.15, **2.26** | 1%, 1% | 0.00, 0.00 |
+| 20066\* | 43 in a Y, 15 degrees, a line | 24.0, **38.6** | 5%, 6% | 0.01, 0.01 |
+| 20062\* | 12 east-west, 15 degrees, a line, thinned | 154, **199** | 6%, 7% | 0.08, 0.13 |
 | 10102 | 20 east-west, 15 degrees, diffuse emission | 11.5, **12.9** | 9%, 4% | 0.02, 0.03 |
-| 9161 | 47 in a Y, 4 dumps, 15 degrees, a source far outside | 498, **666** | 39%, **52%** | 0.18, **0.30** |
-| 6179 | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
+| 6179\* | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
 
-Seed 10102 is in the tests as an expected failure. With `079fca2`, seed 9161 had an error of 676 and fluxes 74% off.
-The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 10021, 10062, 10076 and 12004 were mended. The six with `--plain` were not run again.
+Seed 10102 is in the tests as an expected failure.
+The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175 and 21256 were mended. The six with `--plain` were not run again.
+
+The first 40 seeds from 23000 that have a source on the edge or far outside were also run with errors of 55 degrees. The new rules took no gains that `1ba19d1` kept. Three came to harm, as they do with `1ba19d1`.
+Two had better images that lay 0.4 beams off. Seed 23070, with five antennas, had an error of 65 sigmas where cleaning alone had 37.
 
 With these fixes the five skies of the guide that have no star kept their errors, fluxes and reads. Cases like 406, 407 and 409 kept their errors, within one read.
 

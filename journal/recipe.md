@@ -52,7 +52,7 @@ whole reads. Counted the old way, a run on 16,000 channels with Briggs weights t
 
 ## Tests that were loosened
 
-Six tests were loosened when these defaults came in. Four have their old limits back.
+Six tests were loosened when these defaults came in. Five have their old limits back.
 
 | test | old limit | loosened to | now |
 |---|---|---|---|
@@ -61,7 +61,7 @@ Six tests were loosened when these defaults came in. Four have their old limits 
 | a catalogue's positions | 0.1 pixels | 0.2 | **restored** by `7c7e78d` |
 | the short test of `stations` | its whole ionosphere | half of it | **restored**. The worst artefact is about 45 sigma, against a limit of 50, where it was 60 |
 | errors whose gains are rolled back | 0.08 degrees | 0.055 | The old case was wrong: its gains bring the image from 1.7e-5 to 0.9e-5 Jy/beam of one with the same noise and no errors. A test now wants them kept |
-| a thinned run's dirty image | of all the data | of the sample | An expected failure. It would take one more read of all the data, which `--max-reads` must otherwise take from the solves: a run on 16,000 channels makes 3.8 of its 4.3 |
+| a thinned run's dirty image | of all the data | of the sample | **restored**, for [one more read](bugs/thinned-run-dirty-image.md) |
 
 **An independent review** judged the last two rows.
 
@@ -69,7 +69,7 @@ Six tests were loosened when these defaults came in. Four have their old limits 
   The help is slight, though. What nearly halves is the part of the error that the gains cause, which is a fifth of the noise, so the whole error falls by under 2%.
   The test of rolling back has all its old assertions, and the new test holds the limit from the other side, so the pair is as strict.
 - The old test of the dirty image was not wrong, and its limit was simply given up. One more read would indeed break the limit of 4.3, but nothing shows that a run with room to spare,
-  or one whose user asks, could not make that image. So it is rightly an expected failure and a known issue, and is not a settled matter.
+  or one whose user asks, could not make that image. Such a run now makes it.
 
 ## The peer
 

@@ -1,17 +1,21 @@
 # A thinned self-calibration of few dumps loses a part of the faint diffuse flux
 
-Scripts: none. State: open.
+Scripts: none. State: partly fixed.
 
 Found by: the project's trials of self-calibration.
 
 **How it showed.** On `dishes` with 48 antennas, 10 dumps and 16,000 channels, the diffuse flux came back 13% too low, where earlier code gave 9.5%. Those settings were not recorded in full. With seed 405, 512 pixels, 60 sources and a dynamic range of 20,000 it is 15% too low, and in the test's smaller case 13%. Cleaning the same sky without any errors gives 2.5%.
 
-**Cause.** The diffuse sources are too faint for the thinned data, so they enter the model only once all the data are read, and the limit on reads leaves two rounds for that. Each round takes only part of a Gaussian, and the gains, which were solved without those sources, give back only part of what they absorbed. With 2,048 channels, taking away the directions, the ionosphere, the interference, the dead antenna or the sources outside left the loss at 7 to 11%, so small changes move the figure by as much as the change that was seen.
+**Cause.** There are two. The diffuse sources are too faint for the thinned data, so they enter the model only once all the data are read.
 
-**Fix.** None.
+- The limit on reads leaves too few rounds for that, however many dumps there are. With 40 antennas, seed 406 and `--max-reads 4.3`, 16 dumps lost 18% and 32 dumps 21%. With no limit the 32 dumps lost 6.6%, and with no thinning 9.1%.
+- With few dumps, gains that were solved on a sparse sample give back only part of what they absorbed. Seed 405 with 8 dumps lost 13.7% even with no limit, and 7.0% with no thinning.
 
-**Why it stays open.** Three things were tried with 16,000 channels. One more solve against a model of all the data gave 14.6%. Leaving the shortest baselines out of the solves gave 9.6%, but with 2,048 channels only went from 8.4% to 7.4%, and to 10.2% with half that limit. Eight more reads gave 7.2%, but the limit on reads is a promise too. With 2,048 channels, `--cycle N:thin=false` in every cycle gave 3.6%.
+**Fix.** Up to 1e11 visibilities there is no default limit on reads. Up to 64 antennas with up to 12 dumps are thinned only by 3 (`thinning.safe_thinning`), unless a limit is asked for. Seed 405 then loses 4.9% with 8 dumps of 40 antennas, and 4.8% with 10 dumps of 48 and 16,000 channels. Those two bounds are a judgement: 80 antennas with 4 dumps were 7% too high, and three other seeds with 8 dumps lost under 6% without this rule.
 
-**Test.** As an expected failure, `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux`
+**What is left.** A run that must keep a tight limit still loses the flux. That is one with `--max-reads`, or with over 1e11 visibilities, where the only run that was measured, of 2,000 antennas, was 3.8% too high.
+One more solve against a model of all the data gave 14.6%. Leaving the shortest baselines out of the solves gave 9.6%, but with 2,048 channels only went from 8.4% to 7.4%, and to 10.2% with half that limit. Reading all the data from cycle 3 on gave 10.3% where it was 13.7%.
 
-**Cost.** None.
+**Test.** `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux[default]` and `test_by_default_only_a_large_observation_has_a_limit_on_reads`. The first one's case `[firm limit]` is the old expected failure, unchanged.
+
+**Cost.** The guide's row 405 takes 7 reads, one of them for [its dirty image](thinned-run-dirty-image.md), where it took 3.73.
