@@ -16,6 +16,6 @@ A branch from a run that was not complete also trusted the gains, and one with n
 
 **Test.** `tests/science/test_no_harm.py::test_a_starting_model_does_not_draw_a_far_source_into_the_image`, `test_a_branch_does_not_trust_gains_that_drew_a_far_source`, `test_a_branch_keeps_the_good_gains_of_a_run_that_has_not_ended`, `test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them`, `tests/workflows/test_comparison.py::test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out`, and as an expected failure `tests/science/test_no_harm.py::test_a_false_peak_of_a_starting_model_does_not_vouch_for_a_far_source`
 
-**Cost.** A run whose model is a single source, or has the wrong proportions, also cleans without gains. If it is a single source of under half the data's flux, and the phases are random, and the delays allow a far shift, the gains are given up: those data are exactly what a far source would give. Scale the model to the data. A branch from a run that is not complete usually cleans without gains too.
+**Cost.** A run whose model is a single source, or has the wrong proportions, also cleans without gains. If it is a single source of under half the data's flux, and the phases are random, and the delays allow a far shift, the gains are given up: those data are exactly what a far source would give. Scale the model to the data. A branch from a run that is not complete usually cleans without gains too, which can take up to 13 more reads. In a short audit on six crowded cores, such a branch was still running when its 300 seconds to settle ended. The same audit on idle cores found no violation.
 
 **Review.** An independent review checked the test that replaced the expected failure. Its first case is the old one, with the same sky, model and limits, and it now also asks that no gains are kept. So it is stricter. The expected failures in that file are seeded, run in one process, and do not fail the suite if they pass.
