@@ -136,3 +136,13 @@ def test_an_osd_takes_its_share_back_only_from_another_disk(children):
     with mock.patch.object(ceph, "give_up"):
         ceph._take_place(SimpleNamespace(monitor_command=command), 3, "a", site)
     assert ("osd crush add" in sent) == (len(children) > 1)
+
+
+def test_a_count_stays_with_its_machine_when_the_list_of_members_changes(disk):
+    a, b, c, d = ((name, 2381) for name in "abcd")
+    disk.note({0: 1100, 1: 100})  # by their places, as an earlier version kept them
+    disk.note({1: 101}, list(map(witness.key_of, (a, b, c))))
+    heard = reopened(disk).record.heard_by_key(list(map(witness.key_of, (b, c, d))))
+    testimony = witness.Testimony(1, {}, None, heard)
+    assert [testimony.count_of(*each) for each in ((0, b), (2, d))] == [101, UNCOUNTED]
+    assert witness.Testimony(1, {0: 7}).count_of(0, b) == 7  # from an earlier version's launcher

@@ -16,7 +16,7 @@ import secrets
 import shutil
 import threading
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from enum import Enum
 from pathlib import Path
@@ -43,12 +43,26 @@ class Record(msgspec.Struct, frozen=True):
 
     files: tuple[int, ...] = ()  # identifies the very files that the record was written to
     count: int = 0
-    heard: dict[int, int] = {}  # the highest count heard from each peer, by its index
+    heard: dict[int, int] = {}  # the highest count heard from each peer: see `heard_by_key`
     condemned: bool = False  # found to be old or unreadable
     voucher: str = ""  # see `Disk.leave_voucher`
     is_at_rest: bool = False  # an OSD's: it has acknowledged nothing since this was written
     epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
     witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
+
+    def heard_by_key(self, keys: Sequence[int]) -> dict[int, int]:
+        """Return `heard` by the peers' keys. Earlier versions kept it by their places in `keys`."""
+        return _with_counts({}, self.heard, keys)
+
+
+def _with_counts(
+    old: Mapping[int, int], new: Mapping[int, int], keys: Sequence[int]
+) -> dict[int, int]:
+    merged = dict(old)
+    for peer, count in new.items():
+        key = keys[peer] if peer < len(keys) else peer
+        merged[key] = max(count, merged.get(key, 0))
+    return merged
 
 
 class Disk:
@@ -118,12 +132,11 @@ class Disk:
             self._save(count=self.record.count + 1, **changes)
             return self.record.count
 
-    def note(self, heard: Mapping[int, int]) -> None:
-        """Save the peers' counts."""
+    def note(self, heard: Mapping[int, int], keys: Sequence[int] = ()) -> None:
+        """Save the counts of peers, who are given by their places, under their `keys`."""
         with self._lock:
             self._save()
-            old = self.record.heard
-            self._save(heard=old | {i: max(n, old.get(i, 0)) for i, n in heard.items()})
+            self._save(heard=_with_counts(self.record.heard_by_key(keys), heard, keys))
 
     def leave_voucher(self) -> None:
         """Let the next launcher on this machine start from this disk without its witnesses.

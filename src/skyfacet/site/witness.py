@@ -12,6 +12,7 @@ import socket
 import socketserver
 import threading
 import time
+import zlib
 from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -41,8 +42,20 @@ class Testimony(msgspec.Struct, frozen=True):
     """What a launcher tells the others."""
 
     count: int | None  # None until its disk is proved, or an old disk could coach its own witness
-    heard: dict[int, int]
+    heard: dict[int, int]  # by each voter's place in its own list, for earlier versions
     position: Position | None = None  # None if no quorum should wait for this voter
+    heard_from: dict[int, int] | None = None  # by `key_of`, which no change of the list affects
+
+    def count_of(self, index: int, address: Address) -> int:
+        """Return the highest count that it has heard from a voter."""
+        if self.heard_from is None:
+            return self.heard.get(index, UNCOUNTED)
+        return self.heard_from.get(key_of(address), UNCOUNTED)
+
+
+def key_of(address: Address) -> int:
+    """Return the number under which a voter's count is kept, which is no place in any list."""
+    return 2**32 + zlib.crc32("{}:{}".format(*address).encode())
 
 
 def ask(address: Address, tls: SSLContext) -> Testimony | None:
@@ -99,6 +112,7 @@ class Witness:
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
         self._role, self._index, self._disk = role, index, disk
+        self._me, self._keys = (index, addresses[index]), list(map(key_of, addresses))
         self._others = {i: address for i, address in enumerate(addresses) if i != index}
         self._askers = ThreadPoolExecutor(2 * len(addresses))
         self._as_client, self._as_server = keys.client_context(), keys.server_context()
@@ -181,7 +195,7 @@ class Witness:
         count, deadline = self._disk.count_up(), time.monotonic() + ANNOUNCE_SECONDS
         while time.monotonic() < deadline:
             answers = self._ask_all().values()
-            if all(each.heard.get(self._index, UNCOUNTED) >= count for each in answers):
+            if all(each.count_of(*self._me) >= count for each in answers):
                 return
             time.sleep(RETRY_SECONDS / 3)
 
@@ -202,8 +216,7 @@ class Witness:
         return goes_first(self._index, self._position or (), answers, len(self._others) + 1)
 
     def _heard_of_me(self, answers: Mapping[int, Testimony]) -> int:
-        heard = (each.heard.get(self._index, UNCOUNTED) for each in answers.values())
-        return max(heard, default=UNCOUNTED)
+        return max((each.count_of(*self._me) for each in answers.values()), default=UNCOUNTED)
 
     def _silent(self, answers: Mapping[int, Testimony]) -> str:
         silent = (address for i, address in self._others.items() if i not in answers)
@@ -213,7 +226,8 @@ class Witness:
         """Ask the others, and note their counts."""
         said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
         answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
-        self._disk.note({i: each.count for i, each in answers.items() if each.count is not None})
+        counts = {i: each.count for i, each in answers.items() if each.count is not None}
+        self._disk.note(counts, self._keys)
         return answers
 
     def _keep_count(self) -> None:
@@ -234,6 +248,9 @@ class Witness:
         plain.settimeout(WITNESS_SECONDS)
         with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
             is_proved, record = self.is_proved, self._disk.record
-            testimony = Testimony(record.count if is_proved else None, record.heard, self._position)
+            heard = record.heard_by_key(self._keys)
+            by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
+            count = record.count if is_proved else None
+            testimony = Testimony(count, by_place, self._position, heard)
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
