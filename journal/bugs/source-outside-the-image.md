@@ -33,23 +33,15 @@ invert plans twice, which added 0.1 s on `standin`. Submitting a predict reads i
 if the cluster has no room for it. The estimates err on the safe side, so some runs take a finer kernel that they could have done without.
 Plans, manifests, tallies and workflows have new fields, with defaults under which older runs go on as they were.
 
-**Refusing a result that would miss.** Such a run used to complete with a warning. Now a predict is refused when it is submitted, and a dirty image or a mean fails its run
-once no finer kernel is left to try. The sentence offers an accuracy that will be accepted. The lowest, 0.01, always is, since a result may rightly be 0.
-An image is failed by its *likely* error, which counts rounding by its rms and not by its peak, and does not trust a sample that has missed the heaviest data. The estimate by which
-an image is repeated errs too far on the safe side for that: in 310 random cases through a cluster it warned four times, and three of those images were right. Those three still complete.
-The fourth is the fuzzer's seed 7200440, which was off by 1.7e-6, and now fails. To make it right would take the density and the imaging weights in double precision, which was not tried.
-A run with `--subtract` only warns, since its residual may rightly be near 0. So does a self-calibration, whose random phases look like a source outside, and so does the library.
-The cost is availability: a run can fail after its passes, and its image may have been right after all. That is likeliest on workers with no room for a fine kernel. `Precision` has the new field `binding`,
-and runs of earlier versions go on as they were. The tests are `test_an_image_that_cancels_below_the_rounding_of_its_weights_is_not_given_unasked` and the two after it.
-`test_a_predict_takes_the_kernel_that_its_model_needs` now wants the refusal first in its hopeless case, and then asserts what it did before.
+**Tried and undone.** 1217e6b refused a predict, and failed an invert after its passes, if the estimate said that it would miss. But that estimate is no proof: of the four images that warned in 310 random cases, three were right.
+An accepted run of many hours would have been thrown away on its word, and the right answer was no nearer. So such a run completes, and its manifest gives the accuracy that it reached.
 
 **Why it stays open.** Three gaps remain.
 
 1. The finest kernel errs by about 1e-11 of the input, so a result under about 1e-5 of it may miss. More oversampling gained nothing, and a wider window for
    the facets made it worse, since the window magnifies the rounding of doubles: at 1e-4 of the flux, 19 bins gave 3.8e-8 and 21 gave 1.5e-7. More digits would only move the
-   limit, because a Gaussian that is a little wider cancels by any factor that one likes. So may an invert that had no room for the finest kernel, or whose image is below the rounding
-   of its imaging weights, gains or phase shift in single precision. Most such runs are now refused. But those that are named above complete with a warning and the estimate, as does an image whose
-   rounding is estimated at one to four times its accuracy.
+   limit, because a Gaussian that is a little wider cancels by any factor that one likes. The manifest and a warning give the estimate. They do so too if an invert had no room for the
+   finest kernel, or if its image is below the rounding of its imaging weights, gains or phase shift in single precision.
 2. A source that noise hides can still alias by more than 1e-6, with no warning, if the image holds nothing above its noise. By the kernel's error, that needs some hundred million
    samples, or workers with no room for the finer grid. Only an image of the sky around the field could tell such data from pure noise, and every run would have to make it.
    This was not shown to be impossible, only to cost several times each run. Comparing a few pixels with direct sums would not do instead, since an alias is a peak at an unknown place.

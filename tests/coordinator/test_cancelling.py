@@ -11,12 +11,10 @@ from skyfacet import reference
 from skyfacet.api.schemas import MAX_CHUNKS_AT_ONCE, NewObservation, Parent
 from skyfacet.cli.outputs import write_image
 from skyfacet.client import Client, RunOptions
-from skyfacet.client.client import RunEndedError
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.sky import ImageGeometry, Pointing
-from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Calibration
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.science.deconvolution import Cleaning
@@ -62,10 +60,6 @@ def push(client, name, samples, values, weights, chunks=8):
     client.seal(observation, chunks)
 
 
-def offered_by(refusal: Exception) -> RunOptions:
-    return RunOptions(accuracy=float(str(refusal).split("--accuracy ")[1].split()[0]))
-
-
 @pytest.mark.parametrize(("width", "fine", "reachable"), [(0.3, 0, 1), (4, 1, 1), (7, 1, 0)])
 def test_a_predict_takes_the_kernel_that_its_model_needs(cluster, client, width, fine, reachable):
     near = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
@@ -75,13 +69,7 @@ def test_a_predict_takes_the_kernel_that_its_model_needs(cluster, client, width,
     y, x = np.indices((128, 128))
     pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * width**2))
 
-    model, options = Model.from_array(pixels, IMAGE.pixel), RunOptions()
-    if not reachable:
-        with pytest.raises(BadInputError, match="so much smaller") as refusal:
-            client.predict(name, model)
-        options = offered_by(refusal.value)
-
-    run = client.wait(client.predict(name, model, options).id)
+    run = client.wait(client.predict(name, Model.from_array(pixels, IMAGE.pixel)).id)
 
     found = np.zeros(samples.shape, complex)
     for chunk in client.visibilities(run.id):
@@ -139,41 +127,6 @@ def test_only_an_image_that_misses_is_repeated(client, tmp_path, widths, steps):
         <= client.manifest(run.id).accuracy
         == 1e-6
     )
-
-
-@pytest.mark.parametrize("left", [1e-3, 0])
-def test_an_image_that_cancels_below_the_rounding_of_its_weights_is_not_given_unasked(client, left):
-    half = Samples.scattered(IMAGE, 500, BAND)
-    samples, values = Samples(IMAGE, np.tile(half.uvw, (2, 1)), BAND), noise(*half.shape)
-    values = np.r_[3 * values, (left - 1) * values].astype(np.complex64)
-    push(client, name := f"opposed-{left}", samples, values, np.repeat([[1], [3]], 500, 0))
-    weighting = Weighting(taper=IMAGE.pixel)
-
-    with pytest.raises(RunEndedError, match="so much smaller") as refusal:
-        client.wait(client.invert(name, IMAGE, weighting=weighting).id)
-
-    run = client.invert(name, IMAGE, offered_by(refusal.value), weighting=weighting)
-    assert bool(client.wait(run.id).warnings) == (not left)
-
-
-def test_a_residual_that_is_rightly_near_zero_is_made(client):
-    samples, _, weights = beside_a_source(1.1)
-    pixels = np.zeros((64, 64))
-    pixels[20, 30] = 1
-    values = samples.visibilities_of(([20], [30]), [1.0])
-    push(client, "explained", samples, values, weights)
-    model = Model.from_array(pixels, samples.image.pixel)
-    run = client.wait(client.invert("explained", samples.image, subtract=model).id)
-    assert np.abs(client.image(run.id)).max() < 1e-6
-
-
-def test_a_light_chunk_of_large_values_does_not_fail_an_image_that_is_right(client):
-    samples = Samples.scattered(IMAGE, 4000, BAND)
-    values, weights = 1e12 * noise(*samples.shape), np.full(samples.shape, 1e-15)
-    values[1000], weights[1000] = 1, 1  # in a chunk that is not among those that are measured
-    push(client, "lopsided", samples, values, weights, chunks=1000)
-    run = client.wait(client.invert("lopsided", IMAGE, weighting=Weighting(taper=IMAGE.pixel)).id)
-    assert run.warnings
 
 
 def test_a_repeat_outlives_its_coordinator_and_progress_never_falls(cluster, client):

@@ -10,7 +10,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Dataset, Facet, Input, PassResults, PerFacet, Precision, Result
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.invert import fitted_beam, seen_peak
-from skyfacet.science.amplitudes import error_of_mean, refuse_if_missed
+from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 
@@ -66,7 +66,4 @@ class Average(PerFacet):
         if not self.precision:
             return None
         weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
-        reached = error_of_mean(self.errors, weights).relative_to(peak)
-        if self.precision.binding:
-            refuse_if_missed("The mean of the sub-bands", reached, self.precision.wanted)
-        return max(reached, self.precision.wanted)
+        return max(error_of_mean(self.errors, weights).relative_to(peak), self.precision.wanted)

@@ -61,7 +61,6 @@ class Precision:
     wanted: float
     kernel: float
     spare: Ref | None = None  # the plan of a repeat, named here so that it is checked and deleted
-    binding: bool = False  # nothing can repeat an image that misses, so its run must fail
 
 
 @dataclass(frozen=True)

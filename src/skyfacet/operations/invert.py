@@ -34,13 +34,7 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
-from skyfacet.science.amplitudes import (
-    amplitudes_of,
-    image_error,
-    likely_error,
-    refuse_if_missed,
-    with_own_error,
-)
+from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
@@ -173,9 +167,6 @@ class Invert(Reduce):
         is_shifted = gathered.job.observation.selection.centre is not None
         rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
-        if self.precision.binding:
-            likely = likely_error(tally.amplitudes, weight, kernel, rounded).relative_to(peak)
-            refuse_if_missed("The image", likely, self.precision.wanted)
         error = image_error(tally.amplitudes, weight, kernel, rounded)
         accuracy = max(error.relative_to(peak), self.precision.wanted)
         steady, random = with_own_error(error, peak, kernel)

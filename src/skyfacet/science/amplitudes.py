@@ -9,7 +9,6 @@ neighbouring samples. Noise does neither, whatever its size and its weights.
 import math
 import zlib
 from collections.abc import Sequence
-from dataclasses import replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +16,6 @@ from numpy.typing import NDArray
 from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.errors import BadInputError
 
 _CHUNKS = 128  # that a pass measures, however many it has
 _SAMPLES = 4096  # for each of them
@@ -28,7 +26,6 @@ _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the m
 _ROUNDED = 3e-8  # the rms error of a product in single precision
 _OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
 _HIGHEST_NOISE = 4  # times its rms
-_ANY_ERROR = 0.01  # the lowest accuracy is never refused, since a result may rightly be 0
 
 
 def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes | None:
@@ -76,29 +73,6 @@ def image_error(
     noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
     aliased = _ALIASED * kernel_accuracy
     return ImageError(aliased * amplitudes.brightest, (aliased + rounded * _ROUNDED) * noise)
-
-
-def likely_error(
-    amplitudes: Amplitudes, weight: float, kernel_accuracy: float, rounded: bool
-) -> ImageError:
-    """Estimate as `image_error` does, but not so far on the safe side, so as to fail a run by it.
-
-    Rounding counts by its rms, since equal weights round alike and then cancel with the data. And
-    if the sample has missed the heaviest data, what it saw counts only for its own share.
-    """
-    seen = replace(amplitudes, weight=max(amplitudes.weight, weight))
-    steady, random = image_error(seen, weight, kernel_accuracy, rounded)
-    return ImageError(steady, random / _HIGHEST_NOISE)
-
-
-def refuse_if_missed(result: str, reached: float, wanted: float) -> None:
-    """Raise `BadInputError` if a result's estimated relative error is above the wanted one."""
-    if min(reached, _ANY_ERROR) > wanted:
-        raise BadInputError(
-            f"{result} is so much smaller than its input that it would probably miss an accuracy "
-            f"of {wanted:g}, even with the finest kernel that the cluster has room for: "
-            f"give --accuracy {min(_HIGHEST_NOISE * 2 * reached, _ANY_ERROR):.0e} if that will do."
-        )
 
 
 def with_own_error(error: ImageError, peak: float, kernel_accuracy: float) -> ImageError:

@@ -29,10 +29,9 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.operations import Copy
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Precision
 from skyfacet.operations.solve import Solver
-from skyfacet.planning import ChainSize, ExtraPassWork, Plan, PlanOptions, WorkerResources
+from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.planning.faceting import FINE_KERNELS, FINEST_ACCURACY
-from skyfacet.science.amplitudes import refuse_if_missed
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
@@ -77,7 +76,7 @@ _VERY_WIDE_FIELD = 0.35
 """Radians. In a wider field the PSF changes so much that multiscale cleaning has diverged, and
 early mistakes stay in the model unless the middle cycles make it afresh."""
 
-_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY, PlanOptions().accuracy
+_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
 
 _NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
@@ -170,7 +169,6 @@ class WorkflowBuilder:
         self.observation = whole.observation
         model = self._find_model(new.model)
         kernel = kernel_for(self._context.store, model, whole, new.options.accuracy)
-        refuse_if_missed("The prediction", kernel.reached or 0.0, new.options.accuracy)
         duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
         duties = replace(duties, finer_accuracy=kernel.planned)
         is_plain = not model.terms and kernel.planned == new.options.accuracy
@@ -618,13 +616,10 @@ class WorkflowBuilder:
         Only a request can plan, so that plan is made now, though few runs will use it.
         """
         wanted = new.options.accuracy
-        # A residual may rightly be near 0, and the random phases of data that are yet to be
-        # calibrated look like a source outside the image. Such runs only warn.
-        binding = isinstance(new, NewInvert) and not new.subtract
 
         def dataset(plan: Plan, kernel: float) -> Dataset:
             data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
-            return replace(data, precision=Precision(wanted, kernel, binding=binding))
+            return replace(data, precision=Precision(wanted, kernel))
 
         data = dataset(plan, first := min(wanted, duties.finer_accuracy))
         for kernel in (each for each in _FINER_ACCURACIES if each < first):
