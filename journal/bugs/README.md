@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 199 bugs, 181 are fixed, 18 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -76,7 +76,7 @@ Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A result that is much smaller than its input missed 1e-6](source-outside-the-image.md) | **partly fixed** |
 | [An earlier run's gains and images were left beside a new image](stale-gains-file.md) | fixed |
 | [The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped](catalogue-merges-sources.md) | **partly fixed** |
-| [A window that was not solved on got its neighbours' gains](unsolved-window-corrected.md) | **partly fixed** |
+| [A window that was not solved on got its neighbours' gains](unsolved-window-corrected.md) | fixed |
 | [An H5parm gave two antennas of one name the same gains](repeated-antenna-names.md) | fixed |
 | [An ICRS phase centre was written as FK5](icrs-called-fk5.md) | fixed |
 | [A moving target was placed at RA 0, Dec 0](moving-target-header.md) | fixed |
@@ -163,7 +163,7 @@ Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [Cleaning from a model of sub-bands restored one model with the residual of another](converted-model-with-old-residual.md) | fixed |
 | [The coordinator's own commits could fill etcd, after which an admin could not cancel](coordinator-fills-etcd.md) | fixed |
 | [An observation without contents was imaged with its own regrouped copy](copy-without-contents-counts-twice.md) | fixed |
-| [The mark of corrected data belonged to a column, and survived its rewriting](correction-keyword-outlives-its-data.md) | **partly fixed** |
+| [The mark of corrected data belonged to a column, and survived its rewriting](correction-keyword-outlives-its-data.md) | fixed |
 | [Ctrl-C could hang a command that had no service](ctrl-c-hangs.md) | **partly fixed** |
 | [A run failed, and did not wait for its missing chunk, because its last trial failed for another reason](death-hides-a-missing-chunk.md) | fixed |
 | [A command from another machine waited for as long as its user sent others](distant-command-starves.md) | fixed |
@@ -173,7 +173,7 @@ Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A listed Gaussian far from the phase centre was too wide towards it](gaussian-not-foreshortened.md) | fixed |
 | [The new safeguards threw away the gains of data with large phase errors](large-phase-errors-left-uncorrected.md) | fixed |
 | [An error of the leader's machine, or one slow node, failed a sound run](leader-fails-a-run-on-its-own-word.md) | fixed |
-| [Self-calibration can lower the residual and still give a worse image](lower-residual-worse-image.md) | **open** |
+| [Self-calibration can lower the residual and still give a worse image](lower-residual-worse-image.md) | **partly fixed** |
 | [Ceph's manager outlived `serve`](manager-outlives-serve.md) | fixed |
 | [A longer clean made useless gains look good](more-rounds-pass-for-gains.md) | fixed |
 | [A residual failed if a chunk had only one or two samples](noise-of-a-tiny-chunk.md) | fixed |
@@ -186,7 +186,7 @@ Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A chunk was acknowledged while only a spoilt copy of it was durable](read-back-sees-a-rivals-write.md) | fixed |
 | [A node that had passed one probe of the store passed all later ones without writing](repeated-probe-writes-nothing.md) | fixed |
 | [Sealing a regrouped copy began again at every outage](sealing-a-copy-starts-again.md) | fixed |
-| [SeaweedFS could not copy a volume that was being written when its disk filled](seaweed-repair-after-a-full-disk.md) | **open** |
+| [SeaweedFS could not copy a volume that was being written when its disk filled](seaweed-repair-after-a-full-disk.md) | fixed |
 | [`serve` under another machine's name took that machine's OSD out of the store](serve-under-another-name.md) | fixed |
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
@@ -194,7 +194,43 @@ Of 168 bugs, 147 are fixed, 18 partly fixed and 3 open. [The known issues](../..
 | [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | **partly fixed** |
 | [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | **partly fixed** |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
-| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | **open** |
+| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | **partly fixed** |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
 | [Gridders took more memory than their plan](workers-pass-their-plan.md) | fixed |
 | [A monitor that once started with the wrong keys refused the right ones for ever](wrong-keys-spoil-a-monitor.md) | fixed |
+
+## Found by independent testers, and while fixing their finds
+
+| bug | state |
+|---|---|
+| [An API that was out of files answered a submission with a bare 500](api-that-cannot-fork-answers-500.md) | fixed |
+| [A set that lists two telescopes got the first one's beam](beam-of-the-first-observation-row.md) | fixed |
+| [A branch of a branch failed if it had other sub-bands](branch-of-a-branch-fails.md) | fixed |
+| [Bytes that changed in a slow writer's memory replaced a sound object](bytes-change-during-a-put.md) | fixed |
+| [A channel of a descending window got its neighbour's plane of a model](descending-sub-bands-take-a-neighbours-model.md) | fixed |
+| [A chain's directions were subtracted in the wrong place, and from the wrong Stokes parameter](directions-at-another-centre.md) | fixed |
+| [Gains were written to the wrong antennas of a set that numbers them otherwise](export-to-renumbered-antennas.md) | fixed |
+| [A disk that was mounted after `serve` had started was marked as old for good](late-mount-condemns-current-disks.md) | fixed |
+| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | fixed |
+| [After the list of members changed, current disks of etcd were called old](moved-member-condemns-another.md) | fixed |
+| [A notebook wrote a prediction when it was asked for a residual](notebook-residual-writes-the-model.md) | fixed |
+| [A model that was turned by `PC01_01` was predicted as if north were up](old-pc-keywords-ignored.md) | fixed |
+| [With no cluster up, a user's token was ignored, and she deleted another's observation](older-than-ignores-the-token.md) | fixed |
+| [`delete --older-than` deleted an observation that had just been sealed](older-than-takes-a-new-seal.md) | fixed |
+| [`delete --older-than` took the model of another's run](older-than-takes-anothers-model.md) | fixed |
+| [Gains that were solved at another centre were applied in a source's direction](own-h5parm-in-a-sources-direction.md) | fixed |
+| [A region's name could make it impossible to write the gains](region-name-breaks-the-h5parm.md) | fixed |
+| [An OSD that restarted while it was being removed took its share of the data back](removed-osd-takes-its-share-back.md) | fixed |
+| [Near a quota, requests that needed no more room were refused](repeat-is-charged-to-the-quota-twice.md) | fixed |
+| [A list that was drawn for short baselines was subtracted from long ones](residual-of-a-list-beyond-max-uv.md) | fixed |
+| [After the catalog and the store were both restored, a run waited for ever](restored-store-hides-the-restore.md) | fixed |
+| [Cleaning and solving subtracted a resolved model with too coarse a kernel](smooth-model-in-clean-or-solve.md) | fixed |
+| [Sub-bands of two runs of WSClean were joined into one model](stale-sub-bands-join-the-model.md) | fixed |
+| [A Stimela recipe could not turn multiscale cleaning off](stimela-ignores-multiscale-false.md) | fixed |
+| [A thinned self-calibration gave the dirty image of its sample as that of the data](thinned-run-dirty-image.md) | fixed |
+| [Two threads could export to one set at once](threads-export-to-one-set.md) | fixed |
+| [Channels that a solve had trimmed got the gains of an overlapping window](trimmed-channels-of-overlapping-windows.md) | fixed |
+| [Two drains at once could leave no node to work](two-drains-leave-nobody.md) | fixed |
+| [For a minute after an upgrade, a node could not take its port](upgraded-node-cannot-listen.md) | fixed |
+| [`verify` called a prediction sound that could not be read](verify-passes-an-unreadable-predict.md) | fixed |
+| [A restoring beam of over 115 pixels was cut off](wide-beam-is-cut-off.md) | fixed |

@@ -18,7 +18,7 @@ from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable
+from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
 
 CHANNELS = 1e9 + 1e6 * np.arange(4) + 2e7 * np.arange(4)[:, None]
 WINDOWS = tuple(Window(n, tuple(own.tolist()), (1e6,) * 4) for n, own in enumerate(CHANNELS))
@@ -149,3 +149,17 @@ def test_trimmed_channels_get_no_gains_from_a_window_that_overlaps_them(tmp_path
         [written] = _corrections(table, Sampling(np.ones((1, 3)), own, np.arange(1), 0, 0, *labels))
         [read] = file.gains(labels[0], own, np.arange(1), "X", slice(1, 8))
         assert (written != 0).tolist() == wanted and (read != 0).tolist() == wanted[1:]
+
+
+def test_our_own_file_gives_the_whole_fields_gains_wherever_it_was_solved(tmp_path):
+    def with_direction(_):
+        solutions = np.zeros(3, chain_dtype(1))
+        solutions["gain"], solutions["directions"][..., 0] = 2, 1
+        return solutions
+
+    solving = GainSolveSetup.of(Calibration(), [CONTENTS])
+    directions = [Direction("at the data's centre", -0.01, 0.0, ())]
+    bins = BandpassBins(solving.bins)
+    table = ChainTable(solving.intervals, with_direction, bins, None, directions)
+    write_h5parm(tmp_path / "g.h5", table, (CENTRE[0] + 0.01, CENTRE[1]), CHANNELS, "run")
+    np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2, 1e-6)

@@ -230,7 +230,8 @@ class H5parm:
         text: The file's path. It may be followed by a colon and, with commas, the names of a
             solution set, of tables and of a direction, as in `G.h5:sol001,phase000,Patch_3`.
         antennas: The names of the data's antennas. Those that the file lacks are flagged.
-        centre: The data's phase centre. The direction nearest to it is taken unless one is named.
+        centre: The data's phase centre. Unless a direction is named, the nearest to it is taken, or
+            in Skyfacet's own files the first, which holds for the whole field.
     """
 
     def __init__(self, text: str | Path, antennas: Sequence[str], centre: Direction) -> None:
@@ -335,7 +336,7 @@ class H5parm:
             if named := wanted.intersection({name, name.strip("[]")}):
                 wanted.difference_update(named)
                 return name
-        if len(names) < 2:
+        if len(names) < 2 or marks.RUN_ATTRIBUTE in solutions.file.attrs:
             return names[0] if names else None
         sources = solutions["source"][()]
         places = dict(zip(_texts(sources["name"]), sources["dir"].tolist(), strict=True))
