@@ -94,6 +94,18 @@ def test_a_sample_that_both_programs_flagged_stays_flagged(exported, rows):
         assert column(exported, "FLAG")[flags].all()
 
 
+def test_a_write_to_a_column_that_shares_the_datas_files_makes_no_flags_permanent(tmp_path):
+    path = build(tmp_path / "a.ms", [WEIGHTED], blemished=False, manager="StandardStMan")
+    wanted, flags = weights_read(path), column(path, "FLAG")
+    write_corrected_column(path, correction(path, 2))
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, "DATA"):  # as when WSClean adds MODEL_DATA to them
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    np.testing.assert_array_equal(weights_read(path), wanted)
+    write_corrected_column(path, correction(path, 100))  # which is no antenna
+    np.testing.assert_array_equal(column(path, "FLAG"), flags)
+
+
 def test_new_flags_are_noticed_although_the_files_keep_their_times(exported):
     before = {file: file.stat().st_mtime_ns for file in exported.glob("table.f*")}
     update(exported, "FLAG = True where ANTENNA2 in [2, 5]")

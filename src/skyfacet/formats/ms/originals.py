@@ -83,6 +83,8 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     if changed is not None:
         if is_listed and source.get("has_checksums") and ROW_CHECKSUM in main.colnames():
             rewritten = _rows_unlike_their_checksums(main, column, field)
+            if rewritten == ():  # only another column that shares its files has been written
+                changed = None
         elif weights:
             shown = _compare_with_corrected(main, column, kept, field)
             if shown.any_in_doubt and (shown.any_is_old or changed < 1):
