@@ -132,6 +132,26 @@ def test_a_residual_loses_the_model_in_the_parallel_hands_alone(tmp_path):
         write_corrected_column(path, correction(path, 3), predicted[1:])
 
 
+@pytest.mark.parametrize("column", ["CORRECTED_DATA", "RESIDUAL_DATA"])
+def test_an_export_without_gains_takes_back_the_weights_and_flags_of_one_with(tmp_path, column):
+    path = build(tmp_path / "a.ms", MIXED, blemished=False)
+    originals = cells(path)
+    write_corrected_column(path, correction(path, 2))
+    report = write_corrected_column(path, correction(path, 0, column=column))
+    np.testing.assert_equal(cells(path, column), originals)
+    assert report.outdated == (() if column == "CORRECTED_DATA" else ("CORRECTED_DATA",))
+    write_corrected_column(path, correction(path, 3))
+    assert_corrected(path, MIXED, originals, [3])
+
+
+def test_a_residual_of_corrected_data_keeps_their_weights_and_flags(tmp_path):
+    path = build(tmp_path / "a.ms", MIXED, blemished=False)
+    write_corrected_column(path, correction(path, 2))
+    corrected = cells(path, "CORRECTED_DATA")
+    write_corrected_column(path, correction(path, 0, None, "RESIDUAL_DATA", "CORRECTED_DATA"))
+    np.testing.assert_equal(cells(path, "RESIDUAL_DATA"), corrected)
+
+
 def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     originals, stale = cells(path), correction(path, 2)

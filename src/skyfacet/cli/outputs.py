@@ -111,6 +111,8 @@ def write_corrected(
                 f"SKYFACET_ORIGINAL_*. Newly flagged: {report.flagged / report.usable:.1%}, "
                 "as outliers or for lack of a gain."
             )
+        for name in report.outdated:
+            print(f"They no longer suit {name}: export its gains again before you image it.")
     chain = client.gains_info(run).chain if status.chief_gains else None
     outside = sum(not each.inside for each in chain.directions) if chain else 0
     if outside and choices.get("peel", True):

@@ -359,7 +359,7 @@ class Client(Jobs):
         """
         from skyfacet.client import corrected
         from skyfacet.client.results import all_predicted
-        from skyfacet.formats.ms import write_corrected_column
+        from skyfacet.formats.ms import gains_of_one, write_corrected_column
 
         status = self.status(run)
         if status.state != "complete":
@@ -398,7 +398,7 @@ class Client(Jobs):
                     info = self.gains_info(solved, product)
                     correction = corrected.with_gains(api, target, table, info, peel)
                 elif calibrated:
-                    correction = replace(correction, gains=corrected.gains_of_one)
+                    correction = replace(correction, gains=gains_of_one)
                 if model:
                     chunks = all_predicted(
                         self, prediction(target.observation, model), target.chunks

@@ -74,7 +74,8 @@ def added(report: CorrectionReport, earlier: CorrectionReport | None) -> Correct
     if earlier is None:
         return report
     usable, flagged = report.usable + earlier.usable, report.flagged + earlier.flagged
-    return replace(report, usable=usable, flagged=flagged, kept=report.kept or earlier.kept)
+    kept, outdated = report.kept or earlier.kept, sorted({*report.outdated, *earlier.outdated})
+    return replace(report, usable=usable, flagged=flagged, kept=kept, outdated=tuple(outdated))
 
 
 def with_gains(
@@ -134,11 +135,6 @@ def with_outliers_marked(
                 left = subtraction.residuals(piece, subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
-
-
-def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
-    """Return the corrections of a self-calibration that found no gains worth applying."""
-    return np.ones(sampling.shape, np.complex64)
 
 
 def gains_run_of(run: RunStatus) -> str | None:

@@ -4,6 +4,7 @@ from skyfacet.formats.ms.corrected import (
     Correction,
     CorrectionReport,
     check_correction,
+    gains_of_one,
     write_corrected_column,
 )
 from skyfacet.formats.ms.model import Origin, check_model_target, identify, write_model_column
@@ -17,6 +18,7 @@ __all__ = [
     "Origin",
     "check_correction",
     "check_model_target",
+    "gains_of_one",
     "identify",
     "write_corrected_column",
     "write_model_column",

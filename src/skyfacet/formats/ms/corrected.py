@@ -9,7 +9,7 @@ use them with the corrected data. So they are replaced too, in the same atomic s
 
 The first export keeps the original weights and flags. Later ones start from those weights, and take
 back the flags that the last one added, so none is cumulative. Weights or flags that another program
-has written meanwhile become the new originals.
+has written meanwhile become the new originals. A residual without gains puts the originals back.
 """
 
 from collections.abc import Callable, Iterable
@@ -40,6 +40,7 @@ from skyfacet.formats.ms.originals import (
     WEIGHTS,
     DataColumn,
     WeightColumns,
+    corrected_columns,
     kept_flags,
     kept_name,
     read_cells,
@@ -105,6 +106,12 @@ class CorrectionReport:
     usable: int = 0  # samples that were not flagged before, counting each correlation
     flagged: int = 0  # of those
     kept: str | None = None  # the new name of another program's column that was replaced
+    outdated: tuple[str, ...] = ()  # corrected columns whose weights and flags were taken back
+
+
+def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
+    """Return corrections that change no data, and leave the original weights and flags."""
+    return np.ones(sampling.shape, np.complex64)
 
 
 def check_correction(path: str | Path, correction: Correction, with_gains: bool) -> None:
@@ -132,17 +139,23 @@ def write_corrected_column(
         _check_source(main, target, source, bool(correction.gains))
         assert target.field is not None
         old = DataColumn(main, correction.column)
-        originals = weight_columns(main, source, target.field) if correction.gains else None
+        corrected_from = source if correction.gains else None
+        columns, outdated = weight_columns(main, source, target.field), list[str]()
+        if not correction.gains and columns.are_originals:
+            correction = replace(correction, gains=gains_of_one)
+            outdated = corrected_columns(main, source, target.field)
+        originals = columns if correction.gains else None
         swap = _swap(main, target, {old.name: old.kept_as}, originals)
         with replacing_columns(main, *swap) as draft:
             slabs = _sorted(main, target, draft.scratch, predicted or ())
             writer = _Writer(main, target, correction, source, originals or WeightColumns(), draft)
             for span in slabs.spans:
                 writer.fill(span, None if predicted is None else slabs.take(span))
-            old.record(draft, target.field, source if originals else None)
+            old.record(draft, target.field, corrected_from)
             if originals:
                 record_weights(main, draft, source, target.field, originals)
-        return replace(writer.report, kept=old.kept_as)
+        others = tuple(each for each in outdated if each != old.name)
+        return replace(writer.report, kept=old.kept_as, outdated=others)
 
 
 def _swap(

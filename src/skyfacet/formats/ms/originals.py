@@ -55,6 +55,11 @@ class WeightColumns(NamedTuple):
         int, ...
     ] = ()  # the starts and stops of the runs of rows that ignore `spectrum`
 
+    @property
+    def are_originals(self) -> bool:
+        """Whether an export's weights or flags are passed over."""
+        return self.spectrum != WEIGHTS or bool(self.unflag)
+
     def is_rewritten(self, rows: Rows) -> NDArray[np.bool_]:
         """Return a mask of the rows whose data are new, and have the standard weights."""
         first, stop = (bisect_right(self.rewritten, row) for row in (rows.min(), rows.max()))
@@ -315,7 +320,7 @@ def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
 
 def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     """Choose for a set that an earlier version exported to, by whether its columns still agree."""
-    if not _corrected_columns(main, column):
+    if not corrected_columns(main, column):
         return WeightColumns()
     ours, flags = (max(_file_times(main, name), default=0) for name in (GAIN_FLAG, "FLAG"))
     shown = _compare_with_corrected(main, column, ORIGINAL_WEIGHTS)
@@ -344,14 +349,15 @@ def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     return WeightColumns(ORIGINAL_WEIGHTS, GAIN_FLAG if intact else None)
 
 
-def _corrected_columns(main: Table, source: str) -> list[str]:
-    """List the columns to which an export wrote the corrected data of this one."""
-    return [
-        name
-        for name in data_columns(main)
-        if main.getcolkeywords(name).get(_CORRECTED_FROM) == source
-        or source in _record_of(main, name).get("corrected", {}).values()
-    ]
+def corrected_columns(main: Table, source: str, field: int | None = None) -> list[str]:
+    """List the columns to which an export wrote this one's corrected data, of a field or any."""
+    found = []
+    for name in data_columns(main):
+        fields = _record_of(main, name).get("corrected", {})
+        sources = [main.getcolkeywords(name).get(_CORRECTED_FROM), *fields.values()]
+        if source in (sources if field is None or not fields else [fields.get(str(field))]):
+            found.append(name)
+    return found
 
 
 class _RowEvidence(NamedTuple):
@@ -367,7 +373,7 @@ def _compare_with_corrected(
 ) -> _RowEvidence:
     """Judge the rows of a field, or of all, where an earlier version left no checksums of them."""
     is_new, any_is_old, any_in_doubt = np.zeros(main.nrows(), bool), False, False
-    corrected = _corrected_columns(main, source)
+    corrected = corrected_columns(main, source)
     for key, rows, (_, *cell) in _pieces(main):
         if field is not None:
             rows = rows[select(main, rows).getcol("FIELD_ID") == field]
