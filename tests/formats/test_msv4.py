@@ -118,6 +118,15 @@ def check_a_resumed_ingest_gives_the_image(folder, plain):
     assert reference.error(image, plain.image()) < 1e-6
 
 
+def check_nothing_is_offered_once_it_has_been_written_to(folder):
+    copy = shutil.copytree(folder / "plain.ps.zarr", folder / "flagged.zarr")
+    lots = open_chunked_file(copy).stage()
+    next(lots)
+    zarr.open_array(copy / "plain_1/FLAG")[0] = True
+    with pytest.raises(ConflictError, match="was written to"):
+        next(lots)
+
+
 def check_refusals(folder, monkeypatch):
     def refused(message, path, *arguments):
         with pytest.raises(BadInputError, match=message):
@@ -156,6 +165,7 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
     check_the_same_samples(tmp_path / "mosaic", "CORRECTED_DATA", "second", "QV")
     check_one_partition(tmp_path)
     check_a_pointing_is_kept(tmp_path)
+    check_nothing_is_offered_once_it_has_been_written_to(tmp_path)
     check_a_resumed_ingest_gives_the_image(tmp_path, plain)
     with monkeypatch.context() as small:
         small.setattr(sorting, "STAGED_SAMPLES", 700)

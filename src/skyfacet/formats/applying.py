@@ -131,8 +131,8 @@ class WithGains(VisibilityReader):
     def check_cells(self, setup: int, rows: Rows) -> None:
         self._file.check_cells(setup, rows)
 
-    def check_unchanged(self) -> None:
-        self._file.check_unchanged()
+    def check_unchanged(self, setup: int | None = None) -> None:
+        self._file.check_unchanged(setup)
         self._gains.check_unchanged()
 
     def least_read(self, setup: int) -> int:

@@ -132,10 +132,11 @@ class VisibilityReader(ABC):
         Only what is quick to check is checked.
         """
 
-    def check_unchanged(self) -> None:  # noqa: B027
+    def check_unchanged(self, setup: int | None = None) -> None:  # noqa: B027
         """Raise `ConflictError` if the file has been written to since it was opened.
 
-        Not needed where every read checks that.
+        Given a setup, only what it is read from need be checked. Nothing need be where every read
+        checks that, as it must in a reader that offers `scattered_reads`.
         """
 
     def least_read(self, setup: int) -> int:

@@ -157,7 +157,10 @@ class ChunkedFile:
             first, stop = block.indices.start, block.indices.stop
             if own := range(max(wanted.start, first) - first, min(wanted.stop, stop) - first):
                 reader = _BlockReader(self._archive, self.stokes, block, self._heads(block), spread)
-                yield from reader.bundles(own, blocks_in_cache=min(2, len(self._blocks)))
+                for lot in reader.bundles(own, blocks_in_cache=min(2, len(self._blocks))):
+                    # Once the last chunk has been sent, another sender may seal the observation.
+                    self._archive.check_unchanged(block.setup)
+                    yield lot
         self._archive.check_unchanged()
 
     def _heads(self, block: Block) -> NDArray[np.void]:

@@ -117,7 +117,7 @@ class UvFits(VisibilityReader):
                 self.setups[setup].hands(each).reduce(*given, (values[piece], own[piece]))
         return out
 
-    def check_unchanged(self) -> None:
+    def check_unchanged(self, setup: int | None = None) -> None:
         if self._file_stamp(self.path) != self._stamp:
             raise self.modified_error()
 

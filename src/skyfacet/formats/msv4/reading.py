@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -46,7 +47,7 @@ class ProcessingSet(VisibilityReader):
         self.path, self.column = path, column
         with translating_zarr_errors(path):
             self._partitions = partitions = Partition.find_all(path, column)
-            self._stamp = self._file_stamp()
+            self._stamps = [self._file_stamp(each) for each in partitions]
             names = [each.values("field_name").tolist() for each in partitions]
             fields = number_distinct_names(name for own in names for name in own)
             number = fields.get(str(wanted_field), [wanted_field])[0]
@@ -149,9 +150,10 @@ class ProcessingSet(VisibilityReader):
         with translating_zarr_errors(self.path):
             return self._partitions[setup].array("correlated_data").chunks[2]
 
-    def check_unchanged(self) -> None:
-        if self._file_stamp() != self._stamp:
-            raise self.modified_error()
+    def check_unchanged(self, setup: int | None = None) -> None:
+        for key in range(len(self._partitions)) if setup is None else [setup]:
+            if self._file_stamp(self._partitions[key]) != self._stamps[key]:
+                raise self.modified_error()
 
     def _read_setups(self) -> dict[int, SpectralSetup]:
         numbers, setups = number_distinct_names(each.window_name() for each in self._partitions), {}
@@ -200,14 +202,12 @@ class ProcessingSet(VisibilityReader):
                 cells = np.asarray(array.oindex[(dumps, baselines, *rest)])
         return cells.reshape(-1, *cells.shape[2:]), at_dump * cells.shape[1] + at_baseline
 
-    def _file_stamp(self) -> str:
-        """Hash the sizes and times of the files that are read, so that a write to them
-        is noticed.
-        """
+    def _file_stamp(self, partition: Partition) -> str:
+        """Hash the sizes and times of a partition's files, so that a write to them is noticed."""
         digest = xxhash.xxh3_64()
-        for partition in self._partitions:
-            for role in ("correlated_data", "weight", "flag", "uvw"):
-                for file in sorted((partition.path / partition.variables[role]).rglob("*")):
+        for role in ("correlated_data", "weight", "flag", "uvw"):
+            for file in sorted((partition.path / partition.variables[role]).rglob("*")):
+                with suppress(FileNotFoundError):  # a writer has just renamed or deleted it
                     status = file.stat()
                     digest.update(f"{status.st_size} {status.st_mtime_ns}".encode())
         return digest.hexdigest()
