@@ -145,6 +145,14 @@ def check_refusals(folder, monkeypatch):
         aside = (copy / "plain_1" / name / "c").rename(copy.with_name("set aside"))
         refused(f"lacks the file {name}/c/0/0", copy)
         aside.rename(copy / "plain_1" / name / "c")
+    for lost in (
+        "field_name/c",
+        "antenna_xds/antenna_name/c/0",
+        "antenna_xds/ANTENNA_DISH_DIAMETER/c/0",
+    ):
+        aside = (copy / "plain_1" / lost).rename(copy.with_name("set aside"))
+        refused(f"lacks the file {lost}", copy, "DATA", 0)
+        aside.rename(copy / "plain_1" / lost)
     for lost in (copy / "plain_1", copy / "plain_1/zarr.json"):
         aside = lost.rename(copy.with_name("set aside"))
         refused("lacks its partition plain_1", copy)

@@ -74,10 +74,20 @@ class Partition:
 
     def array(self, name: str) -> zarr.Array:
         """Open a Zarr array by its role in the data group, or else by its path."""
-        return zarr.open_array(self.path / self.variables.get(name, name), mode="r")
+        return zarr.open_array(self._folder(name), mode="r")
 
     def values(self, name: str) -> NDArray[Any]:
-        return np.asarray(self.array(name)[...])
+        """Read a small array whole, or raise if it has lost a chunk.
+
+        Zarr would read that as the fill value. No name is empty, but a number may be that value.
+        """
+        values = np.asarray(self.array(name)[...])
+        for key, _ in self._chunks(name, stored=False):
+            if values.dtype.kind not in "biufc" or self._emptied_folder(name, key):
+                raise BadInputError(
+                    f"{self.path} lacks the file {name}/{key}: copy it again from its source."
+                )
+        return values
 
     def attributes(self, name: str) -> dict[str, Any]:
         return dict(zarr.open(self.path / name, mode="r").attrs)
@@ -179,7 +189,7 @@ class Partition:
             for key, region in self._chunks(role, stored=False):
                 advice = "flag them"
                 if role == "flag" and not stores_all:
-                    if not (folder := self._emptied_folder(key)):
+                    if not (folder := self._emptied_folder(role, key)):
                         continue
                     advice = f"delete the empty folders in {folder} if you cleared those flags"
                 place = region[:2] if role == "uvw" else region
@@ -195,12 +205,15 @@ class Partition:
                         f"may be needed: copy it again from its source, or {advice}."
                     )
 
-    def _emptied_folder(self, key: str) -> Path | None:
-        """Return the folder of the flags, if the way to this absent chunk ends in an empty one."""
-        flags = self.path / self.variables["flag"]
-        last = next(each for each in (flags / key).parents if each.exists())
+    def _emptied_folder(self, name: str, key: str) -> Path | None:
+        """Return an array's folder, if the way to this absent chunk ends in an empty one."""
+        folder = self._folder(name)
+        last = next(each for each in (folder / key).parents if each.exists())
         with os.scandir(last) as entries:
-            return None if any(entries) else flags
+            return None if any(entries) else folder
+
+    def _folder(self, name: str) -> Path:
+        return self.path / self.variables.get(name, name)
 
     def _stores_empty_flags(self) -> bool:
         """Return whether flags are absent although a chunk of nothing but the fill value is not."""
@@ -221,7 +234,7 @@ class Partition:
         counts = (math.ceil(whole / side) for whole, side in zip(array.shape, sides, strict=True))
         for index in np.ndindex(*counts):
             key = array.metadata.encode_chunk_key(index)
-            if (self.path / self.variables[role] / key).exists() == stored:
+            if (self._folder(role) / key).exists() == stored:
                 yield (
                     key,
                     tuple(slice(i * n, (i + 1) * n) for i, n in zip(index, sides, strict=True)),
