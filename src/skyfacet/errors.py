@@ -20,6 +20,10 @@ class ConflictError(SkyfacetError):
     """The name is taken, or the thing is not in a state that allows the request."""
 
 
+class AlreadyIngestedError(ConflictError):
+    """An ingest has compared every chunk of its files, and found that the observation has it."""
+
+
 class UnauthorisedError(SkyfacetError):
     """The token is missing or wrong."""
 

@@ -8,14 +8,15 @@ import pytest
 from astropy.io import fits
 
 from skyfacet.cli import files
-from skyfacet.client import Client
+from skyfacet.client import Client, ingest
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.formats.ms import MeasurementSet, write_simulation
+from skyfacet.formats.ms import MeasurementSet, write_corrected_column, write_simulation
 from skyfacet.service.views import run_status
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
+from tests.formats.test_ms_corrected import correction
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
 from tests.support.measurement_sets import Setup, build, edit
@@ -52,6 +53,20 @@ def test_a_file_wins_over_an_observation_of_its_name(service, tmp_path):
     assert service.client.observation(name_of("obs.ms")).owner != "ann"
     (tmp_path / "plain").mkdir()
     assert name_of("plain") == "plain"
+
+
+def test_a_branch_takes_its_parents_observation_for_a_set_that_still_has_its_samples(
+    service, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(ingest, "fingerprint_of", lambda _: "same")  # as it may be in a large set
+    path = build(tmp_path / "obs.ms", blemished=False)
+    first = name_of("obs.ms")
+    write_corrected_column(path, correction(path, 2))
+    assert files.observation_names(["obs.ms"], None, None, preferred=[first]) == [first]
+    assert len(service.client.observations()) == 1
+    with edit(path) as main:
+        main.putcol("DATA", 2 * main.getcol("DATA"))
+    assert files.observation_names(["obs.ms"], None, None, preferred=[first]) != [first]
 
 
 def test_a_made_up_name_that_holds_other_data_is_passed_over(service, tmp_path):

@@ -15,7 +15,12 @@ import typer
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, display
 from skyfacet.data.sky import stokes_name, stokes_sibling_names
-from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.errors import (
+    AlreadyIngestedError,
+    BadInputError,
+    ConflictError,
+    NotFoundError,
+)
 
 if TYPE_CHECKING:
     from skyfacet.api.schemas import ObservationInfo
@@ -61,12 +66,14 @@ def observation_names(
     field: str | None,
     stokes: str | None = None,
     gains: str | None = None,
+    preferred: Sequence[str] = (),
 ) -> list[str]:
     """Return the observations that a job's arguments name, first ingesting any that are files.
 
     All the files together make one observation. A file that exists wins over an observation
     of that name, which anybody may have chosen.
     `gains` is an H5parm, which is applied as the files are ingested.
+    An observation that is `preferred` stands for the files if it has exactly their samples.
     """
     paths = files_among(arguments)
     if paths:
@@ -82,7 +89,7 @@ def observation_names(
             raise BadInputError("--column and --field are for files: give them to `ingest`.")
         return list(arguments)
     files = open_recordings(list(map(Path, paths)), column, field, stokes or "I", gains=gains)
-    name = _ingest_once(files)
+    name = _ingest_once(files, preferred)
     say_which_column(files, column)
     return [name, *(each for each in arguments if each not in paths)]
 
@@ -121,7 +128,17 @@ def _observation(client: Client, name: str) -> ObservationInfo | None:
     return None
 
 
-def _ingest_once(files: Sequence[ChunkedFile]) -> str:
+def _has_the_samples(client: Client, name: str, files: Sequence[ChunkedFile]) -> bool:
+    """Compare every chunk of the files with a sealed observation's, by repeating its ingest."""
+    try:
+        with display.progress_bar("Comparing") as update:
+            client.ingest(files, name, progress=update)  # which returns if it has mended any
+    except ConflictError as error:
+        return isinstance(error, AlreadyIngestedError)
+    return True
+
+
+def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
     """Ingest the files unless they were ingested as they are now, and return their name.
 
     The name ends in a digest of the files' versions, so edited files are never taken for old ones.
@@ -137,6 +154,13 @@ def _ingest_once(files: Sequence[ChunkedFile]) -> str:
         user = client.users.me().name
         ours = client.owner if user == CLUSTER.name else user, fingerprint_of(files)
         digest = checksum(user.encode(), (version_of(files) or secrets.token_hex()).encode())
+        for name in preferred:
+            own = _observation(client, name)
+            if not own or (own.owner, own.fingerprint) != ours or own.state != "sealed":
+                continue
+            if name == f"{stem}-{digest[:10]}" or _has_the_samples(client, name, files):
+                _remark(f"Using the observation {name}, which was ingested earlier.")
+                return name
         refusals = dict[str, ConflictError]()
         while True:
             name = f"{stem}-{digest[:10]}"

@@ -16,7 +16,7 @@ from skyfacet.cli import (
     sizing,
 )
 from skyfacet.cli.runs import follow
-from skyfacet.cli.service import connect_with_workers
+from skyfacet.cli.service import connect, connect_with_workers
 from skyfacet.client import cycles, wording
 from skyfacet.client.options import (
     FinalCleaning,
@@ -85,12 +85,16 @@ def selfcal(
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
-    names = files.observation_names(names, column, field)
+    parent, its_data = None, []
+    if origin:
+        with connect() as client:
+            parent = cycles.parent_named(client, origin)
+            its_data = [each.name for each in client.status(parent.run).observations]
+    names = files.observation_names(names, column, field, preferred=its_data)
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names), primary_beam)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column)
-        parent = cycles.parent_named(client, origin) if origin else None
         chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
         if parent:
             image = cycles.image_of(client, parent, size, wording.pixel(scale), height)

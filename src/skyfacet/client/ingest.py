@@ -36,6 +36,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Stokes, stokes_name
 from skyfacet.errors import (
+    AlreadyIngestedError,
     BadInputError,
     ConflictError,
     NotFoundError,
@@ -371,7 +372,7 @@ def ingest(
             f"to resume, or discard them with {commands}."
         ) from error
     if is_repeat and not sent:
-        raise ConflictError(
+        raise AlreadyIngestedError(
             f"The name {observations[0].name} is already used for these files, and their chunks "
             "are all sound: use it as it is, or choose a new name."
         )
