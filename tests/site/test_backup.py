@@ -1,4 +1,4 @@
-"""Backing up and restoring the catalog, by the commands in docs/runbook.md."""
+"""Backing up and restoring the catalog and the store, by the commands in docs/runbook.md."""
 
 import os
 import re
@@ -14,7 +14,7 @@ from astropy.io import fits
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup, seaweed
 from skyfacet.site.disks import Disk
-from skyfacet.state.backends import open_catalog
+from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
@@ -203,4 +203,48 @@ def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, sto
         shell.run(f"invert late {IMAGE} -o again.fits")
         expected = fits.getdata(tmp_path / "before.fits")
         for name in ("resumed.fits", "again.fits"):
+            assert np.abs(fits.getdata(tmp_path / name) - expected).max() < 1e-6 * expected.max()
+
+
+def test_ceph_is_mended_while_it_is_used_and_then_restored_on_empty_disks(tmp_path):
+    with RunningSite(tmp_path) as site, site.client() as client:
+        shell, flags = site.shell, site.run("flags").strip()
+        shell.run(f"{SIMULATE} early")
+        shell.run(f"invert early {IMAGE} -o before.fits")
+        unfinished = shell.run(f"invert early {IMAGE} --detach").strip()
+        site.run("backup", tmp_path / "catalog")
+        shell.run(f"copy {flags} --to objects")
+        shell.run(f"wait {unfinished}")
+
+        shell.run(f"{SIMULATE} late")
+        store = open_store(flags.partition("--store=")[2])
+        for key in store.keys(f"observations/{client.observation('early').id}/"):
+            if "/chunks/" not in key or key.split("/")[-1].startswith("0-"):
+                store.delete(key)
+        shell.run(f"copy {flags} --from objects early")
+        shell.run(f"scrub {flags} --read-all")
+        shell.run(f"invert late {IMAGE} -o late.fits")
+
+        site.__exit__()
+        for machine in site.machines:
+            shutil.rmtree(machine.directory)
+            machine.start("--bootstrap")
+        site.wait_for_storage()
+        site.run("prepare")
+        site.__exit__()
+        site.run("restore", site.hosts[0], site.machines[0].directory, tmp_path / "catalog")
+        for machine in site.machines:
+            machine.start()
+        site.wait_for_storage()
+        for words in (f"copy {flags} --from objects", f"scrub {flags} --trust-store"):
+            line = [sys.executable, "-m", "skyfacet", *words.split()]
+            found = subprocess.run(line, cwd=tmp_path, capture_output=True, text=True)
+            assert set(re.findall(r"(?m)^(.*?):", found.stdout)) <= {f"Run {unfinished}"}
+        site.start_nodes()
+
+        shell.run(f"wait {unfinished}")
+        shell.run(f"export {unfinished} -o resumed.fits")
+        shell.run(f"scrub {flags} --read-all")
+        expected = fits.getdata(tmp_path / "before.fits")
+        for name in ("resumed.fits", "late.fits"):
             assert np.abs(fits.getdata(tmp_path / name) - expected).max() < 1e-6 * expected.max()

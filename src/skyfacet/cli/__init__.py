@@ -96,6 +96,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         drains.drain,
         drains.undrain,
         cluster.scrub,
+        cluster.copy,
     ],
     "Observations": [
         observations.simulate,

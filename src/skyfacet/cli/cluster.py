@@ -3,12 +3,15 @@
 import os
 import socket
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
 from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, DamagedError
+
+if TYPE_CHECKING:
+    from skyfacet.catalog import Catalog
 
 _SMALLEST_CAP = 256 * 2**20
 
@@ -116,13 +119,10 @@ def scrub(
     ] = False,
 ) -> None:
     """Check that the store has every object that the catalog names. Give it a node's URLs."""
-    from skyfacet.state.backends import open_catalog
     from skyfacet.state.identity import open_cluster_store
     from skyfacet.state.scrub import scrub
 
-    opened = open_catalog(catalog)
-    if opened.get("store") is None:  # opening the store would bind it to this catalog
-        raise BadInputError("No node has used that catalog: give the URLs that the nodes have.")
+    opened = _open_used_catalog(catalog)
     objects = open_cluster_store(store, opened)
     if trust_store:
         objects.mark(trust=True)
@@ -131,6 +131,47 @@ def scrub(
     if found.damaged:
         raise DamagedError(f"{found.damaged:,} of {checked} are damaged: see above.")
     print(f"All {checked} are whole.")
+
+
+def copy(
+    catalog: Annotated[str, typer.Option(help=_CATALOG_HELP)],
+    store: Annotated[str, typer.Option(help=_STORE_HELP)],
+    names: Annotated[
+        list[str] | None, typer.Argument(help="Observations, models and runs. Default: all.")
+    ] = None,
+    to: Annotated[str | None, typer.Option(help="Back up to this folder, or store's URL.")] = None,
+    from_: Annotated[
+        str | None, typer.Option("--from", help="Mend or restore the store from this backup.")
+    ] = None,
+) -> None:
+    """Copy the store's objects to a backup, or back. Only what is lost or damaged is written."""
+    from skyfacet.state.backends import open_store
+    from skyfacet.state.copying import copy_store
+    from skyfacet.state.identity import open_cluster_store
+
+    os.umask(0o077)
+    opened = _open_used_catalog(catalog)
+    if to and not from_:
+        (current := open_cluster_store(store, opened)).check()
+        count, damaged = copy_store(opened, current, open_store(to), print, names or ())
+    elif from_ and not to:
+        backup, target = open_store(from_, create=False), open_store(store, create=False)
+        count, damaged = copy_store(opened, backup, target, print, names or ())
+    else:
+        raise BadInputError("Give either --to or --from.")
+    copied = f"{count:,} observations, models and runs"
+    if damaged:
+        raise DamagedError(f"{damaged:,} of {copied} lack what neither store has: see above.")
+    print(f"All {copied} are whole in {to or 'the store'}.")
+
+
+def _open_used_catalog(url: str) -> "Catalog":
+    from skyfacet.state.backends import open_catalog
+
+    opened = open_catalog(url)
+    if opened.get("store") is None:  # opening the store would bind it to this catalog
+        raise BadInputError("No node has used that catalog: give the URLs that the nodes have.")
+    return opened
 
 
 def node(

@@ -33,7 +33,7 @@ from contextlib import suppress
 from functools import cache, partial
 
 from skyfacet.catalog import ABSENT, Catalog, Entry
-from skyfacet.errors import NotFoundError, UnavailableError
+from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.nodes import is_led
 from skyfacet.state.runs import Runs
@@ -95,24 +95,42 @@ def _claim(store: Store, founder: str) -> str:
 
     Each of one catalog's attempts begins with `founder`, so they do not shut each other out.
     """
-
-    def is_anothers() -> bool:
-        with suppress(NotFoundError):  # a listing may omit objects
-            if store.get(_CLAIM_KEY) != founder.encode():
-                return True
-        keys = set(store.keys("identity/")) - {_CLAIM_KEY}
-        return not all(key.startswith(identity_key(founder)) for key in keys)
-
     identity = f"{founder}-{secrets.token_hex(8)}"
-    if not is_anothers():
+    if not _is_anothers(store, founder):
         write(store, identity_key(identity), identity.encode())
-        if not is_anothers():  # of two catalogs that come at once, at least one sees the other
+        # Of two catalogs that come at once, at least one sees the other.
+        if not _is_anothers(store, founder):
             write(store, _CLAIM_KEY, founder.encode())
             return identity
         store.delete(identity_key(identity))
     raise WrongStoreError(
         "This store belongs to another catalog: give that catalog, or a --store that is empty.", 5.0
     )
+
+
+def _is_anothers(store: Store, founder: str) -> bool:
+    with suppress(NotFoundError):  # a listing may omit objects
+        if store.get(_CLAIM_KEY) != founder.encode():
+            return True
+    keys = set(store.keys("identity/")) - {_CLAIM_KEY}
+    return not all(key.startswith(identity_key(founder)) for key in keys)
+
+
+def share_identity(catalog: Catalog, source: Store, target: Store) -> None:
+    """Give `target` the identity of the catalog's store, which `source` must have, but no mark.
+
+    Raises:
+        BadInputError: if the source is not this catalog's, or the target is another's.
+    """
+    require_known_format(catalog)
+    identity = entry.value.decode() if (entry := catalog.get("store")) else ""
+    if not (identity and exists(source, key := identity_key(identity))):
+        raise BadInputError("The store to copy from is not this catalog's: check both URLs.")
+    if not exists(target, key):
+        if _is_anothers(target, founder := identity.partition("-")[0]):
+            raise BadInputError("The store to copy to is another catalog's: give an empty one.")
+        write(target, _CLAIM_KEY, founder.encode())
+        write(target, key, identity.encode())
 
 
 def open_cluster_store(url: str, catalog: Catalog, local_writes: bool = False) -> "IdentifiedStore":

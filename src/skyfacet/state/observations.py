@@ -371,8 +371,7 @@ class Observations:
         Without `read_all` only its table is read, and the other objects are merely asked for.
         """
         observation, _ = self.versioned(name, id)
-        documents = filter(None, [observation.contents, *self._senders.descriptions(observation)])
-        yield from find_damage(self._store, documents, read_all)
+        yield from find_damage(self._store, self.documents(observation), read_all)
         for chunks in self.stored_chunks(name):
             if not read_all:  # a chunk whose object is lost may have been sent again
                 missing = set(find_missing(self._store, (chunk.key for chunk in chunks)))
@@ -380,6 +379,19 @@ class Observations:
             with ThreadPoolExecutor(_CHECKERS, "check") as threads:
                 yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))
         yield from find_damage(self._store, self._spares(observation), read_all)
+
+    def documents(self, observation: Observation) -> list[Ref]:
+        """List the objects that say what an observation holds, and what its senders declared."""
+        return list(filter(None, [observation.contents, *self._senders.descriptions(observation)]))
+
+    def stored_pages(self, observation: Observation) -> list[Ref]:
+        """List the pages of an observation's chunk table that are in the store, each as a whole."""
+        if observation.table:
+            pages = ChunkTable(self._store, observation.table).pages()
+        else:
+            entries = self._catalog.scan(_stored_prefix(observation.id)).values()
+            pages = [decode(StoredPage, entry.value).ref for entry in entries]
+        return list(map(chunk_table.whole_page, pages))
 
     def _spares(self, observation: Observation) -> list[Ref]:
         if observation.table:

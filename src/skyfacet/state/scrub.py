@@ -5,7 +5,7 @@ there. A scrub changes nothing in the store, and may run at any time beside othe
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 
@@ -49,6 +49,25 @@ def scrub(
         report: Called with a sentence for each problem.
     """
     checks = _ScrubChecks(catalog, store, read_all).all()
+    damaged = report_problems(catalog, checks, report)
+    outcome = ScrubReport(time.time(), len(checks), damaged)
+    catalog.commit({}, {_KEY: encode(outcome)})
+    return outcome
+
+
+def record_keys(catalog: Catalog) -> list[str]:
+    """List the key of each observation, model and run, whether or not its record can be read."""
+    return [
+        *catalog.versions("observations/"),
+        *(key for key, entry in catalog.scan("models/").items() if entry.value),
+        *catalog.versions("runs/"),
+    ]
+
+
+def report_problems(
+    catalog: Catalog, checks: Mapping[str, _Check], report: Callable[[str], None]
+) -> int:
+    """Run the check of each record, report the problems that last, and count those with any."""
     damaged = 0
     for key, check in checks.items():
         if problems := _lasting_problems(catalog, key, check):
@@ -56,9 +75,7 @@ def scrub(
             kind, name = key.split("/", 1)
             for problem in problems:
                 report(f"{kind.removesuffix('s').title()} {name}: {problem}")
-    outcome = ScrubReport(time.time(), len(checks), damaged)
-    catalog.commit({}, {_KEY: encode(outcome)})
-    return outcome
+    return damaged
 
 
 def _lasting_problems(catalog: Catalog, key: str, check: _Check) -> list[str]:
@@ -99,11 +116,7 @@ class _ScrubChecks:
 
     def all(self) -> dict[str, _Check]:
         """Return a check for each record, by its key, whether or not it can be read."""
-        keys = [
-            *self._catalog.versions("observations/"),
-            *(key for key, entry in self._catalog.scan("models/").items() if entry.value),
-            *self._catalog.versions("runs/"),
-        ]
+        keys = record_keys(self._catalog)
         return {key: partial(self._check, *key.split("/", 1)) for key in keys}
 
     def _check(self, kind: str, name: str) -> Iterator[str]:
