@@ -156,19 +156,20 @@ class _Copier:
             raise failures[0]
 
     def _add_unchecked(self, folder: str, named: Collection[str] = ()) -> Iterator[str]:
-        """Copy what the source lists in a folder and the target lacks, unless it vanishes.
-
-        An object whose key ends in its checksum also mends one that is damaged.
-        """
+        """Copy what the source lists in a folder and the target lacks, unless it vanishes."""
         for key in (key for key in self._source.keys(folder) if key not in named):
             try:
                 with suppress(NotFoundError):
-                    ref = Ref(key, len(data := self._source.get(key)), checksum(data))
-                    is_sound = key.endswith(ref.checksum)
-                    if damage_to(self._target, ref) if is_sound else _is_absent(self._target, key):
-                        write(self._target, key, data)
+                    self._add(key, self._source.get(key))
             except _UNUSABLE as error:
                 yield str(error)
+
+    def _add(self, key: str, data: memoryview) -> None:
+        """Write an object that is absent, or one that is damaged if its key vouches for `data`."""
+        ref = Ref(key, len(data), checksum(data))
+        is_sound = key.endswith(ref.checksum)
+        if damage_to(self._target, ref) if is_sound else _is_absent(self._target, key):
+            write(self._target, key, data)
 
 
 def _by_object(pages: Iterable[list[StoredChunk]]) -> Iterator[list[StoredChunk]]:
