@@ -15,6 +15,7 @@ from skyfacet.state.runs import Runs
 from skyfacet.state.scrub import scrub
 from skyfacet.store.memory import MemoryStore
 from tests.state.test_earlier_homes import unpack
+from tests.state.test_scrub import delete_when_read
 from tests.support.service import NEW, SIMULATION, running_service
 
 
@@ -125,16 +126,7 @@ def test_what_is_newer_than_the_backup_stays_and_what_was_deleted_stays_away(ser
 
 
 def test_what_vanishes_during_a_backup_is_passed_over(service, monkeypatch):
-    get, sealed = service.store.get, service.client.observation("obs")
-
-    def delete_and_get(key, *arguments):
-        if f"{sealed.id}/table/" in key:
-            monkeypatch.setattr(service.store, "get", get)
-            service.client.delete_observation(sealed)
-            Deletion(service.catalog, service.store).empty(f"observations/{sealed.id}/")
-        return get(key, *arguments)
-
-    monkeypatch.setattr(service.store, "get", delete_and_get)
+    get = delete_when_read(service, monkeypatch)
     assert is_whole(service.catalog, backup_of(service)) and service.store.get is get
 
 

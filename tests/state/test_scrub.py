@@ -57,7 +57,8 @@ def test_a_chunk_that_was_sent_again_is_whole(service):
     assert problems(service, False) == problems(service, True) == ""
 
 
-def test_what_is_deleted_during_a_scrub_is_not_damaged(service, monkeypatch):
+def delete_when_read(service, monkeypatch):
+    """Delete the sealed observation once its table is read, and return the store's own `get`."""
     get, sealed = service.store.get, service.client.observation("obs")
 
     def delete_and_get(key, *arguments):
@@ -68,6 +69,11 @@ def test_what_is_deleted_during_a_scrub_is_not_damaged(service, monkeypatch):
         return get(key, *arguments)
 
     monkeypatch.setattr(service.store, "get", delete_and_get)
+    return get
+
+
+def test_what_is_deleted_during_a_scrub_is_not_damaged(service, monkeypatch):
+    get = delete_when_read(service, monkeypatch)
     assert problems(service, False) == "" and service.store.get is get
 
 
