@@ -103,11 +103,16 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     solutions, offsets = np.empty(len(written), chain_dtype(chain.solved)), np.array(chain.offsets)
     good, columns = written["flag"] == Flag.GOOD, np.array(chain.columns)
     solutions["snr"], solutions["flag"] = written["snr"], written["flag"]
-    solutions["gain"] = written["gain"] * np.exp(-offsets[0, 0] * good)
+    with np.errstate(all="ignore"):
+        solutions["gain"] = written["gain"] * np.exp(-offsets[0, 0] * good)
     solutions["slopes"] = written["slopes"] - offsets[0, 1:] * good[:, None]
     if chain.solved:
         own = written["directions"][:, columns - 1]
         solutions["directions"] = own - offsets[columns] * good[:, None, None]
+    # Earlier versions could store gains that overflow, and leave them unflagged.
+    lost = ~np.isfinite(solutions["gain"]) | (solutions["gain"] == 0)
+    solutions[lost] = 0
+    solutions["gain"][lost], solutions["flag"][lost] = 1, Flag.NOT_CONVERGED
     return solutions.reshape(-1, antennas)
 
 

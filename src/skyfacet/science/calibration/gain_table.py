@@ -31,6 +31,7 @@ _SOLUTIONS_AT_ONCE = 2**18
 BLOCK_SAMPLES = 2**17
 BLOCK_ROWS = 2**13
 _FREQUENCIES_WITHOUT_BANDPASS = 17
+_MAX_LOG_AMPLITUDE = 20.0  # a baseline has two gains, each of two terms, and exp(89) overflows
 
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
 
@@ -65,6 +66,12 @@ def logarithms_of(solutions: NDArray[np.void], directions: int) -> NDArray[np.co
     if directions and "directions" in names:
         out[..., 1 : 1 + solutions["directions"].shape[-2], :] = solutions["directions"]
     return out
+
+
+def is_usable(logarithms: NDArray) -> NDArray[np.bool_]:
+    """Return which [..., term] coefficients give gains that single precision can correct by."""
+    sizes = np.abs(logarithms.real).sum(axis=-1)
+    return np.isfinite(logarithms).all(axis=-1) & (sizes < _MAX_LOG_AMPLITUDE)
 
 
 def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:

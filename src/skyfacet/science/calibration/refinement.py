@@ -9,6 +9,7 @@ term is then shrunk by its significance. See docs/calibration.md.
 import math
 from collections.abc import Iterable
 from dataclasses import replace
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +34,7 @@ from skyfacet.science.calibration.chain import (
     fast_basis,
 )
 from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.gain_table import chain_dtype, logarithms_of
+from skyfacet.science.calibration.gain_table import chain_dtype, is_usable, logarithms_of
 from skyfacet.science.calibration.shrinkage import shrink, times
 from skyfacet.science.calibration.stefcal import WEAKEST
 
@@ -218,8 +219,8 @@ def refine_fast_terms(
     before = _referred_to_mean_phase(logarithms[0], good & trusted)
     offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
     asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
-    estimate = before + _common_change([each.real for each in asked], precisions, (0, 1))
-    estimate += 1j * _common_change([each.imag for each in asked], precisions, 1)
+    estimate = before + _common_change([each.real for each in asked], precisions, inside, (0, 1))
+    estimate += 1j * _common_change([each.imag for each in asked], precisions, inside, 1)
     estimate = _centred(estimate, combined)
     new = [_shrunk(estimate, combined, None if amplitudes else before)]
     for own, precision, in_image, was in zip(
@@ -237,6 +238,8 @@ def refine_fast_terms(
     fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
     if holds_sky and not hidden.any():
         fitted[0] -= 1j * _pulled_shift(fitted[0].imag, combined, shifts, good)
+    wild = ~is_usable(fitted).all(axis=0)
+    fitted[:, wild], flags[wild], good[wild], drowned[wild] = 0, Flag.NOT_CONVERGED, False, False
 
     solutions = np.zeros(old.shape, chain_dtype(len(inside)))
     solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
@@ -510,7 +513,7 @@ def _delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Flo
 
 
 def _common_change(
-    asked: list[Floats], precisions: list[Floats], free: int | tuple[int, ...]
+    asked: list[Floats], precisions: list[Floats], inside: list[bool], free: int | tuple[int, ...]
 ) -> Floats:
     """Find the change of G's amplitudes or phases, from every part of the sky that agrees with it.
 
@@ -520,12 +523,14 @@ def _common_change(
     Args:
         asked: [interval, antenna, term] for the rest of the sky, and then for each direction.
         precisions: Likewise.
-        free: The axes over which a mean difference says nothing about the gains.
+        inside: For each direction, whether it is a part of the model.
+        free: The axes over which a mean difference says nothing about the gains. That mean is
+            taken from the whole model, since the directions may leave only rounding for the rest.
     """
     if len(asked) == 1:
         return asked[0]
-    rest, total, pulls = asked[0], precisions[0].copy(), times(precisions[0], asked[0])
-    means = []
+    rest, total, means = asked[0], precisions[0].copy(), []
+    pulls = times(total, rest - _mean(rest, total, free))
     for own, its in zip(asked, precisions, strict=True):
         power = its[..., 0, 0]
         means.append((times(its, own - _mean(own, its, free))[..., 0] / power.clip(1e-300), power))
@@ -533,10 +538,11 @@ def _common_change(
         variance = _own_variance(means[place], means[0], means[1:place] + means[place + 1 :])
         shares = 1 / (1 + variance * its[..., :1, 0])
         total += shares[..., None] * its
-        pulls += shares * times(its, own - _mean(own, its, free) + _mean(rest, precisions[0], free))
+        pulls += shares * times(its, own - _mean(own, its, free))
     present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
     combined[present] = times(np.linalg.inv(total[present]), pulls[present])
-    return combined
+    model = [np.hstack([*compress(each, [True, *inside])]) for each in (asked, precisions)]
+    return combined + _mean(model[0], model[1], free) * present[..., None]
 
 
 def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> float:
@@ -633,12 +639,13 @@ def refine_bandpass(
 
     mean = (estimate * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
     phases = 1j * shrunk((estimate - mean).imag)
-    if not amplitudes:
-        return (old.real + phases).astype(np.complex64)
-    smooth = _smooth_part(estimate.real, present, bins, band)
-    fitted = shrunk(estimate.real - smooth)
-    fitted += -_smooth_part(fitted, present, bins, band) if normalise else smooth
-    return (fitted + phases).astype(np.complex64)
+    fitted = old.real
+    if amplitudes:
+        smooth = _smooth_part(estimate.real, present, bins, band)
+        fitted = shrunk(estimate.real - smooth)
+        fitted += -_smooth_part(fitted, present, bins, band) if normalise else smooth
+    new = fitted + phases
+    return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)
 
 
 def _smooth_part(

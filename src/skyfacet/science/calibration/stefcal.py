@@ -25,6 +25,7 @@ SETTLED = 1e-9  # a relative step that ends the iteration
 CONVERGED = 1e-5  # and one that is good enough, if it does not end
 WEAKEST = 1 / 3
 """The fraction of the median amplitude below which a gain is flagged, as it would amplify noise."""
+_LARGEST = float(np.finfo(np.float32).max)
 
 Gains = NDArray[np.complex128]
 
@@ -101,7 +102,7 @@ def solve(
     weakest = WEAKEST * np.median(np.abs(gains[used])) if used.any() else 0
     flags[used & (np.abs(gains) <= weakest)] = Flag.WEAK
     flags[used & (snr < calibration.min_snr)] = Flag.LOW_SNR
-    flags[used & (steps > CONVERGED)] = Flag.NOT_CONVERGED
+    flags[used & ~((steps <= CONVERGED) & (np.abs(gains) < _LARGEST))] = Flag.NOT_CONVERGED  # or NaN
     good = flags == Flag.GOOD
     reference = int(reference + np.roll(good, -reference).argmax()) % len(gains)
     gains *= _unit_modulus(gains[reference]).conj()
