@@ -10,6 +10,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -108,6 +109,7 @@ class ChainRefinement:
         model: The image whose visibilities are subtracted.
         amplitudes: Whether amplitudes may change.
         imaging: Whether the pass also images its residuals.
+        scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
     """
 
     def __init__(
@@ -120,6 +122,7 @@ class ChainRefinement:
         model: StoredImage,
         amplitudes: bool,
         imaging: bool,
+        scale: float | None = None,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -127,7 +130,7 @@ class ChainRefinement:
             raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
-        self.imaging = imaging
+        self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self.table = _as_chain(store, old, solving)
         self.bins = BandpassBins(solving.bins)
@@ -150,7 +153,11 @@ class ChainRefinement:
         """Assemble the new table from what the facets have found, with some statistics."""
         total = RefinementStatistics.total(each for shard in shards for each in shard.statistics)
         good, last = total.good or 1, shards[-1]
-        refitted = {patch.place: patch.points for shard in shards for patch in shard.refitted}
+        amplitudes, scale = self.amplitudes or self._had_amplitudes, 1.0
+        if self._finds_scale and (self.solving.calibration.normalise or not self.amplitudes):
+            scale = self.scale * total.scale
+        power = total.typical_power * (scale / self.scale) ** 2
+        refitted = {p.place: p.scaled(scale).points for shard in shards for p in shard.refitted}
         from_outside = iter(last.outside)
         directions = [
             replace(each, points=sum((refitted[place] for place in each.patches), ()))
@@ -165,27 +172,22 @@ class ChainRefinement:
             or not each.name.startswith((BRIGHT_PREFIX, OUTSIDE_PREFIX))
         ]
         directions = [directions[column - 1] for column in columns]
-        offered = [patch for shard in shards for patch in shard.offered]
+        offered = [patch.scaled(scale) for shard in shards for patch in shard.offered]
         faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
-        dominant = DOMINANT_SHARE * total.typical_power**0.5
+        dominant = DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
         offsets = total.offsets
         if not self.solving.calibration.normalise:
             offsets[0] = 0
-        chain = Chain(
-            tuple(directions),
-            tuple(columns),
-            tuple(map(tuple, offsets.tolist())),
-            total.typical_power,
-        )
+        chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
-        amplitudes = self.amplitudes or self._had_amplitudes
         antennas = total.good / len(self.solving.intervals.times) or 1
         least_shift, possible_shift = total.possible_shifts(antennas)
         return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
+            "scale": scale,
             "change": total.change,
             "shift": total.shift,
             "least_shift": least_shift,
@@ -231,13 +233,21 @@ class _UnitSums:
         self._samples = [np.empty(0, outside.SAMPLE)]
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
-        self._sums.begin_chunk(next(self._bundles, None))
-        return self._subtraction.residuals(stored, model, self._add)
+        """Add a chunk to the sums, and return its residuals against the model as it was given."""
+        return self._subtract(stored, model, self._refinement.scale)
 
     def add(self, stored: Chunk, model: Visibilities) -> None:
-        self.residuals(stored, model)
+        model *= self._refinement.scale  # first, so that outliers stand out
+        self._subtract(stored, model, 1.0)
 
-    def _add(self, rows: ResidualRows) -> None:
+    def _subtract(self, stored: Chunk, model: Visibilities, scale: float) -> Residuals:
+        self._sums.begin_chunk(next(self._bundles, None))
+        return self._subtraction.residuals(stored, model, partial(self._add, scale))
+
+    def _add(self, scale: float, rows: ResidualRows) -> None:
+        if scale != 1:
+            residuals = rows.residuals + (1 - scale) * rows.model
+            rows = rows._replace(residuals=residuals, model=scale * rows.model)
         self._sums.add(rows)
         if self._refinement.searches:
             job, solving = self._refinement.job, self._refinement.solving
@@ -396,7 +406,7 @@ class _FacetSums:
         band = self._table.band
         fluxes = [float(each.flux(band, np.array(band)).mean()) for each in self._table.directions]
         refitted = [
-            fitter.fit((y, x), brightest=max(fluxes))
+            fitter.fit((y, x), brightest=max(fluxes) / refinement.scale)
             for y, x in known
             if rows.start <= y < rows.stop and columns.start <= x < columns.stop
         ]

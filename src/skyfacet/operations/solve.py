@@ -57,6 +57,9 @@ class Solver:
     amplitudes_in_use: bool = False
     refinement: Refinement | None = None
     """If given, the pass improves its `gains` by one step, and does not solve from the start."""
+    scale: float | None = None
+    """The factor that puts the model on the data's scale, as the pass before found for the same
+    model. A refinement then works with that product. None is for a model that is still changing."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read(store, self.solving))
@@ -75,8 +78,9 @@ class Solver:
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
+        sky = model.image(store)
         return ChainRefinement(
-            job, store, self.refinement, solving, old, model.image(store), amplitudes, imaging
+            job, store, self.refinement, solving, old, sky, amplitudes, imaging, self.scale
         )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:
@@ -179,10 +183,12 @@ class _BaselineSolve:
 
     def gains(self, shards: list[Any]) -> tuple[StoredGains, dict[str, float]]:
         """Assemble the stored table of gains from the part that each facet has solved."""
-        summary = SolveStatistics.total(shard.fit for shard in shards).summary()
+        total = SolveStatistics.total(shard.fit for shard in shards)
+        summary = total.summary()
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
         amplitudes = self.solver.applies_amplitudes(self.solving.calibration, summary)
-        return StoredGains(self.solving, summary, tiles, amplitudes), {}
+        scale = 1.0 if amplitudes and not self.solving.calibration.normalise else total.scale
+        return StoredGains(self.solving, summary, tiles, amplitudes), {"scale": scale}
 
 
 # On a gridder

@@ -25,10 +25,14 @@ class Calibrate(Workflow):
 
     def steps(self, history: StepHistory) -> None:
         gains, kind = self.gains, ResidualAndSolve if self.residual else Solve
+        model, outliers, scale = self.model, self.outliers, 1.0
         for number, solver in enumerate(self.solvers[:-1], 1):
-            earlier = Solve(model=self.model, solver=solver, gains=gains, outliers=self.outliers)
-            gains = history.run(f"gains-{number}", earlier, self.data).result
-        last = kind(model=self.model, solver=self.solvers[-1], gains=gains, outliers=self.outliers)
+            scaled = replace(solver, scale=scale)
+            earlier = Solve(model=model, solver=scaled, gains=gains, outliers=outliers)
+            solve = history.run(f"gains-{number}", earlier, self.data)
+            gains, scale = solve.result, solve.statistics.get("scale", 1.0) if solve.finished else 1
+        scaled = replace(self.solvers[-1], scale=scale)
+        last = kind(model=model, solver=scaled, gains=gains, outliers=outliers)
         if isinstance(last, ResidualAndSolve):
             last = replace(last, precision=self.data.precision)
         solve = history.run("image" if self.residual else "gains", last, self.data)

@@ -49,6 +49,10 @@ class Patch(NamedTuple):
     points: tuple[PointSource, ...]
     region: str = ""  # the name of the user's region that it lies in
 
+    def scaled(self, factor: float) -> "Patch":
+        points = (replace(p, spectrum=tuple(factor * c for c in p.spectrum)) for p in self.points)
+        return self._replace(flux=factor * self.flux, points=tuple(points))
+
 
 class PatchFitter:
     """A fitter of point sources to patches of one model.

@@ -54,6 +54,7 @@ _DELAY_SIGMAS = 5.5
 _MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
+_FAINTEST_DATA = 1e-4  # likewise, whatever the phases: below it the sums hold only rounding
 _MIN_UNEXPLAINED = 0.1  # of the scatter: a baseline also holds the error of its other antenna
 _UNUSUAL_MISFIT = 2.0  # times that of all intervals: the sky of this one is not the model's
 _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
@@ -96,6 +97,8 @@ class RefinementStatistics(NamedTuple):
     shift_squares: float  # of the phases by which the gains move the sky
     recentred: float  # blocks in which the delays have shown where the sky lies
     delay_products: Floats  # see `_delay_products`
+    model_power: float
+    scaled_power: float  # each part's, times the data's scale over it
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
@@ -104,6 +107,11 @@ class RefinementStatistics(NamedTuple):
     @property
     def offsets(self) -> Floats:
         return self.amplitudes / (self.good or 1)
+
+    @property
+    def scale(self) -> float:
+        """The brightness of the corrected data, over that of the model."""
+        return self.scaled_power / self.model_power if self.model_power else 1.0
 
     @property
     def typical_power(self) -> float:
@@ -253,6 +261,7 @@ def refine_fast_terms(
     ]
     about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
     moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
+    powers = parts[: len(steps), good, columns.POWER.start].sum(axis=1) * [True, *inside]
     return solutions, RefinementStatistics(
         solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
@@ -274,6 +283,8 @@ def refine_fast_terms(
         shift_squares=float(moving @ moving),
         recentred=float(hidden.any()),
         delay_products=_delay_products(estimate.imag, combined, shifts),
+        model_power=float(powers.sum()),
+        scaled_power=float(powers @ [step.scale for step in steps]),
     )
 
 
@@ -282,6 +293,7 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
 
     So weights need only be relative, and sky that the model lacks counts as noise. A model that is
     too faint would make every step too long, so steps are relative to the data's own brightness.
+    The misfit of the model's scale is no noise.
 
     An interval in which gains would leave far more misfit than in the rest, as one with a flare,
     is judged by its own noise. It then takes its gains from its neighbours.
@@ -296,29 +308,36 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
 
     used = present & trusted if (present & trusted).any() else present
     shares = sums[used, columns.POWER_SQUARES] / power[used] ** 2  # 1 / the number of baselines
-    terms = np.zeros((4, *power.shape))
+    excess = cross[used, 0].real.sum() / (power[used].sum() or 1)
+    squares = sums[used, columns.POWER_SQUARES]
+    # Chance leaves about this share of the scale's misfit, which cannot be told from noise.
+    chance = min(_MIN_UNEXPLAINED, 4 / ((1 / shares).sum() or 1))
+    terms = np.zeros((6, *power.shape))
     terms[:, used] = (
         shares * np.abs(cross[used, 0]) ** 2,
         sums[used, columns.SCATTER],
         power[used] * (1 - shares),
         power[used],
+        excess**2 * squares,
+        excess**2 * squares * chance + 1e-14 * squares,  # an exact model leaves rounding
     )
     explained = terms[0].sum()
-    # An exact model leaves the rounding of single precision.
-    rounding = 1e-14 * sums[used, columns.POWER_SQUARES].sum()
-    noise = float(_unexplained(terms.sum(axis=(1, 2)), rounding))
-    own = _unexplained(terms.sum(axis=2), 0)
+    noise = float(_unexplained(terms.sum(axis=(1, 2))))
+    own = _unexplained(terms.sum(axis=2))
     noises = np.where(np.isfinite(own) & (own > _UNUSUAL_MISFIT * noise), own, noise)
-    scale = max(1 + cross[used, 0].real.sum() / (power[used].sum() or 1), _MIN_SCALE)
+    # Without regard to phase, the data may show that the model is truly that much too bright.
+    incoherent = terms[1].sum() / (squares.sum() or 1) + 2 * excess + 1
+    scale = max(1 + excess, _MIN_SCALE * math.sqrt(np.clip(incoherent, _FAINTEST_DATA**2, 1)))
     linear[present] = (linear[present] + np.eye(FAST_TERMS)[0] * (1 - scale)) / scale
     precisions = normal * (scale**2 / noises)[:, None, None, None]
     return _Step(linear, precisions, noise, float(explained), float(scale))
 
 
-def _unexplained(terms: Floats, least: float) -> Floats:
+def _unexplained(terms: Floats) -> Floats:
     """Return the noise that gains would leave, which is infinite if they can fit anything."""
-    explained, scatter, freedom, power = terms
-    left = np.maximum(scatter - explained, np.maximum(_MIN_UNEXPLAINED * scatter, least))
+    explained, scatter, freedom, power, by_scale, least = terms
+    least = np.maximum(_MIN_UNEXPLAINED * (scatter - by_scale), least)
+    left = np.maximum(scatter - explained, least)
     judged = 2 * freedom > 1e-3 * power
     return np.divide(left, 2 * freedom, out=np.full_like(left, math.inf), where=judged)
 
@@ -338,7 +357,9 @@ def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
     found = _chi_squares(step.linear + unity, step.precisions) - freedom
     expected = precision * np.exp(-2 * log_amplitudes)
     typical = np.median(found[present] / expected[present])
-    weakest = WEAKEST**2 * max(typical, 0) * expected
+    if typical <= 0:  # most antennas are lost in the noise, so none is clearly weaker
+        return flags
+    weakest = WEAKEST**2 * typical * expected
     doubt = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
     excess = (found - weakest) * present
     always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))

@@ -45,6 +45,7 @@ class SolveStatistics(NamedTuple):
     misfit_phases: float = 0  # with the gains' phases alone
     measurements: float = 0  # two for each baseline, less one for each interval's scale
     unknowns: float = 0  # phases; there are as many amplitudes again, if those are solved for
+    model_power: float = 0  # as `power`, but without the fitted scale
     slopes: PhaseSlopeSums = PhaseSlopeSums()
 
     @classmethod
@@ -52,6 +53,13 @@ class SolveStatistics(NamedTuple):
         *numbers, slopes = zip(cls(), *fits, strict=True)
         total = cls._make([*map(math.fsum, numbers), PhaseSlopeSums()])
         return total._replace(slopes=PhaseSlopeSums(*map(math.fsum, zip(*slopes, strict=True))))
+
+    @property
+    def scale(self) -> float:
+        """The brightness of the data over that of the model, if the gains' mean amplitude is 1."""
+        if not self.power:
+            return 1.0
+        return math.sqrt(self.power / self.model_power) * math.exp(2 * self.logarithms / self.good)
 
     def summary(self) -> GainSummary:
         good, power = self.good or 1, self.power or 1
@@ -130,6 +138,7 @@ def solve(
         misfit_phases=misfit(_unit_modulus(gains), good),
         measurements=max(2 * _sum_over_baselines((sums.power > 0).astype(float), good) - 1, 0),
         unknowns=max(good.sum() - 1, 0),
+        model_power=_sum_over_baselines(sums.power, np.abs(gains * good) ** 2),
         slopes=slopes,
     )
 
