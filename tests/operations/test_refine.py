@@ -11,10 +11,13 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.killable import StoppedError
 from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
-from skyfacet.science.calibration import Calibration, Refinement, SkyCircle, antenna_sums
+from skyfacet.science.calibration import Calibration, Flag, Refinement, SkyCircle, antenna_sums
+from skyfacet.state.gains import open_gains
 from skyfacet.state.records import SimulationSpec
 from skyfacet.workers.facet import WorkerFacet
+from skyfacet.workflows.calibrate import Calibrate
 from tests.support.inline import WHOLE, InlineCluster
+from tests.support.workflows import WHOLE as DATA
 
 SMALL = {"antennas": 24, "dumps": 8, "channels": 48, "size": 128, "extended": 0, "bandwidth": 0.5}
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1, "delay": 0.3, "ripple": 0.03}
@@ -298,3 +301,86 @@ def test_no_fit_is_begun_for_a_run_that_has_ended(monkeypatch):
     monkeypatch.setattr(refine, "refine_fast_terms", None)
     with pytest.raises(StoppedError):
         refined(cluster_of(), CHAIN)
+
+
+def few_points(**errors: float) -> tuple[InlineCluster, np.ndarray]:
+    """Return a cluster that sees three points with these errors, and the model of its sky."""
+    cluster, pixels = cluster_of(**errors), np.zeros((128, 128))
+    simulation, dice = cluster.simulation, np.random.default_rng(0)
+    pixels[[30, 70, 100], [40, 95, 30]] = 2, 1.5, 1
+    gains, dumps = simulation.gains(), np.array(simulation.contents.dumps)
+    for place, chunk in enumerate(cluster.chunks):
+        own = chunk.sampling
+        sky = reference.predict(own.uvw, own.frequencies, pixels, simulation.image.pixel)
+        rows, channels = dumps.searchsorted(own.times), own.first_channel + np.arange(own.shape[1])
+        first, second = (gains[rows[:, None], channels, each[:, None]] for each in own.antennas.T)
+        data = sky * first * second.conj() + 0.05 * dice.normal(size=(*own.shape, 2)) @ [1, 1j]
+        cluster.chunks[place] = Chunk(own, data.astype(np.complex64), np.ones_like(chunk.weights))
+    return cluster, pixels
+
+
+@pytest.mark.parametrize("calibration", [AMPLITUDES, ABSOLUTE])
+@pytest.mark.parametrize("scale", [0.8, 1.05, 1.3])
+def test_directions_may_hold_the_whole_model(calibration, scale) -> None:
+    cluster, pixels = few_points()
+    model, gains = cluster.model(scale * pixels), None
+    solver = cluster.solver(calibration, refinement=Refinement(directions=8))
+    for _ in range(4):
+        gains = cluster.run(Solve(model=model, solver=solver, gains=gains))
+    assert cluster.statistics["directions"] == 3
+    wanted = 1 if calibration.normalise else scale**-0.5
+    np.testing.assert_allclose(values_of(cluster, gains), wanted, atol=0.02)
+
+
+def test_gains_that_an_earlier_version_let_overflow_are_flagged() -> None:
+    cluster = cluster_of(noise=0.1)
+    stored = refined(cluster, CHAIN).read(cluster.store).gains
+    stored = replace(stored, chain=replace(stored.chain, offsets=((-1970.0, 0.0, 0.0),)))
+    solutions = open_gains(cluster.store, stored).sampled()[1]
+    assert (solutions["flag"] == Flag.NOT_CONVERGED).all() and (solutions["gain"] == 1).all()
+
+
+def solved(cluster, pixels, calibration, *refinements, **fields):
+    """Run the workflow of a plain solve and some refinements, and return its last result."""
+    plain, finished = cluster.solver(calibration), []
+    solvers = plain, *(replace(plain, refinement=each) for each in refinements)
+    workflow = Calibrate(data=DATA, model=cluster.model(pixels), solvers=solvers, **fields)
+    while ahead := workflow.replay(finished).forecast:
+        result, step = cluster.run(ahead[0].operation), workflow.agenda(finished).steps[-1]
+        finished.append(replace(step, manifest=result.manifest, statistics=cluster.statistics))
+    return result
+
+
+@pytest.mark.parametrize("calibration", [Calibration(), AMPLITUDES])
+@pytest.mark.parametrize("residual", [False, True])
+def test_a_solve_gives_the_same_chain_on_any_scale_of_its_model(calibration, residual) -> None:
+    cluster, pixels = few_points(**ERRORS)
+    passes, found = [Refinement(directions=2)] * 3, []
+    for scale in (1, 0.01, 4, 1000):
+        gains = solved(cluster, scale * pixels, calibration, *passes, residual=residual)
+        table = cluster.gains(gains)
+        fluxes = [each.flux(table.band, table.frequencies) for each in table.directions]
+        found.append((values_of(cluster, gains), fluxes))
+        if residual and scale == 1000:  # which is still of the model as it was given
+            assert cluster.pixels(gains).min() < -1500
+    for values, fluxes in found[1:]:
+        np.testing.assert_allclose(values, found[0][0], atol=2e-3)
+        np.testing.assert_allclose(fluxes, found[0][1], rtol=2e-3)
+
+
+@pytest.mark.parametrize(("scale", "error"), [(4, 0.01), (10, 0.05), (1000, 0.2)])
+def test_a_bright_model_of_unknown_scale_is_not_taken_for_noise(scale, error) -> None:
+    cluster = cluster_of(noise=0.1, gain_phase=10)
+    gains = refined(cluster, *[CHAIN] * 4, calibration=Calibration(), scale=scale)
+    assert cluster.statistics["flagged_fraction"] == 0
+    assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < error
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/refinement-depends-on-model-scale.md"
+)
+def test_refining_another_runs_gains_against_a_far_brighter_model_keeps_them() -> None:
+    cluster, phases = cluster_of(noise=0.1, gain_phase=10), Calibration()
+    sound = refined(cluster, *[CHAIN] * 3, calibration=phases)
+    gains = refined(cluster, CHAIN, gains=sound, calibration=phases, scale=100)
+    assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 0.01

@@ -9,6 +9,7 @@ import pytest
 from skyfacet.api.schemas import Parent
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
+from skyfacet.science.calibration import Flag
 from skyfacet.science.calibration.antenna_sums import (
     POWER,
     POWER_SQUARES,
@@ -336,3 +337,15 @@ def test_interference_cannot_give_a_faint_direction_a_wild_gain():
     old["gain"] = 1
     new, _ = refine_fast_terms(sums, old, (1e9, 1.4e9), [False], True, False)
     assert 2 < np.exp(new["directions"][..., 0].real).max() < 50
+
+
+def test_a_gain_that_would_overflow_is_flagged():
+    sums = np.zeros((8, 20, columns_for(0)))
+    part = parts_of(sums)[..., 0, :]
+    part[..., POWER], part[..., 0] = 1e-12 * np.array([1, 0, 0, 1, 0, 1]), -1e-8
+    part[..., SCATTER], part[..., POWER_SQUARES], sums[..., ROWS] = 1e-12, 1e-24 / 19, 19
+    old = np.zeros((8, 20), chain_dtype(0))
+    old["gain"] = 1
+    new, statistics = refine_fast_terms(sums, old, (1e9, 1.4e9), [], True, False)
+    assert (new["gain"] == 1).all() and (new["flag"] == Flag.NOT_CONVERGED).all()
+    assert statistics.good == 0

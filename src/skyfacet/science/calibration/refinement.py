@@ -660,7 +660,7 @@ def refine_bandpass(
 
     mean = (estimate * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
     phases = 1j * shrunk((estimate - mean).imag)
-    fitted = old.real
+    fitted: NDArray = old.real
     if amplitudes:
         smooth = _smooth_part(estimate.real, present, bins, band)
         fitted = shrunk(estimate.real - smooth)

@@ -110,7 +110,9 @@ def solve(
     weakest = WEAKEST * np.median(np.abs(gains[used])) if used.any() else 0
     flags[used & (np.abs(gains) <= weakest)] = Flag.WEAK
     flags[used & (snr < calibration.min_snr)] = Flag.LOW_SNR
-    flags[used & ~((steps <= CONVERGED) & (np.abs(gains) < _LARGEST))] = Flag.NOT_CONVERGED  # or NaN
+    flags[used & ~((steps <= CONVERGED) & (np.abs(gains) < _LARGEST))] = (
+        Flag.NOT_CONVERGED
+    )  # or NaN
     good = flags == Flag.GOOD
     reference = int(reference + np.roll(good, -reference).argmax()) % len(gains)
     gains *= _unit_modulus(gains[reference]).conj()
