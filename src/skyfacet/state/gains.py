@@ -53,10 +53,13 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
 def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
     """Return how a run solved, with the channels left out, which earlier versions did not note."""
     solving, solved = gains.solving, run.observation
-    if solved.selection.has_conditions and not solving.trimmed_windows:
+    is_selected = solved.selection.has_conditions and not solving.trimmed_windows
+    if is_selected or (len(solved.originals) > 1 and not solving.coverage):
         with suppress(MissingObjectError):  # the gains outlive their observation
             contents = [whole_source(store, each).contents for each in solved.originals]
-            return solving.limited(contents, solved.selection)
+            solving = solving.limited(contents, solved.selection) if is_selected else solving
+            return solving.with_coverage(contents, solved.selection)
+    if is_selected:
         chose_windows = solved.selection.windows is not None or solved.selection.channels
         is_oldest = not solving.windows  # which came in with `unsolved_windows`
         windows_overlap = len(solving.bins) != len(solving.windows)  # bins are cut at every edge

@@ -146,10 +146,20 @@ class SolutionIntervals:
 
     def cover_selection(self, contents: Contents, selection: Selection) -> bool:
         """Return whether every selected time and channel lies in a solution interval."""
-        first, last = selection.times_of(contents)
-        times = (time for time in contents.dumps or contents.times if first <= time <= last)
+        times = _selected_times(contents, selection)
         channels = (middle for middle, _ in selection.channels_of(contents))
         return _all_within_spans(times, self.times) and _all_within_spans(channels, self.bands)
+
+    def times_with(self, contents: Contents, selection: Selection) -> tuple[Span, ...]:
+        """Return the spans of the runs of successive intervals that hold some selected data."""
+        times = _selected_times(contents, selection) if contents.dumps else contents.times
+        places = sorted({bisect_right(self.times, (time, math.inf)) - 1 for time in times} - {-1})
+        runs = list[Span]()
+        for before, place in pairwise([-2, *places]):
+            start, end = self.times[place]
+            follows = runs and (place == before + 1 or not contents.dumps)
+            runs.append((runs.pop()[0] if follows else start, end))
+        return tuple(runs)
 
     def ranges_for_shards(self, shards: int) -> list[range]:
         """Divide the solution intervals into one consecutive range for each shard.
@@ -180,6 +190,14 @@ class WindowLimits:
 
 
 @dataclass(frozen=True)
+class Coverage:
+    """The frequencies at which a solve had data, in some of its solution intervals."""
+
+    times: tuple[Span, ...]  # each is a run of successive intervals
+    windows: tuple[Span, ...]  # Hz, ascending
+
+
+@dataclass(frozen=True)
 class GainSolveSetup:
     """The settings of a gain solve, with the solution intervals that they give on some data."""
 
@@ -197,6 +215,8 @@ class GainSolveSetup:
     """The selection of an earlier version's solve, if nothing says which windows it left out."""
     trimmed_windows: tuple[tuple[Span, Span], ...] = ()
     """The whole span of each window that was solved on only in part, with the span of that part."""
+    coverage: tuple[Coverage, ...] = ()
+    """What was solved on, if its observations differ both in their times and in their channels."""
 
     @classmethod
     def of(
@@ -219,7 +239,17 @@ class GainSolveSetup:
         if len(intervals) > MAX_INTERVALS:
             raise _too_many_intervals_error()
         bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
-        return cls(calibration, intervals, bins=bins, windows=windows).limited(contents, selection)
+        solving = cls(calibration, intervals, bins=bins, windows=windows)
+        return solving.limited(contents, selection).with_coverage(contents, selection)
+
+    def with_coverage(self, contents: Sequence[Contents], selection: Selection) -> Self:
+        """Return this solve with a note of which channels it has at which times."""
+        alike = dict[tuple[Span, ...], list[Contents]]()
+        for each in contents:
+            alike.setdefault(self.intervals.times_with(each, selection), []).append(each)
+        parts = [Coverage(t, _selected_spans(own, selection)) for t, own in alike.items() if t]
+        differ = len({each.windows for each in parts}) > 1
+        return replace(self, coverage=tuple(parts) if differ else ())
 
     def limited(self, contents: Sequence[Contents], selection: Selection) -> Self:
         """Return this solve with a note of what its selection leaves out of each window."""
@@ -270,7 +300,20 @@ class GainSolveSetup:
                 return False
         channels = (middle for middle, _ in selection.channels_of(contents))
         in_windows = _all_within_spans(channels, self.solved_spans)
-        return in_windows and self.intervals.cover_selection(contents, selection)
+        in_intervals = self.intervals.cover_selection(contents, selection)
+        return in_windows and in_intervals and self._saw_together(contents, selection)
+
+    def _saw_together(self, contents: Contents, selection: Selection) -> bool:
+        """Return whether every selected channel was solved on at each selected time."""
+        if not (self.coverage and (times := _selected_times(contents, selection))):
+            return True
+        near = [
+            e for e in self.coverage if e.times[0][0] <= times[-1] and times[0] <= e.times[-1][1]
+        ]
+        seen = {tuple(_all_within_spans([time], each.times) for each in near) for time in times}
+        channels = [middle for middle, _ in selection.channels_of(contents)]
+        spans = ((span for each in compress(near, own) for span in each.windows) for own in seen)
+        return all(_all_within_spans(channels, _joined(each)) for each in spans)
 
     def with_joined_intervals(self, count: int) -> Self:
         """Return this solve with about `count` solution intervals in time joined into each."""
@@ -344,8 +387,18 @@ def _bandpass_bins(
 
 def _selected_spans(contents: Sequence[Contents], selection: Selection) -> tuple[Span, ...]:
     """Return the span of each window's selected channels, joining those that overlap."""
+    return _joined(part for _, part in _selected_parts(contents, selection))
+
+
+def _selected_times(contents: Contents, selection: Selection) -> list[float]:
+    """Return the selected dumps, or of data with too many to list, only the first and the last."""
+    first, last = selection.times_of(contents)
+    return [time for time in contents.dumps or contents.times if first <= time <= last]
+
+
+def _joined(parts: Iterable[Span]) -> tuple[Span, ...]:
     spans = list[Span]()
-    for low, high in sorted(part for _, part in _selected_parts(contents, selection)):
+    for low, high in sorted(parts):
         if spans and low <= spans[-1][1]:
             spans[-1] = spans[-1][0], max(high, spans[-1][1])
         else:

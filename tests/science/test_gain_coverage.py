@@ -1,0 +1,53 @@
+"""Which data the gains of several observations may be applied to."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from skyfacet.data.contents import Contents, Window
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.science.calibration import Calibration, GainSolveSetup
+from skyfacet.state import gains
+
+LOW, HIGH = 1e9, 1.3e9
+
+
+def observed(times: tuple[float, ...], *starts: float) -> Contents:
+    windows = (Window(n, (each, each + 1e6), (1e6, 1e6)) for n, each in enumerate(starts))
+    return Contents(tuple(windows), (times[0], times[-1]), times, ("a", "b"))
+
+
+@pytest.mark.parametrize("bands", [1, 2])
+@pytest.mark.parametrize(("early", "late"), [((0, 10), (900, 910)), ((0, 20), (10, 30))])
+def test_gains_are_not_for_one_observations_band_at_the_others_times(bands, early, late):
+    own = [observed(early, LOW), observed(late, HIGH)]
+    solving = GainSolveSetup.of(Calibration(bands=bands), own)
+    assert all(solving.covers(each, EVERYTHING) for each in own)
+    others = observed(early, HIGH), observed(late, LOW), observed(early, LOW, HIGH)
+    assert not any(solving.covers(each, EVERYTHING) for each in others)
+    assert solving.covers(others[-1], Selection(windows=(0,)))
+
+
+def test_observations_that_share_an_interval_cover_both_their_bands_in_it():
+    own = [observed((0, 900), LOW), observed((10,), HIGH)]
+    solving = GainSolveSetup.of(Calibration(seconds=60), own)
+    both = observed((0, 900), LOW, HIGH)
+    assert solving.covers(both, Selection(times=(0, 60))) and not solving.covers(both, EVERYTHING)
+
+
+def test_observations_with_too_many_times_to_list_are_told_apart_too():
+    own = [replace(observed(*each), dumps=()) for each in [((0, 500), LOW), ((900, 990), HIGH)]]
+    solving = GainSolveSetup.of(Calibration(seconds=60), own)
+    assert all(solving.covers(each, EVERYTHING) for each in (*own, observed((200,), LOW)))
+    assert not solving.covers(observed((200,), HIGH), EVERYTHING)
+
+
+def test_an_earlier_versions_gains_are_judged_by_their_observations(monkeypatch):
+    own = [observed((0,), LOW), observed((900,), HIGH)]
+    monkeypatch.setattr(gains, "whole_source", lambda _, each: SimpleNamespace(contents=each))
+    run = SimpleNamespace(observation=SimpleNamespace(originals=own, selection=EVERYTHING))
+    older = replace(GainSolveSetup.of(Calibration(), own), coverage=())
+    solving = gains.setup_of(None, run, SimpleNamespace(solving=older))
+    assert solving.covers(own[0], EVERYTHING)
+    assert not solving.covers(observed((0,), HIGH), EVERYTHING)
