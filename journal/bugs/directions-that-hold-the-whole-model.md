@@ -14,6 +14,6 @@ The plain solve flags gains that are not finite too. Those that an earlier versi
 **Test.** `tests/operations/test_refine.py::test_directions_may_hold_the_whole_model`, `test_gains_that_an_earlier_version_let_overflow_are_flagged`,
 `tests/science/test_no_harm.py::test_a_gain_that_would_overflow_is_flagged`
 
-**Cost.** None was measured: see [the next bug](refinement-depends-on-model-scale.md) for the trial.
+**Cost.** [The next bug](refinement-depends-on-model-scale.md) has the trial of both fixes.
 
 **What is left.** The summary of an earlier version's table still counts such gains as unflagged.

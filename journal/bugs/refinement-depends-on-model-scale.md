@@ -16,7 +16,8 @@ Models from 0.01 to 1,000 times the sky now give a `solve` the same gains. A `se
 
 **Test.** `tests/operations/test_refine.py::test_a_solve_gives_the_same_chain_on_any_scale_of_its_model`, `test_a_bright_model_of_unknown_scale_is_not_taken_for_noise`
 
-**Cost.** A step's solver has the new field `scale`. TRIAL
+**Cost.** A step's solver has the new field `scale`. With this fix and [the one before](directions-that-hold-the-whole-model.md), seeds 1000 to 1119 of `benchmarks.no_harm` had 2 cases of harm, where they had 3.
+The image's error changed by over 2% in five. It fell in four, and in seed 1116 it rose from 36 to 49 times the noise, against 108 for cleaning alone.
 
 **What is left.** The sums cannot tell all of a large misfit from noise. So a pass that does not know the scale still shrinks gains if the model is over about ten times too bright.
 That is the first pass of `client.solve(..., gains=RUN)`, and the early passes of `selfcal --model`, which at 30 times ended at 6.4 times the noise, and warned.
