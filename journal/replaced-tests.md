@@ -16,3 +16,8 @@ the others by reading.
 | `_is_running` in `tests/support/servers.py` | As strict. It differs only for a process whose id has been taken by another, and which has therefore ended. |
 | `paused` in the same file | Stricter. The test's body now begins only when the processes have stopped, and the pause is no shorter. |
 | The fake nodes in `test_adoption_window.py` | As strict. They gain `failed_starts`, with the real record's default of 0. No assertion changed. |
+
+## A thousand faults in a regrouping
+
+`test_a_thousand_faults_lose_no_sample_of_a_regrouping` also asked that both ways of regrouping had been checked. Only about five copies survive its faults, and one of those was a sort, by chance.
+Unrelated fixes changed the order of events, and then none was, with no violation. The test plays the same seed and the same thousand faults, and then further episodes until both kinds have been checked. A violation in any of them fails it.

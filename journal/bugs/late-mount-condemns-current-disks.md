@@ -1,6 +1,6 @@
 # A disk that was mounted after `serve` had started was marked as old for good
 
-Scripts: `late-mount-condemns-current-disks`. State: fixed.
+Scripts: `late-mount-condemns-current-disks`, `late-mount-condemns-osds`. State: fixed.
 
 Found by: an independent tester of the operator's tools.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the operator's tools.
 **Test.** `tests/site/test_disks.py::test_a_disk_that_is_mounted_after_its_launcher_has_started_is_judged_afresh`
 
 **Cost.** None.
+
+**Review.** An independent tester found that an OSD's launcher does not wait, but makes a new OSD in the empty mount point, and then wrote that one's record over the real disk's. A launcher that finds another disk's record now writes nothing and stops, and the next judges that disk: `::test_a_launcher_writes_nothing_on_a_disk_that_is_mounted_over_its_own`.

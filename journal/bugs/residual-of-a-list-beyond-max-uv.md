@@ -1,6 +1,6 @@
 # A list that was drawn for short baselines was subtracted from long ones
 
-Scripts: `residual-of-a-list-beyond-max-uv`. State: fixed.
+Scripts: `residual-of-a-list-beyond-max-uv`, `cleaned-list-beyond-max-uv`. State: fixed.
 
 Found by: an independent tester of the clients and connectors.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the clients and connectors.
 **Test.** `tests/service/test_models.py::test_a_list_is_never_used_beyond_the_baselines_that_it_was_drawn_for`
 
 **Cost.** A model has the new field `max_uv`. One that an earlier version drew cannot be told from any other image.
+
+**Review.** An independent tester found that a run which went on to clean lost the limit. Its model now keeps it: `tests/operations/test_residual.py::test_a_model_that_is_cleaned_further_is_for_no_longer_baselines_than_it_was`.

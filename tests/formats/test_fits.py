@@ -265,11 +265,12 @@ def by_wsclean(path, middles, widths, command="wsclean"):
     return str(path.with_name("sky"))
 
 
+@pytest.mark.parametrize("width", [3e8, 0], ids=["ascending", "descending"])
 @pytest.mark.parametrize(("before", "count"), [(12, 6), (7, 6), (3, 2)])
-def test_sub_bands_that_an_earlier_run_of_wsclean_left_are_refused(path, before, count):
+def test_sub_bands_that_an_earlier_run_of_wsclean_left_are_refused(path, before, count, width):
     for each in (before, count):
         middles = 1e9 + 3e8 * (np.arange(each) + 0.5) / each
-        prefix = by_wsclean(path, middles, [3e8 / each] * each, f"wsclean -channels-out {each}")
+        prefix = by_wsclean(path, middles, [width / each] * each, f"wsclean -channels-out {each}")
     with pytest.raises(BadInputError, match="different runs of WSClean"):
         model_named(prefix)
 

@@ -8,7 +8,7 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.spectra import TaylorTerms
-from skyfacet.operations import Psf, Residual, Restore
+from skyfacet.operations import MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.minor_cycles import MARGIN
@@ -97,3 +97,13 @@ def test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image(edges) -> N
         true = _gaussian(image.plane(plane).beam, north, west)
         assert max(true[20 + MARGIN + 1 :].max(), true[:, : 600 - MARGIN].max()) > 1e-4
         np.testing.assert_allclose(found - own, true, atol=1e-6)
+
+
+def test_a_model_that_is_cleaned_further_is_for_no_longer_baselines_than_it_was() -> None:
+    cluster = InlineCluster(RECIPE)
+    given = cluster.model(cluster.simulation.model(*WHOLE) / 2).read(cluster.store)
+    limited = replace(given, image=replace(given.image, max_uv=1e4))
+    model = Input(None, write(cluster.store, "limited", encode(limited)))
+    images = {"psf": cluster.run(Psf()), "residual": cluster.run(Residual(model=model))}
+    cleaned = cluster.run(MinorCycle(cleaning=Cleaning(niter=5), model=model, **images))
+    assert cleaned.image(cluster.store).max_uv == 1e4

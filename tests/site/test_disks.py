@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from skyfacet.site import ceph, witness
+from skyfacet.site.ceph_admission import Admission
 from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
 
@@ -146,3 +147,25 @@ def test_a_count_stays_with_its_machine_when_the_list_of_members_changes(disk):
     testimony = witness.Testimony(1, {}, None, heard)
     assert [testimony.count_of(*each) for each in ((0, b), (2, d))] == [101, UNCOUNTED]
     assert witness.Testimony(1, {0: 7}).count_of(0, b) == 7  # from an earlier version's launcher
+
+
+def test_a_launcher_writes_nothing_on_a_disk_that_is_mounted_over_its_own(disk, tmp_path):
+    away = disk.folder.rename(tmp_path / "unmounted")
+    disk.folder.mkdir()
+    (stand_in := reopened(disk)).adopt(0)
+    disk.folder.rename(tmp_path / "hidden")
+    away.rename(disk.folder)
+    with pytest.raises(OSError, match="Another disk"):
+        stand_in.count_up()
+    assert stand_in.record.condemned  # which stops its server
+    assert reopened(disk).judge([100], is_complete=True) is Verdict.CURRENT
+
+
+@pytest.mark.parametrize(("acting", "is_served"), [([], False), ([0], True)])
+def test_no_osd_waits_for_a_report_of_a_group_that_its_last_primary_has_let_go(
+    disk, acting, is_served
+):
+    admin = SimpleNamespace(monitor_command=lambda *_, **__: {"acting": acting})
+    admission = Admission(CephSite(["a"], ["a", "b", "c"], 10), "a", admin, 3, disk)
+    group = {"pgid": "1.0", "state": "stale+active+remapped", "acting_primary": 0}
+    assert admission._is_served(group, {0}) == is_served

@@ -166,6 +166,7 @@ def test_an_observation_without_contents_is_combined_but_not_selected(stores, re
         lambda sampling: {"window": 9},
         lambda sampling: {"first_channel": sampling.first_channel + 1},
         lambda sampling: {"times": sampling.times + 1000},
+        lambda sampling: {"times": 0 * sampling.times + sampling.times.min() + 1e-3},
         lambda sampling: {"antennas": sampling.antennas + 9},
         lambda sampling: {"times": None, "antennas": None},
     ],

@@ -1,5 +1,6 @@
 """Chunks: the pieces of an observation that are stored, counted and gridded whole."""
 
+from bisect import bisect_left
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
@@ -95,6 +96,9 @@ class Sampling:
         first, last = contents.times
         if not first <= self.times.min() <= self.times.max() <= last:
             raise BadInputError("Some rows' times are outside the range that was declared.")
+        own = np.unique(self.times).tolist() if (dumps := contents.dumps) else []
+        if any(dumps[bisect_left(dumps, each)] != each for each in own):
+            raise BadInputError("Some rows' times are not among the dumps: declare each, or none.")
         if self.antennas.max() >= len(contents.antennas):
             raise BadInputError("Some rows have antennas that are not named: name them all.")
 

@@ -1,8 +1,9 @@
 """A model that has planes at several frequencies, as a spectrum at each pixel."""
 
 import math
+import re
 from collections.abc import Sequence
-from itertools import permutations
+from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +19,8 @@ _MAX_INTERPOLATED_PLANES = 4  # a polynomial through more would swing between th
 _MAX_CANCELLATION = 30  # how many times larger than the planes a polynomial's terms may be
 _MAX_TERM = 1e30  # in Jy/pixel: cleaning keeps the terms in single precision
 _PIXELS_AT_ONCE = 2**24
+
+_CHANNELS_OUT = re.compile("-channels-?out")  # without it, a user has numbered separate runs
 
 
 class SpectralModel:
@@ -127,11 +130,14 @@ class SpectralModel:
 
 def _require_one_run(files: Sequence[FitsModel]) -> None:
     """Raise if WSClean has left the last sub-bands of an earlier run, which had more of them."""
-    for one, other in permutations((each for each in files if each.frequencies), 2):
-        commands = one.wsclean_command, other.wsclean_command
-        is_within = abs(other.frequencies[0] - one.frequencies[0]) < one.channel_width / 2
-        if all(commands) and commands[0] != commands[1] and is_within:
-            raise BadInputError(
-                f"{one.path} and {other.path} overlap in frequency, and are from different runs of "
-                "WSClean: remove the older run's files."
-            )
+    first_of_name: dict[tuple[Path, str], FitsModel] = {}
+    for each in (each for each in files if each.wsclean_command):
+        if numbered := re.fullmatch(r"(.*)-\d{4}(-.*)", each.path.name):
+            first = first_of_name.setdefault((each.path.parent, numbered.expand(r"\1\2")), each)
+            if first.wsclean_command != each.wsclean_command and _CHANNELS_OUT.search(
+                each.wsclean_command
+            ):
+                raise BadInputError(
+                    f"{first.path} and {each.path} are from different runs of WSClean: remove the "
+                    "older run's files."
+                )

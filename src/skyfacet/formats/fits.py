@@ -159,7 +159,8 @@ class FitsModel:
             self.centre = axes.centre
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
             self._planes, self.frequencies, self.channel_width = self._find_planes(hdu, axes)
-            self.wsclean_command = str(hdu.header.get("HISTORY")) * ("WSCIMGWG" in hdu.header)
+            history = "".join(hdu.header.get("HISTORY", ()))
+            self.wsclean_command = history if "WSCIMGWG" in hdu.header else ""
             self.blank = self._find_blank_planes(hdu.header.get("WSCIMGWG") == 0)
             if not (sub_band or self.frequencies[1:]) and self.blank[0]:
                 self._require_finite([0])

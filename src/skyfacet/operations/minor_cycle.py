@@ -148,6 +148,7 @@ class MinorCycle(ResidualOperation):
             "unit": "Jy/pixel",
             "sub_bands": (),
             "band_weights": (),
+            "max_uv": model.max_uv if model else None,
             "terms": spectra.terms if spectra and spectra.terms.count > 1 else None,
         }
         return Result(self.manifest_of(gathered, tiles, **labels), statistics)

@@ -142,7 +142,7 @@ class Admission:
         if not group or self._data_parts or self._is_behind:
             self._say(awaited[self._number] - awaited.keys())
             groups = fresh_groups(self._admin, reports)
-            served = [each for each in groups if each["acting_primary"] in reports]
+            served = [each for each in groups if self._is_served(each, reports)]
             if not all(self._has_settled(each) for each in served):
                 return False
             agreed = [each for each in served if {"active", "peered"} & _states(each)]
@@ -188,6 +188,13 @@ class Admission:
         if self._number in old:
             self._disk.condemn()
         return bool(old & group)
+
+    def _is_served(self, group: Mapping[str, Any], running: Collection[int]) -> bool:
+        """Whether a running OSD leads a group. One that did only while data moved has let it go."""
+        if group["acting_primary"] in running and "stale" in _states(group):
+            acting = self._admin.monitor_command("pg map", pgid=group["pgid"])["acting"]
+            return any(each in running for each in acting)
+        return group["acting_primary"] in running
 
     def _has_settled(self, group: Mapping[str, Any]) -> bool:
         is_busy = _states(group) & {"peering", "activating", "stale", "unknown"}

@@ -175,9 +175,13 @@ class Disk:
             shutil.rmtree(folder, ignore_errors=True)
 
     def _save(self, **changes: object) -> None:
+        """Change the record, unless it is another disk's, for which a new launcher must start."""
         with self._lock:
-            if (found := self._read()) and found.files and not self.record.files:
-                self.record = found  # it was mounted late, and is not the folder that was judged
+            if (found := self._read()) and found.files != self.record.files:  # it was mounted late
+                if self.record.files:
+                    self.record = msgspec.structs.replace(self.record, condemned=True)
+                    raise OSError(f"Another disk has been mounted on {self.folder}")
+                self.record = found
             record = msgspec.structs.replace(self.record, **changes)
             if found and found.count < self.record.count:  # rolled back under this very launcher
                 record = msgspec.structs.replace(record, condemned=True)

@@ -241,6 +241,7 @@ class Witness:
                 elif self.is_proved:
                     self._disk.count_up()
             except OSError as error:
+                self.is_proved &= not self._disk.record.condemned
                 log.warning("%s: The launcher's record cannot be written: %s", self._role, error)
             time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
 

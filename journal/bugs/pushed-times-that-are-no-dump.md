@@ -1,0 +1,15 @@
+# A pushed row whose time was none of the declared dumps got another dump's gains
+
+Scripts: `pushed-times-that-are-no-dump`. State: fixed.
+
+Found by: an independent tester of the HTTP interface.
+
+**How it showed.** An archive declared each dump's nominal time, and stamped its rows a millisecond either side. After a solve, the corrected image was off by 1.1.
+
+**Cause.** Only the range of a chunk's times was checked, but solution intervals and selections are made from the list of dumps.
+
+**Fix.** A chunk is refused unless each of its times is in that list, if there is one.
+
+**Test.** `tests/state/test_views.py::test_a_chunk_must_agree_with_the_contents_that_choose_it`
+
+**Cost.** None.
