@@ -1,6 +1,6 @@
 # Cleaning and solving subtracted a resolved model with too coarse a kernel
 
-Scripts: `smooth-model-in-clean-or-solve`. State: fixed.
+Scripts: `smooth-model-in-clean-or-solve`, `hopeless-model-is-subtracted-silently`. State: fixed.
 
 Found by: an independent tester of the core.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the core.
 **Test.** `tests/coordinator/test_cancelling.py::test_any_residual_takes_the_kernel_that_its_model_needs` and `::test_the_residual_of_a_solve_is_repeated_if_it_misses`
 
 **Cost.** Submitting those runs reads the model. One that needs a fine kernel is several times as slow, and a solve with a residual is planned twice.
+
+**Review.** An independent tester found that a model which [even the finest kernel misses](source-outside-the-image.md) was subtracted with a manifest that said 1e-6. The manifest now has the estimate for the prediction, and the run warns. That errs on the safe side where the data are far brighter than the model's visibilities.

@@ -76,7 +76,7 @@ def test_only_the_replaced_runs_own_files_are_moved_away(tmp_path, capsys):
     image(sky, "old", "image")
     for name in ("model", "alpha", "0003-image", "residual"):
         image(tmp_path / f"sky-{name}.fits", "old", name)
-    write_h5parm(tmp_path / "sky-gains.h5", table, (1, 0), np.array([1.5e9]), "old")
+    write_h5parm(tmp_path / "sky-gains.h5", table, (1, 0), [np.array([1.5e9])], "old")
     plot_gains(tmp_path / "sky-gains.png", *table.sampled(), "old")
     image(tmp_path / "sky-psf.fits", "another", "psf")
     shutil.copy(sky, tmp_path / "sky-pb.fits")  # as a user's own script keeps the header

@@ -229,25 +229,28 @@ def test_cleaning_keeps_the_finer_kernel_once_its_dirty_image_has_needed_it(clus
     assert not any(cycle.diverged for cycle in client.status(id).cycles)
 
 
-@pytest.mark.parametrize("job", ["clean", "solve"])
-def test_any_residual_takes_the_kernel_that_its_model_needs(client, job):
+@pytest.mark.parametrize(("job", "width"), [("clean", 4), ("solve", 4), ("hopeless", 7)])
+def test_any_residual_takes_the_kernel_that_its_model_needs(client, job, width):
     near = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
     lengths = np.hypot(*near.uvw.T[:2])
     samples = Samples(IMAGE, near.uvw[lengths > 0.3 * lengths.max()], near.frequencies)
     push(client, job, samples, np.zeros(samples.shape), weights := np.ones(samples.shape))
     y, x = np.indices((128, 128))
-    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 4.0**2))
+    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * width**2))
     model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
-    if job == "clean":
+    if job != "solve":
         run = client.invert(job, IMAGE, subtract=model, cleaning=Cleaning(niter=1, nmiter=1))
     else:
         run = client.solve(job, model, residual=True)
-    found = client.image(client.wait(run.id).id, "dirty" if job == "clean" else "image")
+    run, product = client.wait(run.id), "image" if job == "solve" else "dirty"
+    found, stated = client.image(run.id, product), client.manifest(run.id, product).accuracy
     data = samples.uvw, samples.frequencies, -samples.visibilities_of(seen, pixels[seen]), weights
     true = reference.direct_invert(
         *data, 128, IMAGE.pixel, y[::5, ::5].ravel(), x[::5, ::5].ravel()
     )
-    assert reference.error(found[::5, ::5].ravel(), true) <= 1e-6
+    assert reference.error(found[::5, ::5].ravel(), true) <= stated
+    is_warned = any("smaller than its input" in each for each in run.warnings)
+    assert (stated > 1e-6) == is_warned == (job == "hopeless")
 
 
 def test_the_residual_of_a_solve_is_repeated_if_it_misses(client):

@@ -61,6 +61,7 @@ class Precision:
     wanted: float
     kernel: float
     spare: Ref | None = None  # the plan of a repeat, named here so that it is checked and deleted
+    of_model: float = 0.0  # the error of the prediction that is subtracted, if it misses
 
 
 @dataclass(frozen=True)

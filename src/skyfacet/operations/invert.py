@@ -168,7 +168,7 @@ class Invert(Reduce):
         rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
         error = image_error(tally.amplitudes, weight, kernel, rounded)
-        accuracy = max(error.relative_to(peak), self.precision.wanted)
+        accuracy = max(error.relative_to(peak), self.precision.wanted, self.precision.of_model)
         steady, random = with_own_error(error, peak, kernel)
         return {"accuracy": accuracy, "steady_error": steady, "random_error": random}
 

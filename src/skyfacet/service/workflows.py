@@ -135,6 +135,7 @@ class WorkflowBuilder:
         """
         self._finer_planner = finer_planner
         self._longer = longer
+        self._model_error = 0.0
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """The checksums of the model and the gains, for the run's provenance."""
@@ -601,6 +602,7 @@ class WorkflowBuilder:
         if model is None:
             return duties
         kernel = kernel_for(self._context.store, model, data, options.accuracy)
+        self._model_error = kernel.reached or 0.0
         return replace(duties, finer_accuracy=kernel.planned)
 
     def _imaged(
@@ -619,7 +621,7 @@ class WorkflowBuilder:
 
         def dataset(plan: Plan, kernel: float) -> Dataset:
             data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
-            return replace(data, precision=Precision(wanted, kernel))
+            return replace(data, precision=Precision(wanted, kernel, None, self._model_error))
 
         data = dataset(plan, first := min(wanted, duties.finer_accuracy))
         for kernel in (each for each in _FINER_ACCURACIES if each < first):
@@ -629,7 +631,9 @@ class WorkflowBuilder:
                     finer = self._finer_planner(portion.source, plan.layout.image, work, None)[0]
                     spare = dataset(finer, kernel)
                     return replace(
-                        data, precision=Precision(wanted, first, spare.plan), finer=spare
+                        data,
+                        precision=Precision(wanted, first, spare.plan, self._model_error),
+                        finer=spare,
                     )
         return data
 
