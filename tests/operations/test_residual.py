@@ -107,3 +107,14 @@ def test_a_model_that_is_cleaned_further_is_for_no_longer_baselines_than_it_was(
     images = {"psf": cluster.run(Psf()), "residual": cluster.run(Residual(model=model))}
     cleaned = cluster.run(MinorCycle(cleaning=Cleaning(niter=5), model=model, **images))
     assert cleaned.image(cluster.store).max_uv == 1e4
+
+
+@pytest.mark.parametrize(("row", "shape"), [(64, (64, 128)), (10, None)])
+def test_a_model_that_reaches_beyond_a_rectangle_is_given_whole(row, shape) -> None:
+    cluster, pixels = InlineCluster(RECIPE, facets=4), np.zeros((128, 128))
+    layout, pixels[row, 50] = cluster.plan.layout, 1
+    layout = replace(layout, image=replace(layout.image, shape=(64, 128)))
+    cluster.plan, model = replace(cluster.plan, layout=layout), cluster.model(pixels)
+    images = {"psf": cluster.run(Psf()), "residual": cluster.run(Residual(model=model))}
+    cleaned = cluster.run(MinorCycle(cleaning=Cleaning(niter=5), model=model, **images))
+    assert cleaned.image(cluster.store).geometry.shape == shape

@@ -169,3 +169,14 @@ def test_no_osd_waits_for_a_report_of_a_group_that_its_last_primary_has_let_go(
     admission = Admission(CephSite(["a"], ["a", "b", "c"], 10), "a", admin, 3, disk)
     group = {"pgid": "1.0", "state": "stale+active+remapped", "acting_primary": 0}
     assert admission._is_served(group, {0}) == is_served
+
+
+@pytest.mark.parametrize(("heard_of_me", "kept"), [(100, 1), (101, 0)])
+def test_an_old_disk_does_not_guess_whose_counts_it_kept_by_place(disk, heard_of_me, kept):
+    disk.note({1: 2011})
+    addresses, voter = [("b", 1), ("d", 1)], witness.Witness.__new__(witness.Witness)
+    voter._disk, voter._me, voter._others = disk, (0, addresses[0]), {1: addresses[1]}
+    voter._keys = list(map(witness.key_of, addresses))
+    voter._askers = SimpleNamespace(map=lambda *_: [witness.Testimony(None, {0: heard_of_me})])
+    voter._ask_all()
+    assert len(disk.record.heard) == kept and not voter._has_places

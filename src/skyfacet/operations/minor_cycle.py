@@ -25,6 +25,7 @@ from skyfacet.operations.survey import (
     FacetStatistics,
     ResidualOperation,
     box_statistics,
+    is_seen,
     residual_statistics,
 )
 from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
@@ -60,6 +61,7 @@ class _CleanedFacet(NamedTuple):
     tiles: list[Ref | None]  # of each plane
     iterations: int
     reached: bool  # the threshold, in every box
+    spills: bool  # the model has flux outside the rectangle that the user sees
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -125,7 +127,8 @@ class MinorCycle(ResidualOperation):
             [mix(spectra.in_whole_band, terms), *terms] if spectra and terms[1:].size else terms
         )
         tiles = [facet.write_tile(x, plane) if x.any() else None for plane, x in enumerate(planes)]
-        return _CleanedFacet(tiles, total, all_reached)
+        hidden = ~is_seen(layout.image, layout.facet_region(facet.index))
+        return _CleanedFacet(tiles, total, all_reached, bool(terms[:, hidden].any()))
 
     def result(self, gathered: PassResults) -> Result:
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
@@ -143,7 +146,7 @@ class MinorCycle(ResidualOperation):
             statistics |= {"converted": 1.0, "converged": 0.0, "nothing_to_gain": 0.0}
         tiles = chain.from_iterable(zip(*(each.tiles for each in parts), strict=True))
         spectra = gathered.materials.spectra
-        labels = {
+        labels: dict[str, object] = {
             "beam": None,
             "unit": "Jy/pixel",
             "sub_bands": (),
@@ -151,6 +154,8 @@ class MinorCycle(ResidualOperation):
             "max_uv": model.max_uv if model else None,
             "terms": spectra.terms if spectra and spectra.terms.count > 1 else None,
         }
+        if any(each.spills for each in parts):  # as a starting model may, and all of it counts
+            labels["geometry"] = replace(job.layout.image, shape=None)
         return Result(self.manifest_of(gathered, tiles, **labels), statistics)
 
     def _nothing_to_gain(self, job: Job, reports: list[FacetStatistics]) -> bool:

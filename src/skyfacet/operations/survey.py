@@ -6,8 +6,9 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms, weighted_bands
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import CachedAs, Dataset, Facet, Input, Job, PassResults, PerFacet
@@ -76,11 +77,8 @@ class FacetBoxes:
         if materials.mask:
             mask = read_region(facet.store, materials.mask, *whole.whole) != 0
         if image.shape:
-            y, x = (
-                (inside.start <= pixels) & (pixels < inside.stop)
-                for inside, pixels in zip(image.window, np.ogrid[whole.whole], strict=True)
-            )
-            mask = y & x if mask is None else y & x & mask
+            seen = is_seen(image, whole.whole)
+            mask = seen if mask is None else seen & mask
         residual, spectra = self._read(materials.residual, "residual"), materials.spectra
         residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
         for own, plane in zip(residuals, materials.joined, strict=True):
@@ -215,6 +213,15 @@ class ResidualOperation(PerFacet):
         side = gathered.job.layout.facet_size
         image = replace(gathered.materials.residual, tile=side, tiles=tuple(tiles), **labels)
         return gathered.manifest_like(self.residual, image=image)
+
+
+def is_seen(image: ImageGeometry, region: Region) -> NDArray[np.bool_]:
+    """Return which pixels of a region lie in the rectangle that the user sees."""
+    y, x = (
+        (inside.start <= pixels) & (pixels < inside.stop)
+        for inside, pixels in zip(image.window, np.ogrid[region], strict=True)
+    )
+    return y & x
 
 
 def box_statistics(reports: list[FacetStatistics]) -> list[ResidualStatistics]:

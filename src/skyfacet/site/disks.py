@@ -100,10 +100,14 @@ class Disk:
         """
         with self._lock:
             self._save()
-            if not self.has_data() or self.record.files != self._files() or self.is_behind(heard):
+            if self.is_old(heard):
                 self.condemn()
                 return Verdict.OLD
         return Verdict.CURRENT if is_complete else Verdict.UNPROVEN
+
+    def is_old(self, heard: Iterable[int]) -> bool:
+        """Whether the disk is empty, or a copy, or behind what its witnesses know."""
+        return not self.has_data() or self.record.files != self._files() or self.is_behind(heard)
 
     def is_behind(self, heard: Iterable[int]) -> bool:
         """Whether a witness knows of a later state than this disk's, or did before."""
@@ -137,6 +141,11 @@ class Disk:
         with self._lock:
             self._save()
             self._save(heard=_with_counts(self.record.heard_by_key(keys), heard, keys))
+
+    def forget_places(self, voters: int) -> None:
+        """Drop the counts that an earlier version kept by place, whose list may have changed."""
+        with self._lock:
+            self._save(heard={key: n for key, n in self.record.heard.items() if key >= voters})
 
     def leave_voucher(self) -> None:
         """Let the next launcher on this machine start from this disk without its witnesses.

@@ -209,6 +209,11 @@ class Witness:
         self._disk.adopt(max(self._disk.record.count, self._heard_of_me(self._ask_all())) + margin)
         self.is_proved = True
 
+    @property
+    def _has_places(self) -> bool:
+        """Whether the record is an earlier version's, which the first `_ask_all` converts."""
+        return any(key < len(self._keys) for key in self._disk.record.heard)
+
     def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
         return is_complete(answers.values(), len(self._others) + 1)
 
@@ -226,6 +231,8 @@ class Witness:
         """Ask the others, and note their counts."""
         said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
         answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
+        if self._has_places and self._disk.is_old([self._heard_of_me(answers)]):
+            self._disk.forget_places(len(self._keys))
         counts = {i: each.count for i, each in answers.items() if each.count is not None}
         self._disk.note(counts, self._keys)
         return answers
@@ -246,10 +253,12 @@ class Witness:
             time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
 
     def _testify(self, plain: socket.socket, *_: object) -> None:
+        if self._has_places:
+            return
         plain.settimeout(WITNESS_SECONDS)
         with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
             is_proved, record = self.is_proved, self._disk.record
-            heard = record.heard_by_key(self._keys)
+            heard = record.heard
             by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
             count = record.count if is_proved else None
             testimony = Testimony(count, by_place, self._position, heard)
