@@ -46,6 +46,10 @@ def forget_the_record(path):
     with edit(path) as main:
         for name in ("CORRECTED_DATA", "SKYFACET_GAIN_FLAG"):
             main.removecolkeyword(name, "SKYFACET_EXPORT")
+    for file in path.rglob(
+        "table.*"
+    ):  # so that any write is later, whatever the clock's resolution
+        os.utime(file, ns=(0, file.stat().st_mtime_ns - 10**10))
 
 
 def update(path, assignments):
@@ -198,6 +202,54 @@ def test_rows_that_an_earlier_version_left_in_doubt_are_refused_until_the_user_s
     with edit(path) as main:
         main.removecols("SKYFACET_GAIN_FLAG")
     np.testing.assert_array_equal(weights_read(path), weights_stored(path))
+
+
+def undo_the_calibration(path, how):
+    if how == "removed":
+        with edit(path) as main:
+            main.removecols("CORRECTED_DATA")
+    else:
+        update(path, f"CORRECTED_DATA = DATA where {how}")
+
+
+@pytest.mark.parametrize("how", ["TRUE", "rownumber() < 30", "removed"])
+def test_data_keep_their_originals_once_the_corrected_data_are_reset(exported, how):
+    wanted = weights_stored(exported, KEPT_WEIGHTS, "SKYFACET_ORIGINAL_FLAG")
+    undo_the_calibration(exported, how)
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+    write_corrected_column(exported, correction(exported, 3))
+    np.testing.assert_array_equal(weights_read(exported), wanted)
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize("how", ["TRUE", "removed"])
+@pytest.mark.parametrize("written", ["DATA", "the subtables"])
+def test_such_a_reset_is_refused_if_the_data_may_have_been_written(path, has_record, how, written):
+    write_corrected_column(path, correction(path, 20))
+    without_checksums(path, has_record)
+    undo_the_calibration(path, how)
+    with table(str(path), ack=False) as main:
+        files = swap.manager_files(main, "DATA")
+    if written != "DATA":  # as by a copy that has not kept the times
+        files = [*path.glob("*/table.*"), *(files if has_record else [])]
+    for file in files:
+        os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
+    with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
+        weights_read(path)
+
+
+def test_data_that_were_given_corrected_phases_keep_the_flags_of_their_gains(path):
+    write_corrected_column(path, correction(path, 2, scale_weights=False))
+    forget_the_record(path)
+    update(path, "DATA = CORRECTED_DATA")
+    np.testing.assert_array_equal(weights_read(path), weights_stored(path))
+
+
+def test_corrected_data_that_were_renamed_keep_their_weights(exported):
+    with edit(exported) as main:
+        main.renamecol("DATA", "RAW")
+        main.renamecol("CORRECTED_DATA", "DATA")
+    np.testing.assert_array_equal(weights_read(exported), weights_stored(exported))
 
 
 @pytest.mark.parametrize("rows", [0, 30])

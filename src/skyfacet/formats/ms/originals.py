@@ -21,7 +21,16 @@ from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup
 from skyfacet.formats.ms.swap import Draft, manager_files, numbered
-from skyfacet.formats.ms.tables import Table, data_columns, filled, read_column, segments, select
+from skyfacet.formats.ms.tables import (
+    Table,
+    data_columns,
+    file_stamps,
+    filled,
+    open_subtable,
+    read_column,
+    segments,
+    select,
+)
 
 WEIGHTS = "WEIGHT_SPECTRUM"
 ORIGINAL_WEIGHTS = "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"
@@ -38,6 +47,7 @@ ROW_CHECKSUM = "SKYFACET_ROW_CHECKSUM"
 
 _RECORD = "SKYFACET_EXPORT"
 _CORRECTED_FROM = "SKYFACET_CORRECTED_FROM"  # the only keyword that earlier versions wrote
+_KEPT = "SKYFACET_ORIGINAL_"
 _OTHER_FIELDS = "others"
 _NO_SPECTRUM = ""  # no column's name, so that WEIGHT is read
 _PIECE_VALUES = 2**21
@@ -92,9 +102,10 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
                 changed = None
         elif weights:
             shown = _compare_with_corrected(main, column, kept, field)
-            if shown.any_in_doubt and (shown.any_is_old or changed < 1):
+            in_doubt = shown.any_in_doubt(_corrected_data_are_intact(main, column))
+            if in_doubt and (shown.old.any() or changed < 1):
                 raise _rows_in_doubt_error(main, column)
-            rewritten = None if shown.any_in_doubt else shown.rewritten
+            rewritten = None if in_doubt else shown.rewritten
     if rewritten is None:
         return WeightColumns(late=late)
     # Flagging a sample that is flagged already changes no checksum, so the files' times count too.
@@ -190,7 +201,7 @@ class DataColumn:
 def kept_name(main: Table, column: str) -> str | None:
     """Return the name under which another program's data column is kept, if it needs keeping."""
     disposable = column == "MODEL_DATA" or column not in main.colnames()
-    return None if disposable else f"SKYFACET_ORIGINAL_{column}"
+    return None if disposable else _KEPT + column
 
 
 def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
@@ -320,25 +331,32 @@ def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
 
 def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     """Choose for a set that an earlier version exported to, by whether its columns still agree."""
-    if not corrected_columns(main, column):
-        return WeightColumns()
+    corrected = corrected_columns(main, column)
     ours, flags = (max(_file_times(main, name), default=0) for name in (GAIN_FLAG, "FLAG"))
+    newer = {
+        name
+        for name in {column, WEIGHTS, *corrected}.intersection(main.colnames())
+        if max(_file_times(main, name), default=ours + 1) > ours
+    }
+    has_times = _has_kept_its_times(main, ours)
+    new_data = column in newer or not has_times
+    if column in corrected or not (corrected or _may_be_the_source(main, column, new_data)):
+        return WeightColumns()
     shown = _compare_with_corrected(main, column, ORIGINAL_WEIGHTS)
-    if shown.any_in_doubt:
-        # Where a model was subtracted from every correlation, the data do not show the gains.
-        new_data, new_weights = (
-            name in main.colnames() and max(_file_times(main, name), default=ours + 1) > ours
-            for name in (column, WEIGHTS)
-        )
-        if (new_weights and not new_data) or not _weights_factor_by_antenna(main):
+    # Equal columns do not show which was copied to the other. It is the one that alone is newer.
+    is_reset = not newer.isdisjoint(corrected)
+    if shown.any_in_doubt(has_times and column in newer and not is_reset):
+        # The corrected data have gone, or had a model subtracted from every correlation.
+        if (WEIGHTS in newer and not new_data) or not _weights_factor_by_antenna(main):
             return WeightColumns()
-        if new_data:
+        if new_data or (shown.copied.any() and not is_reset):
             raise _rows_in_doubt_error(main, column)
     elif shown.rewritten is None:
         return WeightColumns()
     elif shown.rewritten:
         return WeightColumns(ORIGINAL_WEIGHTS, rewritten=shown.rewritten)
     intact = 0 < flags <= ours and ORIGINAL_FLAG in main.colnames()
+    intact = intact and (shown.any_differs or not new_data)
     for _, rows, shape in _pieces(main) if intact else ():
         view = select(main, rows)
         now, kept, added = (
@@ -347,6 +365,21 @@ def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
         )
         intact = intact and np.array_equal(now, kept | added)
     return WeightColumns(ORIGINAL_WEIGHTS, GAIN_FLAG if intact else None)
+
+
+def _has_kept_its_times(main: Table, exported: int) -> bool:
+    """Return False if the set is plainly a copy, since subtables that nobody edits are newer."""
+    times = [0]
+    for name in ("DATA_DESCRIPTION", "POLARIZATION", "SPECTRAL_WINDOW"):
+        with open_subtable(main, name) as subtable:
+            times += [time for _, time in file_stamps(subtable)]
+    return max(times) <= exported
+
+
+def _may_be_the_source(main: Table, column: str, is_new: bool) -> bool:
+    """Return whether the corrected data have been removed, and may have come from this column."""
+    any_is_left = any(_CORRECTED_FROM in main.getcolkeywords(each) for each in data_columns(main))
+    return not any_is_left and (column == "DATA" or not is_new)
 
 
 def corrected_columns(main: Table, source: str, field: int | None = None) -> list[str]:
@@ -360,20 +393,36 @@ def corrected_columns(main: Table, source: str, field: int | None = None) -> lis
     return found
 
 
+def _corrected_data_are_intact(main: Table, source: str) -> bool:
+    """Return whether their checksums show that nobody has written a column's corrected data."""
+    names = (name for name in corrected_columns(main, source) if not name.startswith(_KEPT))
+    return all(DataColumn(main, name).kept_as is None for name in names)
+
+
 class _RowEvidence(NamedTuple):
     """What the corrected data show of the rows whose weights differ from their originals."""
 
-    rewritten: tuple[int, ...] | None  # the runs that hold the corrected data, or None if all do
-    any_is_old: bool  # its weights are scaled as its data were
-    any_in_doubt: bool  # it is of neither kind
+    old: NDArray[np.bool_]  # the rows whose weights are scaled as their data were
+    copied: NDArray[np.bool_]  # those whose data equal the corrected data
+    unexplained: NDArray[np.bool_]  # those of neither kind
+    any_differs: bool  # from the corrected data, among all the rows
+
+    @property
+    def rewritten(self) -> tuple[int, ...] | None:
+        """The runs of rows that hold the corrected data, or None if all do."""
+        return _runs(self.copied) if self.old.any() or not self.copied.any() else None
+
+    def any_in_doubt(self, copies_are_corrected: bool) -> bool:
+        """Return whether a row may be uncorrected or not, as may a copy that went either way."""
+        return bool(self.unexplained.any() or (self.copied.any() and not copies_are_corrected))
 
 
 def _compare_with_corrected(
     main: Table, source: str, originals: str, field: int | None = None
 ) -> _RowEvidence:
     """Judge the rows of a field, or of all, where an earlier version left no checksums of them."""
-    is_new, any_is_old, any_in_doubt = np.zeros(main.nrows(), bool), False, False
-    corrected = corrected_columns(main, source)
+    is_scaled, is_old, is_copied = np.zeros((3, main.nrows()), bool)
+    corrected, any_differs = corrected_columns(main, source), False
     for key, rows, (_, *cell) in _pieces(main):
         if field is not None:
             rows = rows[select(main, rows).getcol("FIELD_ID") == field]
@@ -384,18 +433,16 @@ def _compare_with_corrected(
         before = read_cells(view, [source], np.zeros(shape, np.complex128))
         matters = ~np.isclose(now, kept, rtol=_SAME_WEIGHT, atol=0, equal_nan=True)
         matters &= (np.isfinite(before) & (before != 0)).any(axis=-1, keepdims=True)
-        unexplained = matters.any(axis=(1, 2))
+        differs = matters.any(axis=(1, 2))
         for name in corrected:
             after = read_cells(view, [name], np.zeros(shape, np.complex128))
             copied = ((before == after) | (np.isnan(before) & np.isnan(after))).all(axis=(1, 2))
             followed = _follow_gains(read_setup(main, key), now, kept, before, after) | ~matters
-            old = followed.all(axis=(1, 2)) & ~copied
-            is_new[rows] |= copied & unexplained
-            any_is_old = any_is_old or bool((old & unexplained).any())
-            unexplained &= ~(copied | old)
-        any_in_doubt = any_in_doubt or bool(unexplained.any())
-    rewritten = _runs(is_new) if any_is_old or not is_new.any() else None
-    return _RowEvidence(rewritten, any_is_old, any_in_doubt)
+            is_old[rows] |= differs & followed.all(axis=(1, 2)) & ~copied
+            is_copied[rows] |= differs & copied
+            any_differs = any_differs or not copied.all()
+        is_scaled[rows] = differs
+    return _RowEvidence(is_old, is_copied & ~is_old, is_scaled & ~(is_old | is_copied), any_differs)
 
 
 def _follow_gains(

@@ -1,0 +1,21 @@
+# Resetting an earlier version's corrected data gave `DATA` the scaled weights
+
+Scripts: `clearcal-after-an-earlier-export`. State: fixed.
+
+Found by: an independent tester of the clients' fixes.
+
+**How it showed.** 30df955 exported an amplitude solve. `DATA` was then copied into `CORRECTED_DATA`, as CASA's `clearcal` does, and the image of `DATA` was off by 0.14.
+That was a regression of 518f9c3. Removing `CORRECTED_DATA` had always had the same effect.
+
+**Cause.** Where the two columns were equal, the corrected data were taken to have been copied into `DATA`, although the copy may have gone the other way. With no corrected column, nothing was judged at all.
+
+**Fix.** Equal rows count as corrected only if the corrected column is known to be as the export left it: by its checksum, or, where there is none, because only the data's files are newer than the export.
+Otherwise they are in doubt, like all the rows once the corrected column has gone, and the rule for such rows decides. The originals serve if the data and weights are older than the export, and the weights differ from them by a factor for each antenna.
+If the data may have been written, the set is refused. The files' times are not believed if subtables that nobody edits are newer than the export, or if neither of two equal columns is.
+Data that were given the corrected values of a solve for phases alone, which scales no weight, now keep that export's flags too.
+
+**Test.** `tests/formats/test_ms_originals.py::test_data_keep_their_originals_once_the_corrected_data_are_reset`, and the three tests after it.
+
+**Cost.** A set without checksums of its rows is refused, with a sentence that says what to do, if its corrected data equal the data or have gone, and nothing shows whether the data were written. That includes most plain copies of such a set.
+
+**What is left.** 30df955 left only the files' times as evidence. A plain copy in which they happen to fall in the order of an untouched set cannot be told from one. That matters only if `DATA` was overwritten, and the corrected data no longer show it.
