@@ -13,6 +13,7 @@ from playwright.sync_api import expect
 from skyfacet.client import Client, Parent, RunOptions, Weighting
 from skyfacet.client.cycles import cycles
 from skyfacet.client.models import Model
+from skyfacet.client.notebook.runs import Run
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.fits import image_header
 from skyfacet.formats.output import ImageMetadata
@@ -194,8 +195,8 @@ def test_the_psf_and_the_beam_are_of_the_samples_that_the_gains_leave(cluster, c
     Shell(cluster.home, tmp_path).run(f"export {run.id} -o sky.fits")
     psf = fits.getdata(tmp_path / "sky-psf.fits")[0, 0]
     assert np.abs(psf - client.image(wanted, "psf")).max() < 1e-6
-    assert np.abs(psf - client.image(first.id, "psf")).max() > 1e-3
-    np.testing.assert_allclose(client.image(run.id, "psf"), psf, atol=1e-7)
+    assert np.abs(psf - client.image(run.id, "psf")).max() > 1e-3
+    np.testing.assert_allclose(np.asarray(Run(client, run.id).image("psf")), psf, atol=1e-7)
     ours, theirs = (client.manifest(id).image.beam for id in (run.id, wanted))
     assert ours.major == pytest.approx(theirs.major, rel=1e-5)
 

@@ -346,14 +346,12 @@ class Run:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
         In a predict or a solve, any name but that of one of its steps, past or to come, means the
-        latest. Once an image has been restored, `psf` means its own, which may be a later one.
+        latest.
         """
         if self.kind in ("predict", "solve"):
             is_step = any(each.name == name for each in self.all_steps)
             return name if is_step else self.step.name
         step, colon, plane = name.partition(":")
-        if step == "psf" and self.step.kind == "restored":
-            return self.step.inputs.get("psf", step) + colon + plane
         return self.agenda.aliases.get(step, step) + colon + plane
 
     def overall_progress(self, part: float) -> float:
