@@ -196,7 +196,7 @@ def test_the_psf_and_the_beam_are_of_the_samples_that_the_gains_leave(cluster, c
     psf = fits.getdata(tmp_path / "sky-psf.fits")[0, 0]
     assert np.abs(psf - client.image(wanted, "psf")).max() < 1e-6
     assert np.abs(psf - client.image(run.id, "psf")).max() > 1e-3
-    np.testing.assert_allclose(np.asarray(Run(client, run.id).image("psf")), psf, atol=1e-7)
+    np.testing.assert_allclose(Run(client, run.id).image("psf")[:, :], psf, atol=1e-7)
     ours, theirs = (client.manifest(id).image.beam for id in (run.id, wanted))
     assert ours.major == pytest.approx(theirs.major, rel=1e-5)
 
