@@ -8,7 +8,7 @@ Found by: an independent tester of the HTTP interface.
 
 **Cause.** Only the range of a chunk's times was checked, but solution intervals and selections are made from the list of dumps.
 
-**Fix.** A chunk is refused unless each of its times is in that list, if there is one.
+**Fix.** A chunk is refused unless each of its times is in that list, if there is one. The same tester pushed a declination of 2 radians, which is now refused too.
 
 **Test.** `tests/state/test_views.py::test_a_chunk_must_agree_with_the_contents_that_choose_it`
 

@@ -120,3 +120,8 @@ def test_a_notebook_does_not_write_a_prediction_as_a_residual(service, monkeypat
     )
     with pytest.raises(BadInputError, match="is a predict"):
         Run(service.client, done.id).to_ms("obs.ms", "RESIDUAL_DATA", residual=True)
+
+
+def test_a_declination_in_degrees_is_refused(service):
+    with pytest.raises(BadInputError, match="in radians"):
+        push(service, "obs", declination=-30.0)

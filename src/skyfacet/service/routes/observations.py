@@ -22,7 +22,7 @@ from skyfacet.api.schemas import (
     Seal,
 )
 from skyfacet.data.contents import Contents
-from skyfacet.errors import ForbiddenError, NotFoundError
+from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.quotas import Usage, record_bytes
@@ -45,6 +45,7 @@ from skyfacet.store import Bytes
 
 _REMEMBERED_WRITERS = 1000
 _ROW_BYTES = ROW.itemsize + 1000  # with the keys that a chunk's commit writes
+_HIGHEST_DECLINATION = 1.5708  # the pole, however it was rounded
 _OBSERVATION_BYTES = 500  # of a record, beyond what the request gives
 
 router = APIRouter(prefix="/observations", tags=["observations"])
@@ -69,6 +70,8 @@ def open_observation(
     context: Shared, caller: Caller, name: str, new: NewObservation
 ) -> ObservationInfo:
     """Begin an ingest, or resume one from the same source. The answer may be already sealed."""
+    if abs(new.pointing.declination) > _HIGHEST_DECLINATION:
+        raise BadInputError("Give the phase centre in radians, with a declination within pi / 2.")
     recipe = SimulationSpec(**new.recipe.model_dump()) if new.recipe else None
     context.observations.require_own_stokes_siblings(name, caller.owner(new.owner))
     record = record_bytes([name, new.pointing, new.fingerprint, recipe]) + _OBSERVATION_BYTES
