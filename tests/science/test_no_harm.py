@@ -281,6 +281,24 @@ def test_only_an_image_of_all_the_data_is_called_the_dirty_image(max_reads, whol
     assert run.reads <= (max_reads or np.inf)
 
 
+@pytest.mark.parametrize(("max_reads", "copied"), [(7, True), (6, False)])
+def test_a_branch_copies_only_a_psf_that_was_made_without_gains(monkeypatch, max_reads, copied):
+    case, strategy = Case(3, BRIGHT, **THINNED, degrees=20), Strategy(max_reads=max_reads)
+    parent = case.service.unfinished("image", **case.request, strategy=strategy)
+    monkeypatch.setattr(Runs, "get", lambda *_: parent)
+    branch = case.service.workflow(**case.request, parent=Parent(run=parent.id, cycle=1))
+    assert ("psf" in branch.copies) == copied
+
+
+def test_a_model_from_the_sample_is_averaged_over_the_band_as_the_image_is():
+    case = Case(3, BRIGHT, **THINNED, degrees=20, weighting=Weighting("uniform"))
+    run = case.service.selfcal(**case.request, strategy=Strategy(max_reads=3))
+    residual = case.service.pixels(run.history.latest("image").result)
+    area = np.pi * run.beam.major * run.beam.minor / np.log(16) / PIXEL**2
+    assert run.model.sum() == pytest.approx((run.image - residual).sum() / area, rel=1e-5)
+    assert not run.history.latest("model").statistics["iterations"]
+
+
 def test_by_default_only_a_large_observation_has_a_limit_on_reads(monkeypatch):
     case = Case(3, BRIGHT, antennas=5, dumps=24, channels=2048, band=THINNED["band"])
     small = case.service.workflow(**case.request)

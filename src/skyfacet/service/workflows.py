@@ -408,6 +408,7 @@ class WorkflowBuilder:
             thinned=thinned,
             first_image=THIN_DIRTY if thinned else "dirty",
             whole_dirty=whole_dirty,
+            reweighs_model=True,
             max_reads=max_reads,
             limit_is_firm=is_firm,
             comparison=comparison,
@@ -583,6 +584,8 @@ class WorkflowBuilder:
         same_bands = isinstance(earlier, Clean) and earlier.band_edges == clean.band_edges
         for step in sound if before.weighting == new.weighting else ():
             name = THIN_DIRTY if step.name == "dirty" and step.thin else step.name  # an older run's
+            if name == "psf" and ("gains" in step.inputs or not step.reads_data):
+                continue  # it lacks the samples that gains flagged, as an older run's copy may
             if name == "density" or (name in ("psf", "dirty", THIN_DIRTY) and same_bands):
                 copies[name] = copy(step, step.makes[0], step.kind)
         return copies

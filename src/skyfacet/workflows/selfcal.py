@@ -11,6 +11,7 @@ from skyfacet.operations import (
     Density,
     Invert,
     MeasureOutliers,
+    MinorCycle,
     Residual,
     ResidualAndSolve,
     Solve,
@@ -122,6 +123,7 @@ class SelfCalibrate(Clean):
     thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
+    reweighs_model: bool = False  # see `restore`; false only if an earlier version began the run
     max_reads: float | None = None  # of all the visibilities, by all the passes together
     limit_is_firm: bool = True
     """If not, there is no limit. Earlier versions set one, which gives way to a noisy image."""
@@ -568,6 +570,22 @@ class SelfCalibrator(Cleaner):
     def is_conclusive(self, round: StepOutcome) -> bool:
         own_data = round.series == UNCALIBRATED or not round.data.thin
         return own_data and round is not self._round_measuring_uncalibrated()
+
+    def restore(self, **rival: Any) -> StepOutcome:
+        """Restore, after a round that cleans nothing if the model is still that of thinned data.
+
+        A model's first plane is its mean over the band by the weights of the residual that was
+        cleaned. That round takes it again by those of all the data, as the restored image does.
+        """
+        settings, model = self.settings, self.history.latest("model")
+        is_stale = model and model.data.thin and not self.residual.data.thin and self.model
+        if settings.reweighs_model and settings.band_edges and is_stale:
+            self.update_psf(None)
+            cleaning, survey = settings.cleaning, self._survey_of_residual()
+            idle = MinorCycle(**survey, cleaning=cleaning, iterations_done=cleaning.niter)
+            made = sum((e.kind, e.series) == ("model", FINAL) for e in self.history.outcomes)
+            self.run(f"model-{FINAL}-{made + 1}", idle, self._cleaning_dataset(), FINAL)
+        return super().restore(**rival)
 
     def has_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
         """New gains may rightly raise the peak, which is no divergence if the noise has fallen.
