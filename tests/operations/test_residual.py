@@ -35,7 +35,7 @@ def statistics(restarts: bool = False) -> dict[str, float]:
 def test_checkpoints_hold_the_noise_of_the_units_that_they_cover() -> None:
     """Nothing but the facets' checkpoints outlasts a unit here, as after a pause."""
     found = statistics(restarts=True)
-    assert found.keys() == {"thermal_noise", "rejected_fraction"}
+    assert found.keys() == {"gridded_weight", "thermal_noise", "rejected_fraction"}
     assert found == pytest.approx(statistics(), rel=1e-12)
 
 
@@ -50,7 +50,7 @@ def test_a_checkpoint_from_before_tallies_held_the_noise_gives_no_partial_figure
         apply(self, unit, tally, *rest)
 
     monkeypatch.setattr(ResidentFacet, "apply", first_unit_as_of_old)
-    assert statistics(restarts=True) == {}
+    assert statistics(restarts=True).keys() == {"gridded_weight"}
 
 
 def test_one_band_restores_a_spectrum_by_the_imaging_weights() -> None:

@@ -22,6 +22,7 @@ from skyfacet.science.calibration.centring import shift_in_phases
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.calibration.refinement import refine_fast_terms
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.workflows import WorkflowBuilder
 from skyfacet.simulate import Simulation
@@ -93,6 +94,16 @@ def beside_cleaning(case: Case):
 def test_it_is_no_worse_than_cleaning_alone(case):
     run, cleaned = beside_cleaning(case)
     assert not harms(case.errors(run), case.errors(cleaned))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
+)
+@pytest.mark.parametrize("seed", [3051, 10037])
+def test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean(seed):
+    case, plain = Case.random(seed), Cleaning(auto_mask=5, auto_threshold=1)
+    cleaned = case.service.clean(**case.request, cleaning=plain)
+    assert not harms(case.errors(case.service.selfcal(**case.request)), case.errors(cleaned))
 
 
 @pytest.mark.parametrize("shape", [{"channels": 32}, THINNED], ids=["whole", "thinned"])
@@ -222,6 +233,20 @@ def test_a_glitch_that_brightens_its_dump_is_not_taken_for_a_flare():
     case = Glitched(21, BRIGHT, antennas=24, degrees=15)
     run = case.service.selfcal(**case.request)
     assert not run.history.warnings and case.errors(run).image < 3
+
+
+class Deaf(Case):
+    """One antenna receives only noise."""
+
+    def _gains(self, dice: np.random.Generator) -> np.ndarray:
+        return super()._gains(dice) * (np.arange(self.antennas) != 3)
+
+
+def test_the_psf_is_made_again_without_the_samples_that_gains_flag():
+    case = Deaf(23, BRIGHT, antennas=12, degrees=20)
+    history = case.service.selfcal(**case.request).history
+    first, last = history.outcomes[0], history.latest("psf")
+    assert last.statistics["gridded_weight"] < 0.9 * first.statistics["gridded_weight"]
 
 
 def test_a_faint_source_beyond_a_bright_one_on_the_edge_is_subtracted():

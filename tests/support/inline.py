@@ -83,7 +83,7 @@ class InlineWorkers:
             gathered = self._reduce(replace(job, terms=terms), restarts)
         else:
             gathered = self._per_facet(job, operation)
-        manifest, self.statistics = operation.result(gathered)
+        manifest, self.statistics = operation.conclude(gathered)
         return Input(None, self._write(manifest))
 
     def _write(self, value: object):

@@ -189,6 +189,13 @@ class Operation(ABC):
     def result(self, gathered: PassResults) -> Result:
         """Describe what the workers have written, as the step's result. Runs on the coordinator."""
 
+    def conclude(self, gathered: PassResults) -> Result:
+        """Return the `result`, with every statistic by which a workflow may decide."""
+        manifest, statistics = self.result(gathered)
+        if weight := manifest.counted[0].gridded_weight:
+            statistics = statistics | {"gridded_weight": float(weight)}
+        return Result(manifest, statistics)
+
 
 class Facet(Protocol):
     """The services that a facet worker offers to an operation, for one facet."""

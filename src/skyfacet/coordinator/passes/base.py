@@ -199,12 +199,10 @@ class Pass(ABC, Generic[S, O]):
                 task.cancel()
             peaks = {} if self._fleet.deposed else await self._end_job()
         manifest, findings = await retry_until_available(
-            self.operation.result, self._gather_results()
+            self.operation.conclude, self._gather_results()
         )
         ref = await retry_until_available(self._fenced.write_manifest, manifest)
         statistics = self._report.statistics(peaks, self._fleet.gridders, self._now()) | findings
-        if weight := manifest.counted[0].gridded_weight:
-            statistics["gridded_weight"] = float(weight)
         await self._await_budget()
         await self._discard(
             await retry_until_available(complete_step, self._fenced, ref, statistics)
