@@ -1,6 +1,7 @@
 """Self-calibration of data with many channels, whose early cycles read only a part of them."""
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 import pytest
@@ -18,8 +19,20 @@ SKY |= {"density_ratio": 5, "sources": 9, "extended": 0, "noise": 0.2} | GAIN_ER
 SIMULATION = Simulation("standin", 5, **SKY)
 IMAGE = SIMULATION.image
 FOUR = RunOptions(facets=4, checkpoint_seconds=0.5)
-SEVEN_READS = Strategy(max_reads=7)
-"""Six, and one for the dirty image. Without a limit, so few dumps would be thinned less."""
+
+
+class Budget(NamedTuple):
+    """A strategy, and the most that it may read, where all the data are 1."""
+
+    strategy: Strategy
+    sample: float  # in one thinned pass
+    reads: float  # besides that for the dirty image
+    weights: float
+
+
+SEVEN_READS = Budget(Strategy(max_reads=7), 0.2, 6, 1.3)
+DEFAULT = Budget(Strategy(), 0.34, 6.7, 1.34)
+"""So few dumps are thinned only by 3: see journal/bugs/thinned-run-loses-diffuse-flux.md."""
 
 
 @pytest.fixture(scope="module")
@@ -40,10 +53,15 @@ def stored_images(cluster, run: str) -> float:
     return sum(file.is_file() for file in files) / FOUR.facets
 
 
+@pytest.fixture(scope="module", params=[DEFAULT, SEVEN_READS], ids=["default", "seven reads"])
+def budget(request):
+    return request.param
+
+
 @pytest.fixture(scope="module")
-def run(cluster, client):
+def run(cluster, client, budget):
     """With a worker killed among the thinned data, and the leader as it leaves them."""
-    id = client.selfcal("sky", IMAGE, FOUR, strategy=SEVEN_READS).id
+    id = client.selfcal("sky", IMAGE, FOUR, strategy=budget.strategy).id
     roles = {"residual-2-2": "facet_worker", "residual-4-1": "coordinator"}
     seen = kill_as_steps_begin(cluster, client, id, roles)
     assert seen == sorted(seen)
@@ -52,14 +70,14 @@ def run(cluster, client):
     return client.wait(id)
 
 
-def test_it_reaches_the_noise_of_all_the_data_for_a_part_of_the_reading(client, run):
+def test_it_reaches_the_noise_of_all_the_data_for_a_part_of_the_reading(client, run, budget):
     assert not client.verify(run.id) and not run.warnings
     found = quality(client, run.id, SIMULATION)
     assert found.rms < 1.2 * found.thermal and found.flux_error < 0.01
-    assert all(cycle.data_read < 0.2 * cycle.passes for cycle in run.cycles[1:4])
-    assert 1 < run.cycles[0].data_read < 1.2  # the dirty images of all the data and of the sample
-    assert 2 < sum(cycle.data_read for cycle in run.cycles) - 1 <= 6
-    assert sum(cycle.weights_read for cycle in run.cycles) < 1.3
+    assert all(cycle.data_read < budget.sample * cycle.passes for cycle in run.cycles[1:4])
+    assert 1 < run.cycles[0].data_read < 1 + budget.sample  # for the two dirty images
+    assert 2 < sum(cycle.data_read for cycle in run.cycles) - 1 <= budget.reads
+    assert sum(cycle.weights_read for cycle in run.cycles) < budget.weights
     assert run.chief_gains.startswith("residual-4")
 
 
@@ -89,15 +107,15 @@ def test_only_the_images_that_are_listed_stay_stored(cluster, client, run):
     assert not client.verify(run.id)
 
 
-def test_a_weighted_branch_goes_on_from_a_thinned_cycle(client, run):
+def test_a_weighted_branch_goes_on_from_a_thinned_cycle(client, run, budget):
     deep = default_cycles()[-1]
     cycle = replace(deep, cleaning=replace(deep.cleaning, nmiter=4), fused=True)
     settings = {"cycles": [cycle], "cleaning": replace(FINAL_CLEANING, nmiter=1)}
-    settings["strategy"] = SEVEN_READS
+    settings["strategy"] = budget.strategy
     parent, briggs = Parent(run=run.id, cycle=3), Weighting("briggs", 1)
     id = client.selfcal("sky", IMAGE, parent=parent, weighting=briggs, **settings).id
     branch = client.wait(id)
     assert not client.verify(id) and not branch.warnings
     assert branch.cycles[0].noise is None  # it has not measured its dirty image
-    assert 0 < branch.cycles[1].data_read < 0.3
+    assert 0 < branch.cycles[1].data_read < 1.5 * budget.sample
     assert np.std(client.image(id, "residual")) < 1.5 * run.cycles[-1].noise

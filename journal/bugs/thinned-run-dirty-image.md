@@ -13,5 +13,6 @@ Found by: an independent review.
 **Test.** `tests/test_thinning.py::test_its_dirty_image_is_of_all_the_data_too`, which was an expected failure, and `tests/science/test_no_harm.py::test_only_an_image_of_all_the_data_is_called_the_dirty_image`.
 
 The run in `tests/test_thinning.py` had the default limit of 6 reads. It now asks for 7, since its four dumps would otherwise be [thinned less](thinned-run-loses-diffuse-flux.md). Its bounds on reading are the old ones, apart from exactly one read for this image.
+An independent review found that this left the default strategy untested under faults, so every test there now runs with both. The default's bounds are what it now costs, and are wider than the old ones: a sample of 34% and not 20%, 7.7 reads and not 6, and 1.34 reads of the weights and not 1.3.
 
 **Cost.** One more read of the visibilities. If gains flag samples, there is also one more of the weights, since the PSF of all the data is now first made without gains.

@@ -19,3 +19,4 @@ One more solve against a model of all the data gave 14.6%. Leaving the shortest 
 **Test.** `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux[default]` and `test_by_default_only_a_large_observation_has_a_limit_on_reads`. The first one's case `[firm limit]` is the old expected failure, unchanged.
 
 **Cost.** The guide's row 405 takes 7 reads, one of them for [its dirty image](thinned-run-dirty-image.md), where it took 3.73.
+By default, the run of `tests/test_thinning.py` takes 7.67 reads, one of them for that image, and 1.33 of the weights. It used to stay within 6 and 1.3, and needs `--max-reads` for that now.
