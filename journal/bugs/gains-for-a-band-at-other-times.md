@@ -1,6 +1,6 @@
 # Gains of two observations were applied to one's band at the other's times
 
-Scripts: none. State: fixed.
+Scripts: `gains-refused-for-the-same-files-joined`. State: fixed.
 
 Found by: an independent tester of the core.
 
@@ -16,3 +16,5 @@ Found by: an independent tester of the core.
 
 **What is left.** An earlier version's gains cannot be checked so once one of their observations has been deleted. An H5parm has a value for every time and frequency, and no note of this.
 One observation whose windows were recorded at different times counts as having them all throughout.
+
+**Review.** An independent tester found that the same files were refused when they were joined as one observation. Such a one is now judged window by window, by the times of its chunks.

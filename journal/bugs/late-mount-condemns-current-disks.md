@@ -1,6 +1,6 @@
 # A disk that was mounted after `serve` had started was marked as old for good
 
-Scripts: `late-mount-condemns-current-disks`, `late-mount-condemns-osds`. State: fixed.
+Scripts: `late-mount-condemns-current-disks`, `late-mount-condemns-osds`, `late-mount-strands-a-voter`. State: fixed.
 
 Found by: an independent tester of the operator's tools.
 
@@ -15,3 +15,5 @@ Found by: an independent tester of the operator's tools.
 **Cost.** None.
 
 **Review.** An independent tester found that an OSD's launcher does not wait, but makes a new OSD in the empty mount point, and then wrote that one's record over the real disk's. A launcher that finds another disk's record now writes nothing and stops, and the next judges that disk: `::test_a_launcher_writes_nothing_on_a_disk_that_is_mounted_over_its_own`.
+
+A further review found that the launchers of etcd and of monitors then tried again for ever. They now end too, and `serve` starts new ones.

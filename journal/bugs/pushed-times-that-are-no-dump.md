@@ -1,6 +1,6 @@
 # A pushed row whose time was none of the declared dumps got another dump's gains
 
-Scripts: `pushed-times-that-are-no-dump`. State: fixed.
+Scripts: `pushed-times-that-are-no-dump`, `earlier-pushed-chunk-cannot-be-mended`. State: fixed.
 
 Found by: an independent tester of the HTTP interface.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the HTTP interface.
 **Test.** `tests/state/test_views.py::test_a_chunk_must_agree_with_the_contents_that_choose_it`
 
 **Cost.** None.
+
+**Review.** An independent tester found that such a chunk, if an earlier version had accepted it, could no longer be sent again to mend it. Only new chunks are checked now, and the others must be the same as before: `tests/state/test_views.py::test_a_chunk_that_would_now_be_refused_can_still_be_sent_again`. An ingest of such rows that is open during the upgrade must be declared anew.

@@ -1,6 +1,6 @@
 # In a notebook, a self-calibration's `psf` was not that of its image
 
-Scripts: `python-psf-is-the-first`. State: fixed.
+Scripts: `python-psf-is-the-first`, `first-psf-cannot-be-read`. State: fixed.
 
 Found by: an independent tester of the core.
 

@@ -3,8 +3,10 @@
 from dataclasses import replace
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
+from skyfacet.data.chunks import PLACE
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.science.calibration import Calibration, GainSolveSetup
@@ -51,3 +53,12 @@ def test_an_earlier_versions_gains_are_judged_by_their_observations(monkeypatch)
     solving = gains.setup_of(None, run, SimpleNamespace(solving=older))
     assert solving.covers(own[0], EVERYTHING)
     assert not solving.covers(observed((0,), HIGH), EVERYTHING)
+
+
+@pytest.mark.parametrize(("late", "is_covered"), [((900, 910), True), ((10, 910), False)])
+def test_an_observation_that_joins_files_is_judged_window_by_window(late, is_covered):
+    solving = GainSolveSetup.of(Calibration(), [observed((0, 10), LOW), observed((900, 910), HIGH)])
+    page = np.array([(0, 0, (0, 10)), (1, 0, late)], PLACE)
+    source = SimpleNamespace(contents=observed((0, 10, 900, 910), LOW, HIGH), summaries=[page].copy)
+    assert gains.covers(solving, source, EVERYTHING) == is_covered
+    assert gains.covers(solving, source, Selection(windows=(0,)))

@@ -7,10 +7,10 @@ from unittest import mock
 
 import pytest
 
-from skyfacet.site import ceph, witness
+from skyfacet.site import ceph, etcd, witness
 from skyfacet.site.ceph_admission import Admission
 from skyfacet.site.ceph_site import CephSite, bucket_name
-from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 
 
 @pytest.fixture
@@ -180,3 +180,17 @@ def test_an_old_disk_does_not_guess_whose_counts_it_kept_by_place(disk, heard_of
     voter._askers = SimpleNamespace(map=lambda *_: [witness.Testimony(None, {0: heard_of_me})])
     voter._ask_all()
     assert len(disk.record.heard) == kept and not voter._has_places
+
+
+def test_a_members_launcher_ends_once_another_disk_is_mounted(tmp_path):
+    launcher = mock.Mock(
+        **{"run_once.side_effect": [DiskReplacedError("Another"), KeyboardInterrupt]}
+    )
+    with (
+        mock.patch.object(etcd, "Launcher", return_value=launcher),
+        mock.patch("signal.signal"),
+        mock.patch("os.umask"),
+        mock.patch("logging.basicConfig"),
+        pytest.raises(SystemExit, match="Another"),
+    ):
+        etcd.main(tmp_path, 0, [], tmp_path)

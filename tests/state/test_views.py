@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data import ordering
-from skyfacet.data.chunks import Tally, footprints
+from skyfacet.data.chunks import Sampling, Tally, footprints
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import MeasurementSet
@@ -194,3 +194,13 @@ def test_a_thinned_view_has_a_part_of_the_chunks_and_counts_just_those(
     assert thin.id != whole.id and thin.pointing == whole.pointing
     for footprint, chunk in zip(source.footprints(), seen, strict=True):
         assert_holds(footprint, chunk.sampling)
+
+
+def test_a_chunk_that_would_now_be_refused_can_still_be_sent_again(stores, recording, monkeypatch):
+    chunk = all_chunks(recording)[0]
+    times = 0 * chunk.sampling.times + chunk.sampling.times.min() + 1e-3
+    odd = replace(chunk, sampling=replace(chunk.sampling, times=times))
+    with monkeypatch.context() as earlier:
+        earlier.setattr(Sampling, "check_within", lambda *_: None)
+        stores.ingest("a", recording, [odd])
+    stores.observations.accept("a", 0, encoded(odd))

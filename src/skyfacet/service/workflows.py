@@ -59,7 +59,7 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
-from skyfacet.state.gains import gains_of, setup_of
+from skyfacet.state.gains import covers, gains_of, setup_of
 from skyfacet.state.records import Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
@@ -729,7 +729,8 @@ class WorkflowBuilder:
                 "name a run that solved on these data."
             )
         solving = setup_of(self._context.store, run, gains)
-        if not all(solving.covers(each, observation.selection) for each in contents):
+        sources = map(self._context.source, observation.originals)
+        if not all(covers(solving, each, observation.selection) for each in sources):
             raise BadInputError(
                 f"The gains of run {id} do not cover all these times and channels: "
                 "select only what it solved on."

@@ -31,7 +31,7 @@ from skyfacet.node.tether import command_that_dies_with_parent, signal_when_pare
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission, give_up
 from skyfacet.site.ceph_site import CephSite, bucket_name
-from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
@@ -132,6 +132,8 @@ def monitor(
         while True:
             try:
                 launcher.run_once()
+            except DiskReplacedError as error:
+                sys.exit(str(error))
             except (OSError, subprocess.CalledProcessError) as error:
                 launcher.witness.note_end()
                 log.warning("monitor: Trying again after: %s", error)

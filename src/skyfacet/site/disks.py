@@ -32,6 +32,10 @@ _RECORD_BYTES = 512  # one sector, which a power cut does not tear
 _MEMORY = Path("/dev/shm")
 
 
+class DiskReplacedError(OSError):
+    """The launcher must end, so that `serve` starts one that knows the disk which is there now."""
+
+
 class Verdict(Enum):
     CURRENT = "current"
     OLD = "old or empty"
@@ -189,7 +193,7 @@ class Disk:
             if (found := self._read()) and found.files != self.record.files:  # it was mounted late
                 if self.record.files:
                     self.record = msgspec.structs.replace(self.record, condemned=True)
-                    raise OSError(f"Another disk has been mounted on {self.folder}")
+                    raise DiskReplacedError(f"Another disk has been mounted on {self.folder}")
                 self.record = found
             record = msgspec.structs.replace(self.record, **changes)
             if found and found.count < self.record.count:  # rolled back under this very launcher

@@ -14,6 +14,7 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -30,7 +31,7 @@ import typer
 from skyfacet.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import positions
-from skyfacet.site.disks import Disk, Verdict
+from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import RETRY_SECONDS, Testimony, Witness, ask
 
 log = logging.getLogger("etcd launcher")
@@ -250,6 +251,8 @@ def main(
         while True:
             try:
                 launcher.run_once()
+            except DiskReplacedError as error:
+                sys.exit(str(error))
             except (httpx.HTTPError, OSError) as error:
                 launcher.witness.note_end()
                 log.warning("Trying again after: %s", error)

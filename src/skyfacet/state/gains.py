@@ -9,10 +9,11 @@ from itertools import accumulate
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import MissingObjectError, NotFoundError
 from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
-from skyfacet.science.calibration import Flag, GainSolveSetup
+from skyfacet.science.calibration import Flag, GainSolveSetup, Span
 from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.directions import Chain
@@ -26,7 +27,7 @@ from skyfacet.science.calibration.gain_table import (
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
-from skyfacet.state.sources import whole_source
+from skyfacet.state.sources import WholeSource, whole_source
 from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
@@ -66,6 +67,27 @@ def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
         if (chose_windows and is_oldest) or (solved.selection.channels and windows_overlap):
             return replace(solving, unchecked=solved.selection)
     return solving
+
+
+def covers(solving: GainSolveSetup, source: WholeSource, selection: Selection) -> bool:
+    """Return whether a solve has gains for all that is selected of an observation.
+
+    One that joins several files may have each of its windows at only some of its times.
+    """
+    contents, spans = source.contents, dict[int, Span]()
+    if (is_covered := solving.covers(contents, selection)) or not solving.coverage:
+        return is_covered
+    for page in source.summaries():
+        for window in np.unique(page["window"]).tolist():
+            times = [*page["times"][page["window"] == window].ravel(), *spans.get(window, ())]
+            spans[window] = float(np.min(times)), float(np.max(times))
+    start, end = selection.times_of(contents)
+    chosen = {window: (max(a, start), min(b, end)) for window, (a, b) in spans.items()}
+    return all(
+        solving.covers(contents, replace(selection, windows=(window,), times=times))
+        for window, times in chosen.items()
+        if window in (selection.windows or spans) and times[0] <= times[1]
+    )
 
 
 def intervals_per_tile(solving: GainSolveSetup) -> int:

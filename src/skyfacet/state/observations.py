@@ -290,11 +290,12 @@ class Observations:
         observation, version = self.versioned(name, observation_id, by)
         if observation.made_by:
             raise ConflictError(f"{name} is a copy that the service makes: send to another name.")
-        summaries = self._summaries(observation, chunks)
         new = self._not_yet_accepted(observation.id, indices) if observation.state == "open" else []
         if not new:
             return self._confirm_same_chunks(observation, chunks)
 
+        # The others need only be the same, even if an earlier version let more through.
+        summaries = self._summaries(observation, {index: chunks[index] for index in new})
         rows = np.empty(len(new), ROW)
         rows["summary"] = [summaries[index] for index in new]
         rows["location"] = locate({index: chunks[index] for index in new})
