@@ -126,6 +126,98 @@ def test_a_sorted_copy_does_not_get_back_the_flags_of_an_earlier_export(path, tm
     np.testing.assert_array_equal(weights_read(copy, "CORRECTED_DATA"), weights_stored(copy))
 
 
+SELECTIONS = ["", "where ANTENNA2 != 3", "orderby TIME desc"]
+
+
+def selection(path, clause, kind="", columns=""):
+    made = path.with_name("selected.ms")
+    taql(f"select {columns} from '{path}' {clause} giving '{made}' {kind}").close()
+    with taql(f"select from '{path}' {clause}") as chosen:
+        return made, chosen.rownumbers()
+
+
+@pytest.mark.parametrize("clause", SELECTIONS)
+@pytest.mark.parametrize("made", ["before", "after", "after an earlier version"])
+def test_a_reference_to_an_exported_set_is_read_as_that_set_is(path, clause, made):
+    raw = weights_read(path)
+    if made == "before":
+        reference, rows = selection(path, clause)
+    write_corrected_column(path, correction(path, 2))
+    if made == "after an earlier version":
+        forget_the_record(path)
+    if made != "before":
+        reference, rows = selection(path, clause)
+    np.testing.assert_array_equal(weights_read(reference), raw[rows])
+    for change in ("DATA = CORRECTED_DATA", "WEIGHT_SPECTRUM = 0"):
+        update(path, f"{change} where rownumber() % 9 == 4")
+        np.testing.assert_array_equal(weights_read(reference), weights_read(path)[rows])
+
+
+def test_a_reference_that_renames_columns_gives_each_its_own_weights(path):
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 2))
+    with table(str(path), ack=False) as main:
+        others = [name for name in main.colnames() if not name.endswith("DATA")]
+    names = ", ".join(["DATA as RAW", "CORRECTED_DATA as DATA", *others])
+    reference, _ = selection(path, "", columns=names)
+    np.testing.assert_array_equal(weights_read(reference), weights_stored(path))
+    np.testing.assert_array_equal(weights_read(reference, "RAW"), raw)
+
+
+@pytest.mark.parametrize("change", [None, "WEIGHT_SPECTRUM = 7"])
+def test_exported_sets_that_are_joined_are_each_read_as_before(tmp_path, change):
+    parts = [build(tmp_path / f"{name}.ms", [WEIGHTED], blemished=False) for name in "ab"]
+    update(parts[1], "TIME = TIME + 1e4")
+    for part, level in zip(parts, (2, 3), strict=True):
+        write_corrected_column(part, correction(part, level))
+    if change:
+        update(parts[0], change)
+    wanted = np.concatenate([weights_read(part) for part in parts])
+    with table([str(part) for part in parts], ack=False) as whole:
+        whole.rename(str(joined := tmp_path / "joined.ms"))
+    np.testing.assert_array_equal(weights_read(joined), wanted)
+    reference, rows = selection(joined, "where ANTENNA2 != 3")
+    np.testing.assert_array_equal(weights_read(reference), wanted[rows])
+
+
+@pytest.mark.parametrize("clause", SELECTIONS[1:])
+@pytest.mark.parametrize("version", ["now", "with a record", "with none"])
+def test_a_copy_of_some_rows_has_their_original_weights_and_all_their_flags(path, clause, version):
+    write_corrected_column(path, correction(path, 2))
+    if version != "now":
+        without_checksums(path, version == "with a record")
+    else:
+        update(path, "DATA = CORRECTED_DATA where rownumber() % 9 == 4")
+    wanted = weights_read(path) * (column(path, "ANTENNA2") != 2)[:, None]
+    copy, rows = selection(path, clause, "as plain")
+    with table(str(copy), ack=False) as main:
+        for file in swap.manager_files(main, "FLAG"):  # in whatever order they were copied
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    for level in (3, 4):
+        np.testing.assert_array_equal(weights_read(copy), wanted[rows])
+        write_corrected_column(copy, correction(copy, level))
+
+
+def test_weights_that_were_written_to_such_a_copy_are_not_passed_over(tmp_path):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    update(path, "TIME = 5e9")  # so that each dump has enough baselines to show a change
+    for field in (0, 1):
+        write_corrected_column(path, correction(path, 20, field))
+    copy, _ = selection(path, "where ANTENNA2 != 3", "as plain")
+    update(copy, "WEIGHT_SPECTRUM = 0 where FIELD_ID == 1 && ANTENNA2 == 5")
+    write_corrected_column(copy, correction(copy, 20, 0))
+    assert not weights_read(copy, field=1)[column(copy, "ANTENNA2") == 5].any()
+
+
+@pytest.mark.parametrize("how", ["TRUE", "removed"])
+def test_such_a_copy_is_refused_if_nothing_shows_whose_its_weights_are(path, how):
+    write_corrected_column(path, correction(path, 2))
+    copy, _ = selection(path, "where ANTENNA2 != 3", "as plain")
+    undo_the_calibration(copy, how)
+    with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
+        weights_read(copy)
+
+
 def test_later_weights_are_read_and_become_the_originals(exported):
     first = column(exported, KEPT_WEIGHTS)
     update(exported, "WEIGHT_SPECTRUM = 0 * WEIGHT_SPECTRUM where ANTENNA2 == 5")

@@ -26,6 +26,7 @@ from skyfacet.formats.ms.tables import (
     data_columns,
     file_stamps,
     filled,
+    open_part,
     open_subtable,
     read_column,
     segments,
@@ -82,6 +83,8 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     The originals are for the column that the last export corrected, and each serves only as long as
     no other program has written what replaced it. Everything else gets the standard columns.
     """
+    if main.partnames() != [main.name()]:
+        return _weight_columns_of_parts(main, column, field)
     if GAIN_FLAG not in main.colnames():
         return WeightColumns()
     if not (record := _record_of(main, GAIN_FLAG)):
@@ -92,11 +95,10 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
         return WeightColumns(late=late)
     kept = (source or {}).get("kept", ORIGINAL_WEIGHTS)
     weights = kept in (ORIGINAL_WEIGHTS, _NO_SPECTRUM, *main.colnames()) and _own_weights(main)
-    is_listed = str(field) in record["sources"]
     rewritten: tuple[int, ...] | None = ()
     changed = _changed_share(main, source) if source else None
     if changed is not None:
-        if is_listed and source.get("has_checksums") and ROW_CHECKSUM in main.colnames():
+        if _has_row_checksums(main, record["sources"], field):
             rewritten = _rows_unlike_their_checksums(main, column, field)
             if rewritten == ():  # only another column that shares its files has been written
                 changed = None
@@ -146,7 +148,8 @@ def record_weights(
     has_originals = ORIGINAL_WEIGHTS in main.colnames()
     if originals.spectrum != WEIGHTS:
         own["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else originals.spectrum
-    elif _own_weights(main):  # the other fields' are scaled, and their originals get a number
+    elif set(earlier) - {str(field)} and _own_weights(main):
+        # The other fields' weights are scaled, and their originals get a number.
         moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
         for each in earlier.values():
             if each.get("kept", ORIGINAL_WEIGHTS) == ORIGINAL_WEIGHTS:
@@ -241,6 +244,46 @@ def read_weights(view: Table, spectrum: str, shape: tuple[int, ...]) -> NDArray[
     return read_cells(view, [spectrum], weights)
 
 
+def _weight_columns_of_parts(main: Table, column: str, field: int) -> WeightColumns:
+    """Choose for a selection or a joined set, by judging the tables that hold its rows."""
+    found, as_they_stand = [], []
+    for path in (paths := main.partnames()):
+        with open_part(path) as part:
+            name = column if len(paths) > 1 else _name_in(part, main, column, field)
+            own = WeightColumns()
+            if name and _has_field(part, field):
+                found.append(own := weight_columns(part, name, field))
+            as_they_stand.append(_mask(own.rewritten, part.nrows()) | (own.spectrum == WEIGHTS))
+    spectra, late = {each.spectrum for each in found} - {WEIGHTS}, {each.late for each in found}
+    is_hidden = len(paths) > 1 and GAIN_FLAG not in main.colnames()
+    if len(spectra) > 1 or len(late) > 1 or (is_hidden and set(found) - {WeightColumns()}):
+        raise BadInputError(
+            f"The parts of {main.name()} have been exported to, and their original weights and "
+            "flags cannot be read through it: name the parts themselves."
+        )
+    unflag = GAIN_FLAG if found and all(each.unflag for each in found) else None
+    rewritten: tuple[int, ...] = ()
+    if spectra and WEIGHTS in main.colnames() and any(map(np.any, as_they_stand)):
+        rewritten = _runs(np.concatenate(as_they_stand)[main.rownumbers()])
+    return WeightColumns(next(iter(spectra), WEIGHTS), unflag, next(iter(late), None), rewritten)
+
+
+def _name_in(stored: Table, reference: Table, column: str, field: int) -> str | None:
+    """Find which column of a table a reference shows, since it can give that any name."""
+    if not (probes := _probes(reference, column, field)):
+        return column if column in stored.colnames() else None
+    rows = select(reference, np.array(list(map(int, probes)))).rownumbers()
+    for name in sorted(data_columns(stored), key=lambda each: each != column):
+        if [_probe(stored, name, row) for row in rows] == list(probes.values()):
+            return name
+    return None
+
+
+def _has_field(table: Table, field: int) -> bool:
+    spans = segments(table) if table.nrows() else []
+    return any(field in read_column(table, "FIELD_ID", span) for span in spans)
+
+
 def _record_of(main: Table, column: str) -> dict[str, Any]:
     if column in main.colnames():
         with suppress(KeyError, TypeError, ValueError):
@@ -251,8 +294,50 @@ def _record_of(main: Table, column: str) -> dict[str, Any]:
 def _own_weights(main: Table) -> bool:
     """Return whether the weights are still those that the last export recorded."""
     record = _record_of(main, GAIN_FLAG)
-    has_originals = record.get("has_originals") == (ORIGINAL_WEIGHTS in main.colnames())
-    return has_originals and record["weights"] == checksum(main, WEIGHTS)
+    if record.get("has_originals") != (ORIGINAL_WEIGHTS in main.colnames()):
+        return False
+    if record["weights"] == checksum(main, WEIGHTS):
+        return True
+    if _has_the_same_rows(main, record):
+        return False
+    # A checksum of the whole column says nothing of a copy of some rows, or in another order.
+    fields = np.unique(main.getcol("FIELD_ID")).tolist()
+    if all(_weights_follow_the_data(main, record["sources"], field) for field in fields):
+        return True
+    if _weights_factor_by_antenna(main):
+        raise _in_doubt_error(
+            f"{main.name()} has rows of a set whose weights an export scaled, and no corrected "
+            "data that show whether they have changed since",
+            "the data are",
+        )
+    return False
+
+
+def _has_the_same_rows(main: Table, record: dict[str, Any]) -> bool:
+    if known := record.get("replaced_flags", {}).get("identity"):
+        return bool(known == identity(main))
+    sources = [each for each in record["sources"].values() if each["column"] in main.colnames()]
+    return not any(_changed_share(main, each) for each in sources)
+
+
+def _weights_follow_the_data(main: Table, sources: dict[str, Any], field: int) -> bool:
+    """Return whether each row of a field has its original weights, or as the export scaled them."""
+    source = sources.get(str(field)) or sources.get(_OTHER_FIELDS)
+    column = (source or next(iter(sources.values())))["column"]
+    shown = _compare_with_corrected(
+        main, column, (source or {}).get("kept", ORIGINAL_WEIGHTS), field
+    )
+    if not shown.any_in_doubt(False):
+        return True
+    if not _has_row_checksums(main, sources, field):
+        return False
+    # Rows that have new data are read with their weights as they stand, whoever wrote those.
+    new = _rows_unlike_their_checksums(main, column, field)
+    return new is None or not shown.any_in_doubt(all(_mask(new, main.nrows())[shown.copied]))
+
+
+def _has_row_checksums(main: Table, sources: dict[str, Any], field: int) -> bool:
+    return "has_checksums" in sources.get(str(field), {}) and ROW_CHECKSUM in main.colnames()
 
 
 def _file_times(table: Table, column: str) -> list[int]:
@@ -317,6 +402,10 @@ def _rows_unlike_their_checksums(main: Table, column: str, field: int) -> tuple[
 
 def _runs(mask: NDArray[np.bool_]) -> tuple[int, ...]:
     return tuple(np.flatnonzero(np.diff(mask, prepend=False, append=False)).tolist())
+
+
+def _mask(runs: tuple[int, ...], rows: int) -> NDArray[np.bool_]:
+    return np.repeat(np.arange(len(runs) + 1) % 2 == 1, np.diff([0, *runs, rows]))
 
 
 def _late_flags(main: Table, record: dict[str, Any]) -> str | None:
@@ -463,10 +552,17 @@ def _follow_gains(
 
 
 def _rows_in_doubt_error(main: Table, column: str) -> BadInputError:
-    return BadInputError(
+    return _in_doubt_error(
         f"An earlier version scaled the weights of {main.name()}, and did not record enough to "
-        f"tell which rows of {column} have changed since: put the original weights back in "
-        f"{WEIGHTS} wherever {column} is still uncorrected, and remove the column {GAIN_FLAG}."
+        f"tell which rows of {column} have changed since",
+        f"{column} is",
+    )
+
+
+def _in_doubt_error(reason: str, subject: str) -> BadInputError:
+    return BadInputError(
+        f"{reason}: put the original weights back in {WEIGHTS} wherever {subject} still "
+        f"uncorrected, and remove the column {GAIN_FLAG}."
     )
 
 

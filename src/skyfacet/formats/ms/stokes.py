@@ -10,7 +10,7 @@ from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.ms.originals import WEIGHTS, WeightColumns
-from skyfacet.formats.ms.tables import Table, filled, read_rows, select
+from skyfacet.formats.ms.tables import Table, filled, open_part, read_rows, select
 from skyfacet.formats.ms.tiles import TiledColumn
 
 _PIECE_SAMPLES = 2**16
@@ -40,11 +40,24 @@ class CellReader:
     def view(self) -> Table:
         return select(self._main, self._rows)
 
+    @cached_property
+    def _kept_view(self) -> Table:
+        """The same rows with an export's columns, which a reference made before it lacks."""
+        part, *others = self._main.partnames()
+        if others or part == self._main.name():
+            return self.view
+        with open_part(part) as stored:
+            return select(stored, np.array(self.view.rownumbers()))
+
+    def _view_of(self, column: str) -> Table:
+        is_hidden = column.startswith("SKYFACET_") and column not in self._main.colnames()
+        return self._kept_view if is_hidden else self.view
+
     def filled(self, column: str) -> NDArray[np.bool_]:
         """Return a mask of the rows that have a value in an optional column."""
         if column in self._tiled:
             return np.ones(len(self._rows), bool)
-        return filled(self.view, column)
+        return filled(self._view_of(column), column)
 
     def read(self, column: str, piece: slice, dtype: DTypeLike) -> NDArray:
         """Read a slice of the rows of one column, as [row, channel, correlation]."""
@@ -54,10 +67,10 @@ class CellReader:
         all_channels, correlations = self.setup.cell_shape
         cells = np.empty((count, len(channels), correlations), dtype)
         if len(channels) == all_channels:
-            self.view.getcolnp(column, cells, piece.start, count)
+            self._view_of(column).getcolnp(column, cells, piece.start, count)
         else:
             corners = [channels[0], 0], [channels[-1], correlations - 1]
-            self.view.getcolslicenp(column, cells, *corners, [], piece.start, count)
+            self._view_of(column).getcolslicenp(column, cells, *corners, [], piece.start, count)
         return cells
 
 

@@ -69,6 +69,11 @@ def open_subtable(main: Table, name: str, write: bool = False) -> closing[Table]
     return closing(Table(path, readonly=not write, lockoptions="autonoread", ack=False))
 
 
+def open_part(path: str) -> closing[Table]:
+    """Open a table that an open one refers to or joins, whose lock stands for both."""
+    return closing(Table(path, lockoptions="autonoread", ack=False))
+
+
 def select(table: Table, rows: Rows) -> Table:
     """Return a view of some rows of a casacore table, in the order given."""
     assert len(rows), "casacore takes an empty list to mean all rows"
@@ -98,7 +103,7 @@ def column_stamps(table: Table, columns: Collection[str]) -> list[tuple[int, ...
     """
     files: list[Path] = []
     for part in table.partnames():
-        with closing(Table(part, lockoptions="autonoread", ack=False)) as stored:
+        with open_part(part) as stored:
             managers = [*stored.getdminfo().values()]
         for column in columns:
             numbers = [each["SEQNR"] for each in managers if column in each["COLUMNS"]]

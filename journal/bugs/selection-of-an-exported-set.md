@@ -1,0 +1,24 @@
+# A selection of an exported set gave `DATA` the export's weights and flags
+
+Scripts: `selection-of-an-exported-set`. State: fixed.
+
+Found by: an independent tester of combinations of options in plain use.
+
+**How it showed.** After an export of amplitudes, the image of `DATA` in a TaQL selection of the set was off by 0.14, and by up to 0.33 if some samples had no gain.
+That held for a reference, even one made before the export, and for a deep copy. A table that joined exported sets had the same fault.
+
+**Cause.** The export's checksums are of whole columns, and its times are of the set's own files. They were compared with the selection, so it looked as if another program had written everything.
+
+**Fix.** A reference or a joined table is read as the tables that hold its rows are, and its columns are recognised under any name. A reference that was made before the export does not show the kept columns, so they are read from the set.
+A deep copy is recognised by having other rows than were exported. Each of its weights is then compared with the correction of its data, in every field, as in a set that an earlier version exported to.
+If all agree, the originals are used. If the weights do not differ from the originals by a factor for each antenna, another program wrote them, and they are read as they stand. Otherwise the copy is refused.
+
+**The script's deep copy.** The script also expects a deep copy to lose the export's flags, and so still prints BUG for that one case. It is wrong there, as its own report allows: formats.md says that a copy keeps them.
+Flagging a sample that is flagged already leaves no trace but a file's time, which a copy loses, so taking them back could undo a user's flags. With those flags in its direct sum, the deep copy's image is right to 1e-6, and so it is when every sample has a gain.
+
+**Test.** `tests/formats/test_ms_originals.py::test_a_reference_to_an_exported_set_is_read_as_that_set_is`, and the five tests after it.
+
+**Cost.** Opening a reference reads the weights and flags of the whole set. Opening a deep copy reads its data and corrected data. A deep copy is refused if its corrected data do not show the gains: if they were left out or reset, or are a residual with only one correlation or two equal ones.
+A joined table is refused if its parts keep their originals under different names, or are references that were made before the export.
+
+**What is left.** A checksum of each row's weights would spare a deep copy its refusals, at the price of a new column. A copy that leaves out Skyfacet's own columns has nothing by which to know that its weights were scaled.
