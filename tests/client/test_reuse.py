@@ -283,6 +283,17 @@ def test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest(
     service.client.invert(["a", "b"], SIMULATION.image)
 
 
+@pytest.mark.parametrize("dumps", [((0, 4), (1,)), ((0, 3), (1,)), ((0, 5), (3,))])
+def test_sparse_dumps_that_an_earlier_version_ingested_are_no_average_of_others(
+    service, whole, monkeypatch, dumps
+):
+    monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
+    service.add_node()
+    for name, own in zip("ab", dumps, strict=True):
+        service.client.ingest(part(whole, f"{name}.ms", on_dumps(*own)), name)
+    service.client.invert(["a", "b"], SIMULATION.image)
+
+
 def still_open(page, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{page}.md")
 

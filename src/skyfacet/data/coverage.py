@@ -108,14 +108,19 @@ class Nearness:
         self.is_averaged = is_averaged(*lengths)
         self.seconds = repeat_seconds(*lengths, gap)
         self._step = fine.step or fine.length
+        self._has_only_steps = not (one.length or other.length)
 
     def repeats(self, apart: float) -> bool:
         """Return whether dumps that are so many seconds apart do.
 
         An average has its middle on one of its dumps or between two. One that is a whole number of
         steps from the nearest fills a gap among them, as when a recording has been split.
+        Steps alone may be gaps too, so they show an average only at those very places.
         """
         step = self._step
+        if self.is_averaged and self._has_only_steps:
+            is_a_middle = min(apart, abs(apart - step / 2)) <= max(_ROUNDED_TIME, step / 100)
+            return apart <= self.seconds and is_a_middle
         fills_a_gap = 0 < step < 2 * apart and abs(math.remainder(apart, step)) < step / 10
         return apart <= self.seconds and not (self.is_averaged and fills_a_gap)
 

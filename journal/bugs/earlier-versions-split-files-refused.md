@@ -1,0 +1,17 @@
+# Sparse files that an earlier version had ingested were refused as copies
+
+Scripts: `earlier-versions-split-files-refused`. State: fixed.
+
+Found by: an independent tester of the clients' fixes.
+
+**How it showed.** Commit 30df955 ingested dumps 0, 4 and 8 of a set as one observation, and dump 1 as another. Since 633f903, a run of both was refused for counting samples twice.
+
+**Cause.** Where no length of a dump was stored, the step between dumps stood for it, and any dump within 0.7 of a step was taken for an average.
+
+**Fix.** If neither has a length, a dump is an average only where one has its middle: on a dump or halfway between two, to a hundredth of a step.
+
+**Test.** `tests/client/test_reuse.py::test_sparse_dumps_that_an_earlier_version_ingested_are_no_average_of_others`
+
+**Cost.** If both were ingested without lengths, an average beside a sparse choice of its own dumps can pass, as it did before 633f903. Its times are those of the case above.
+
+**What is left.** Dumps 0 and 4 beside dump 2 are still refused, since they have the very times of two dumps and their average. Ingesting them again stores their lengths.
