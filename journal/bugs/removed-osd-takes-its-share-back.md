@@ -8,7 +8,7 @@ Found by: an independent tester of the operator's tools.
 
 **Cause.** Every start gave an OSD its machine's weight, since an earlier disk that comes back has a weight of 0 too.
 
-**Fix.** It takes the weight back only from another OSD of its machine.
+**Fix.** It takes the weight back only from another OSD of its machine that has some. At first any other OSD counted, and an independent review saw that a replaced one, which has no weight, then undid the removal.
 
 **Test.** `tests/site/test_disks.py::test_an_osd_takes_its_share_back_only_from_another_disk`
 

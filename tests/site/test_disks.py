@@ -124,10 +124,15 @@ def test_a_disk_that_is_mounted_after_its_launcher_has_started_is_judged_afresh(
     assert early.judge([101], is_complete=True) is Verdict.OLD
 
 
-@pytest.mark.parametrize("children", [[3], [3, 4]], ids=["being removed", "replaced"])
-def test_an_osd_takes_its_share_back_only_from_another_disk(children):
-    host = {"id": -2, "name": bucket_name("a"), "crush_weight": 1, "children": children}
-    tree, sent = {"nodes": [host, {"id": 3, "name": "osd.3", "crush_weight": 0}]}, []
+@pytest.mark.parametrize(
+    "weights",
+    [{3: 0}, {2: 0, 3: 0}, {3: 0, 4: 1}],
+    ids=["being removed", "being removed beside its predecessor", "replaced"],
+)
+def test_an_osd_takes_its_share_back_only_from_another_disk(weights):
+    host = {"id": -2, "name": bucket_name("a"), "children": list(weights)}
+    osds = [{"id": n, "name": f"osd.{n}", "crush_weight": w} for n, w in (weights | {9: 1}).items()]
+    tree, sent = {"nodes": [host, *osds]}, []
 
     def command(name, /, **_):
         sent.append(name)
@@ -136,7 +141,7 @@ def test_an_osd_takes_its_share_back_only_from_another_disk(children):
     site = CephSite(["a"], ["a", "b", "c"], 10)
     with mock.patch.object(ceph, "give_up"):
         ceph._take_place(SimpleNamespace(monitor_command=command), 3, "a", site)
-    assert ("osd crush add" in sent) == (len(children) > 1)
+    assert ("osd crush add" in sent) == any(weights.values())
 
 
 def test_a_count_stays_with_its_machine_when_the_list_of_members_changes(disk):

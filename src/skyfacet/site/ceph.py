@@ -531,8 +531,10 @@ def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> No
     """
     bucket, weight = bucket_name(host), site.disk_gb / 1000
     nodes = admin.monitor_command("osd tree")["nodes"]
-    if any(node["id"] == number and not node["crush_weight"] for node in nodes):
-        if any(node["name"] == bucket and node["children"] == [number] for node in nodes):
+    weightless = {node["id"] for node in nodes if node.get("crush_weight") == 0}
+    if number in weightless:
+        here = {each for node in nodes if node["name"] == bucket for each in node["children"]}
+        if number in here and here <= weightless:
             return  # no other disk took its share, so an operator is removing it
         admin.monitor_command("osd in", ids=[str(number)])  # an earlier disk has come back
     admin.monitor_command(
