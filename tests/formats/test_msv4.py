@@ -238,7 +238,8 @@ def test_a_chunk_of_flags_that_is_lost_with_its_folders_is_as_one_that_had_no_fl
     assert files(tmp_path / "lost") == files(tmp_path / "whole")
 
 
-def test_a_converted_set_is_judged_by_its_antennas_directions_as_its_original_is(tmp_path):
+@pytest.mark.parametrize("options", ["", "pointing_interpolate=True"])
+def test_a_converted_set_is_judged_by_its_antennas_directions_as_its_original_is(tmp_path, options):
     cases = [(frame, north) for frame in ("J2000", "AZELGEO", "AZEL") for north in (0, 0.01)]
     for number, (frame, north) in enumerate(cases):
         build_polarised(path := tmp_path / f"{number}.ms")
@@ -255,7 +256,7 @@ def test_a_converted_set_is_judged_by_its_antennas_directions_as_its_original_is
         record_pointings(path, frame, directions, TIME=times)
     # xradio's own check of the schema refuses the table of pointings that it writes.
     convert = "from xradio.measurement_set import convert_msv2_to_processing_set as convert\n"
-    convert += f"for n in range({len(cases)}): convert(f'{{n}}.ms', f'{{n}}.ps.zarr')"
+    convert += f"for n in range({len(cases)}): convert(f'{{n}}.ms', f'{{n}}.ps.zarr', {options})"
     subprocess.run([XRADIO, "-c", convert], cwd=tmp_path, check=True)
     for number, (_, north) in enumerate(cases):
         old, new = (open_chunked_file(tmp_path / f"{number}{end}") for end in (".ms", ".ps.zarr"))

@@ -134,12 +134,16 @@ class Partition:
         beam, centre = "pointing_xds/POINTING_BEAM", to_j2000(*self.phase_centre(field)).direction
         try:
             with translating_zarr_errors(self.path):
-                times = self.times("pointing_xds/time_pointing")
+                array, axis = self.array(beam), "pointing_xds/time_pointing"
+                # Directions that were interpolated to the dumps share the partition's axis.
+                times = self.times(axis if (self.path / axis).exists() else "time")
+                if len(times) != array.shape[0]:
+                    return ()
                 dumps = np.sort(self.times()[self.values("field_name") == field])
                 nearest = dumps[np.searchsorted((dumps[1:] + dumps[:-1]) / 2, times)]
                 used = np.flatnonzero(np.abs(times - nearest) <= self.interval() / 2)
                 used = used[:: len(used) // USED_DIRECTIONS + 1]
-                cells = np.asarray(self.array(beam).oindex[used])
+                cells = np.asarray(array.oindex[used])
                 frame = self.attributes(beam)["frame"]
                 positions = self.values("antenna_xds/ANTENNA_POSITION")
         except BadInputError:  # most sets have no such table
