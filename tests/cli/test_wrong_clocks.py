@@ -86,3 +86,20 @@ def test_an_old_model_stays_while_a_run_that_used_it_does(service):
         assert not list(queue._old_targets(client, time.time() + DAY, None, False))
     with mock.patch.object(client, "runs", list):
         assert len(list(queue._old_targets(client, time.time() + DAY, None, False))) == 1
+
+
+@pytest.mark.parametrize("setting", ["model", "subtract", "gains"])
+def test_an_old_run_stays_while_a_run_that_used_its_results_does(service, setting):
+    service.simulate()
+    client = service.client
+    ended = client.cancel(client.invert("obs", SIMULATION.image).id)
+
+    def run(id, used, age):
+        provenance = ended.provenance.model_copy(update={"settings": {setting: used}})
+        changes = {"id": id, "finished": ended.finished - age, "provenance": provenance}
+        return ended.model_copy(update=changes)
+
+    runs = [run("a", None, DAY), run("b", "a", DAY), run("idle", "a", DAY), run("new", "b", 0)]
+    with mock.patch.object(client, "runs", lambda: runs):
+        targets = queue._old_targets(client, ended.finished - 1, ended.owner, False)
+        assert [name for name, _ in targets] == ["run idle"]

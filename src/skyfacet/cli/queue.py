@@ -18,6 +18,7 @@ from skyfacet.data import quantities
 from skyfacet.errors import BadInputError, ConflictError
 
 _REPORT_SECONDS = 60.0  # more than the age of any live node's report
+_INPUTS = "model", "subtract", "mask", "gains"  # the settings that name a model or another run
 
 Target = tuple[str, Callable[[], None]]
 """Something to delete: its description, and the function that deletes it."""
@@ -103,7 +104,7 @@ def _old_targets(
 ) -> Iterator[Target]:
     """Yield the runs and other data that are old enough for `delete --older-than`.
 
-    An observation or a model counts as being as recent as the last run of it that is kept.
+    An observation, a model or a run counts as being as recent as the last kept run that used it.
     """
     me = client.users.me().name
     owners = {owner} if owner else {me, client.owner} if me == "cluster" else {me}
@@ -111,15 +112,20 @@ def _old_targets(
     def is_old(whose: str, when: float | None) -> bool:
         return whose in owners and when is not None and when < before
 
-    in_use, models_in_use = set[str](), set[str | None]()
-    for run in client.runs():
-        if is_old(run.owner, run.finished):
-            yield f"run {run.id}", partial(client.delete_run, run.id)
-        else:
-            in_use.update(run.observation.split(", "))
-            models_in_use.update(map(run.provenance.settings.get, ("model", "subtract", "mask")))
+    runs = client.runs()
+    old = {run.id: run for run in runs if is_old(run.owner, run.finished)}
+    kept = [run for run in runs if run.id not in old]
+    in_use, ids_in_use = set[str](), set[str]()
+    while kept:
+        run = kept.pop()
+        used = {id for name in _INPUTS if (id := run.provenance.settings.get(name))}
+        kept += [old.pop(id) for id in used if id in old]
+        in_use.update(run.observation.split(", "))
+        ids_in_use |= used
+    for id in old:
+        yield f"run {id}", partial(client.delete_run, id)
     for model in client.models():
-        if is_old(model.owner, model.created) and model.id not in models_in_use:
+        if is_old(model.owner, model.created) and model.id not in ids_in_use:
             yield f"model {model.id}", partial(client.delete_model, model.id)
     for each in client.observations() if observations else ():
         sealed = each.created if each.state == "sealed" else None  # until then, it is its opening
