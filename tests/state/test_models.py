@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry, Pointing
-from skyfacet.errors import ConflictError
+from skyfacet.errors import ConflictError, SuspectObjectError
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.images import read_region
 from skyfacet.state.models import Models
@@ -82,6 +82,18 @@ def test_a_commit_that_saw_its_tiles_before_they_went_is_refused(upload, monkeyp
     with pytest.raises(ConflictError, match="new id"):
         upload.commit()
     assert upload.models.find("sky") is None
+
+
+def test_a_tile_whose_servers_may_be_away_is_an_outage_and_no_bad_input(upload, monkeypatch):
+    def fail(key: str, *_: object) -> None:
+        raise SuspectObjectError(key)
+
+    upload.send()
+    with monkeypatch.context() as outage, pytest.raises(SuspectObjectError):
+        outage.setattr(upload.store, "get", fail)
+        upload.commit()
+    upload.commit()
+    upload.assert_whole()
 
 
 def test_only_uploads_that_stay_idle_are_collected(upload: Upload) -> None:

@@ -2,7 +2,9 @@
 
 import os
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from obstore.exceptions import GenericError
@@ -13,7 +15,7 @@ from skyfacet.state.backends import open_store
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.probes import is_damaged
 from skyfacet.store import Ref, find_damage, hedged, mend, read, s3, write
-from skyfacet.store.ceph import _decode, _shard, index_pool
+from skyfacet.store.ceph import CephStore, _decode, _shard, index_pool
 from tests.support.ceph import Ceph
 from tests.support.servers import Server, wait_until
 
@@ -204,3 +206,14 @@ def test_an_object_whose_sound_copy_is_on_an_absent_osd_is_no_damage(tmp_path):
         wait_until(has_been_tried)
         absent.start()
         wait_until(lambda: read(store, ref) == data)
+
+
+@pytest.mark.parametrize("state", ["undersized+peered", "down", "stale+active+clean"])
+def test_no_object_is_suspect_while_a_placement_group_is_out_of_service(state):
+    groups = [{"state_name": "active+recovery_unfound+degraded"}]
+    connection = SimpleNamespace(monitor_command=lambda _: {"pgmap": {"pgs_by_state": groups}})
+    store = mock.Mock(_session=lambda: nullcontext(SimpleNamespace(connection=connection)))
+    CephStore.require_working(store)
+    groups.append({"state_name": state})  # although the probe falls in another, and succeeds
+    with pytest.raises(UnavailableError):
+        CephStore.require_working(store)

@@ -61,6 +61,7 @@ from skyfacet.store import (
     find_damage,
     find_missing,
     mend,
+    opens,
     read,
     write,
 )
@@ -375,7 +376,7 @@ class Observations:
         yield from find_damage(self._store, self.documents(observation), read_all)
         for chunks in self.stored_chunks(name):
             if not read_all:  # a chunk whose object is lost may have been sent again
-                missing = set(find_missing(self._store, (chunk.key for chunk in chunks)))
+                missing = set(find_missing(self._store, (chunk.key for chunk in chunks), opens))
                 chunks = [chunk for chunk in chunks if chunk.key in missing]
             with ThreadPoolExecutor(_CHECKERS, "check") as threads:
                 yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))

@@ -236,12 +236,14 @@ def is_in_memory(store: Store, key: str, offset: int) -> bool:
     return bool(probe and probe(key, offset))
 
 
-def find_missing(store: Store, keys: Iterable[str]) -> list[str]:
+def find_missing(
+    store: Store, keys: Iterable[str], is_there: Callable[[Store, str], bool] = exists
+) -> list[str]:
     """Return those of the keys that have no readable object. Several are asked for at once."""
     keys = list(dict.fromkeys(keys))
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
-        found = threads.map(lambda key: _opens(store, key), keys)
-        return [key for key, is_there in zip(keys, found, strict=True) if not is_there]
+        found = threads.map(lambda key: is_there(store, key), keys)
+        return [key for key, is_found in zip(keys, found, strict=True) if not is_found]
 
 
 def delete_many(store: Store, keys: Iterable[str]) -> None:
@@ -340,7 +342,7 @@ def find_damage(store: Store, refs: Iterable[Ref], read_all: bool = True) -> Ite
     """
 
     def check(ref: Ref) -> str:
-        return damage_to(store, ref) if read_all or not _opens(store, ref.key) else ""
+        return damage_to(store, ref) if read_all or not opens(store, ref.key) else ""
 
     unread = iter(refs)
     with ThreadPoolExecutor(_CHECKERS, "check") as threads:
@@ -348,7 +350,8 @@ def find_damage(store: Store, refs: Iterable[Ref], read_all: bool = True) -> Ite
             yield from filter(None, threads.map(check, batch))
 
 
-def _opens(store: Store, key: str) -> bool:
+def opens(store: Store, key: str) -> bool:
+    """Return whether an object exists and is not suspect, for a caller that then looks closer."""
     with suppress(SuspectObjectError):
         return exists(store, key)
     return False

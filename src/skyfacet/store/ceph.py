@@ -29,7 +29,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
 import numpy as np
@@ -48,6 +48,8 @@ from skyfacet.store.rados import Connection
 
 T = TypeVar("T")
 U = TypeVar("U")
+
+_NOT_SERVING = {"stale", "laggy", "wait"}  # states of a placement group that is called active
 log = logging.getLogger(__name__)
 
 STRIPE_BYTES = 8 * 2**20
@@ -232,7 +234,16 @@ class CephStore:
         raise NotFoundError(f"The store has no object {key}.")
 
     def require_working(self) -> None:
-        """Raise `UnavailableError` unless a new object can be written and read."""
+        """Raise `UnavailableError` unless a new object can be written and read.
+
+        It tries only a few placement groups, so the monitors must say that the rest are in service.
+        """
+        with self._session() as session:
+            status = session.connection.monitor_command("status")
+        if not all("active" in each and not each & _NOT_SERVING for each in _group_states(status)):
+            raise UnavailableError(
+                f"Part of the Ceph pool {self._pool} is out of service: check its servers.", 5.0
+            )
         key = f"probes/{secrets.token_hex(16)}"
         self.put(key, bytes(2 * MAX_INLINE_BYTES))
         self.get(key)
@@ -457,9 +468,12 @@ def _read(
 def _is_whole(connection: Connection) -> bool:
     """Whether every OSD is up, and every placement group has all its copies."""
     status = connection.monitor_command("status")
-    groups = (each["state_name"].split("+") for each in status["pgmap"]["pgs_by_state"])
     all_up = status["osdmap"]["num_up_osds"] == status["osdmap"]["num_osds"]
-    return all_up and all({"active", "clean"} <= set(states) for states in groups)
+    return all_up and all({"active", "clean"} <= states for states in _group_states(status))
+
+
+def _group_states(status: Mapping[str, Any]) -> list[set[str]]:
+    return [set(each["state_name"].split("+")) for each in status["pgmap"]["pgs_by_state"]]
 
 
 def _set_entry(
