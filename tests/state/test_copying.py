@@ -12,7 +12,7 @@ from skyfacet.state.deletion import Deletion
 from skyfacet.state.identity import OldStoreError, establish_store, open_cluster_store
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
-from skyfacet.state.scrub import scrub
+from skyfacet.state.scrub import last_scrub, scrub
 from skyfacet.store.memory import MemoryStore
 from tests.state.test_earlier_homes import unpack
 from tests.state.test_scrub import delete_when_read
@@ -169,6 +169,15 @@ def test_what_only_a_runs_workflow_names_is_mended(site):
     assert contents(site.store) == contents(backup)
 
 
+def test_what_only_a_runs_workflow_names_is_missed(site):
+    for key in [key for key in site.store.keys("runs/paused-selfcal/") if "/plan-" in key]:
+        data = bytes(site.store.get(key))
+        site.store.delete(key)
+        assert key in copy(site.catalog, site.store, MemoryStore(), "paused-selfcal")
+        assert not is_whole(site.catalog, site.store)
+        site.store.put(key, data)
+
+
 def test_a_regrouped_copy_is_saved_before_anything_names_its_chunks(service):
     observations = Observations(service.catalog, service.store)
     observations.reserve_copy("copy", "ann", observations.get("obs"), "run")
@@ -193,6 +202,14 @@ def test_a_mended_store_stays_current_and_a_restored_one_must_be_trusted(site, t
     site.shell.run(f"scrub {flags} --trust-store --read-all")
     with pytest.raises(OldStoreError):
         open_cluster_store(site.url, site.catalog).check()
+
+
+def test_a_whole_copy_that_the_nodes_would_refuse_fails_its_scrub(site, tmp_path):
+    open_cluster_store(site.url, site.catalog).mark(lasting=True)
+    site.shell.run(f"copy {site.flags} --to backup")
+    flags = site.flags.replace(site.url, str(tmp_path / "backup"))
+    assert "old copy" in site.shell.refusal(f"scrub {flags}")
+    assert last_scrub(site.catalog) is None
 
 
 def test_another_catalogs_store_is_neither_read_nor_written(site, tmp_path):

@@ -103,6 +103,20 @@ def test_a_run_that_has_not_ended_is_checked(service):
     assert f"Run {run.id}: The store has lost {run.step.plan.key}" in problems(service, False)
 
 
+def test_each_object_that_a_queued_selfcal_will_need_is_missed(service):
+    service.add_node()
+    id = service.client.selfcal("obs", SIMULATION.image).id
+    assert problems(service, True) == ""
+    for key in list(service.store.keys(f"runs/{id}/")):
+        data = bytes(service.store.get(key))
+        service.store.delete(key)
+        assert f"lost {key}" in problems(service, False)
+        service.store.put(key, data)
+    service.client.cancel(id)
+    Runs(service.catalog, service.store).sweep(id)
+    assert problems(service, True) == ""
+
+
 def test_a_users_options_are_not_taken_for_an_object(service):
     options = {"key": 1, "size": 128, "checksum": 1}
     recipe = SimulationRecipe(preset="demo", seed=0, options=options)

@@ -126,6 +126,7 @@ def scrub(
     objects = open_cluster_store(store, opened)
     if trust_store:
         objects.mark(trust=True)
+    objects.check()  # a whole copy is of no use if the nodes refuse it
     found = scrub(opened, objects, read_all, print)
     checked = f"{found.checked:,} observations, models and runs"
     if found.damaged:

@@ -163,8 +163,8 @@ class Manifest:
 def refs_in(value: object, is_described: bool = False) -> Iterator[Ref]:
     """Yield every reference to a stored object that is nested anywhere in `value`.
 
-    Only in the description of a step's operation does a dict stand for one. The keys of other
-    dicts may have been chosen by a user.
+    Only in the description of an operation or a workflow does a dict stand for one. The keys of
+    other dicts may have been chosen by a user.
     """
     if isinstance(value, Ref):
         yield value

@@ -97,7 +97,7 @@ class _Copier:
 
     def _copy_run(self, id: str) -> Iterator[str]:
         run = runs.Runs(self._catalog, self._source).get(id)
-        lacks_checksums = run.state in runs.ACTIVE  # of its scratch, and of what later steps need
+        lacks_checksums = run.state in runs.ACTIVE  # of its scratch
         try:
             refs = self._objects_of(run)
         except _UNUSABLE as error:
@@ -110,11 +110,11 @@ class _Copier:
     def _objects_of(self, run: Run) -> list[Ref]:
         """List a run's objects, though each store may have only some of those that name others."""
         with suppress(*_UNUSABLE):
-            return runs.Runs(self._catalog, self._source).referenced_objects(run)
+            return runs.Runs(self._catalog, self._source).needed_objects(run)
         copied = set[Ref]()
         while True:
             try:
-                return runs.Runs(self._catalog, self._target).referenced_objects(run)
+                return runs.Runs(self._catalog, self._target).needed_objects(run)
             except DamagedError as error:
                 if error.ref is None or error.ref in copied:
                     raise

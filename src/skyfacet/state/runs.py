@@ -10,6 +10,8 @@ from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from typing import Any, TypeVar
 
+import msgspec
+
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
 from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.sky import Pointing
@@ -549,6 +551,18 @@ class Runs:
         """
         named = [*(ref for step in run.steps for ref in self._artifacts(run, step)), *refs_in(run)]
         return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
+
+    def needed_objects(self, run: Run) -> list[Ref]:
+        """Add to `referenced_objects` what only the workflow names, if later steps may yet need it.
+
+        Those need no rule for keeping them, since no run is swept before it has ended.
+        """
+        refs = self.referenced_objects(run)
+        if run.state in ACTIVE:
+            _, settings = msgspec.json.decode(read(self.store, run.workflow))
+            named = refs_in(msgspec.json.decode(settings), is_described=True)
+            refs += [ref for ref in named if ref.key.startswith(folder(run.id))]
+        return list(dict.fromkeys(refs))
 
     def _indices(self, run: Run, step: Step) -> list[Ref]:
         """List the index of each unit that has predicted chunks in this step."""

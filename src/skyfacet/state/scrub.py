@@ -123,7 +123,7 @@ class _ScrubChecks:
         if kind == "observations":
             return self._observations.find_damage(name, self._read_all)
         if kind == "runs":
-            refs = self._runs.referenced_objects(self._runs.get(name))
+            refs = self._runs.needed_objects(self._runs.get(name))
         else:
             refs = list(refs_in(self._models.find(name)))
         return find_damage(self._store, refs, self._read_all)
