@@ -21,3 +21,9 @@ the others by reading.
 
 `test_a_thousand_faults_lose_no_sample_of_a_regrouping` also asked that both ways of regrouping had been checked. Only about five copies survive its faults, and one of those was a sort, by chance.
 Unrelated fixes changed the order of events, and then none was, with no violation. The test plays the same seed and the same thousand faults, and then further episodes until both kinds have been checked. A violation in any of them fails it.
+
+## A snapshot that knew of later maps
+
+`test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget` lost its objects once in a full run, and once in 12 more runs under load. Its fault puts back a snapshot of an OSD's disk, but keeps the launcher's
+latest record, so that the count cannot give it away. That record also names the last map that the OSD saw. If the launcher counted in the moment between two kills, the old data came with a map from after the other OSD's death, which no snapshot can have.
+With that moment made long, the objects were lost in both of two runs. The fault now keeps the latest count with the snapshot's own map, and both such runs keep every object. No limit, timing or assertion has changed.

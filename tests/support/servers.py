@@ -1,5 +1,6 @@
 """Real etcd and SeaweedFS clusters on loopback, started by the site's launchers."""
 
+import json
 import os
 import random
 import shutil
@@ -167,13 +168,16 @@ class Server:
 
     @contextmanager
     def last_moments_lost(self) -> Iterator[None]:
-        """As `snapshot_restored`, but as if the launcher had not counted since the snapshot."""
+        """As `snapshot_restored`, but as if the launcher had not counted since the snapshot.
+
+        So it has the count that its witnesses last heard, but has seen no later map of Ceph's.
+        """
         with self.snapshot_restored():
             yield
             self.kill()
             [record] = self.directory.glob("*/launcher.json")
-            counts = record.read_bytes()
-        record.write_bytes(counts)
+            counts = json.loads(record.read_bytes())
+        record.write_text(json.dumps(counts | {"epoch": json.loads(record.read_bytes())["epoch"]}))
 
     @contextmanager
     def started_slowly(self, program: str) -> Iterator[None]:
