@@ -170,11 +170,25 @@ def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
     assert run.has_gains and case.errors(run).flux < 0.03
 
 
-def branch_of(monkeypatch, case: Case, parent: Run, count: int):
-    """Go on from the second cycle of a run, with so many cycles more."""
+def branch_of(monkeypatch, case: Case, parent: Run, count: int, cycle: int = 2):
+    """Go on from one cycle of a run, with so many cycles more."""
     monkeypatch.setattr(Runs, "get", lambda *_: parent)
-    origin = Parent(run=parent.id, cycle=2)
-    return case.service.selfcal(**case.request, parent=origin, cycles=default_cycles(count, 2))
+    origin = Parent(run=parent.id, cycle=cycle)
+    return case.service.selfcal(**case.request, parent=origin, cycles=default_cycles(count, cycle))
+
+
+@pytest.mark.parametrize("seed", [12089, 20175])
+def test_a_branch_gives_up_gains_that_had_not_settled_in_its_parent(monkeypatch, seed):
+    case = Case.random(seed)
+    parent = case.service.unfinished("model-final-1", **case.request)
+    run = branch_of(monkeypatch, case, parent, count=0, cycle=3)
+    assert not run.has_gains and "did not settle" in run.history.warnings[0]
+
+
+def test_a_branch_knows_that_its_parent_found_no_clear_errors_at_first(monkeypatch):
+    case = Case.random(11090)
+    parent = case.service.unfinished("model-final-1", **case.request)
+    assert not branch_of(monkeypatch, case, parent, count=1, cycle=4).has_gains
 
 
 @pytest.mark.parametrize("count", [0, 1])

@@ -68,7 +68,7 @@ from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrat
 from skyfacet.workflows.base import COARSE, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
-from skyfacet.workflows.selfcal import THIN_DIRTY, SelfcalStage
+from skyfacet.workflows.selfcal import THIN_DIRTY, SelfcalStage, has_doubted
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
@@ -113,6 +113,8 @@ class _Legacy(NamedTuple):
     unjudged: bool = False
     model: StoredImage | None = None
     model_id: str | None = None
+    solves: tuple[dict[str, float], ...] = ()
+    doubted: bool = False
 
 
 class WorkflowBuilder:
@@ -417,6 +419,8 @@ class WorkflowBuilder:
             branch=str(first - 1) if parent else None,
             copies=copies,
             inherited_figures=legacy.figures,
+            inherited_solves=legacy.solves,
+            inherits_doubt=legacy.doubted,
             unjudged=legacy.unjudged,
             given_model=given_model,
             given_model_id=legacy.model_id,
@@ -501,19 +505,24 @@ class WorkflowBuilder:
         if not isinstance(workflow, SelfCalibrate):
             return _Legacy({})
         solve, figures = _last_gains(parent, series), {}
+        last: tuple[dict[str, float], ...] = ()
         if solve:
             solves = parent.accepted_steps[: parent.accepted_steps.index(solve) + 1]
             earlier = workflow.inherited_figures, *(each.statistics for each in solves)
             figures = solve.statistics if solve.reads_data else workflow.inherited_figures
             if figures and any(each.get("moved_sky") for each in earlier):
                 figures = figures | {"moved_sky": 1.0}
+            own = (each.statistics for each in solves if "gains" in each.makes and each.reads_data)
+            last = (*workflow.inherited_solves, *own)[-2:]
+        doubted = workflow.inherits_doubt or has_doubted(each.name for each in parent.steps)
         id = parent.provenance.settings.get("model") or workflow.given_model_id
         if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
-            return _Legacy(figures, workflow.anchored or bool(workflow.model), model_id=id)
+            anchored = workflow.anchored or bool(workflow.model)
+            return _Legacy(figures, anchored, model_id=id, solves=last, doubted=doubted)
         model = None
         with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
             model = self._find_image(id, None) if id else None
-        return _Legacy(figures, bool(model), bool(figures), model, id)
+        return _Legacy(figures, bool(model), bool(figures), model, id, last, doubted)
 
     def _needed_finer(self, parent: Run) -> bool:
         workflow = workflow_of(self._context.store, parent)

@@ -1,7 +1,7 @@
 """The workflow of self-calibration: cycles that clean and solve in turn. See docs/selfcal.md."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from itertools import dropwhile, islice, pairwise, takewhile
 from typing import Any, NamedTuple
@@ -136,6 +136,9 @@ class SelfCalibrate(Clean):
     """The steps of a branched run that only copy its parent's results, by name."""
     inherited_figures: dict[str, float] = field(default_factory=dict)
     """The statistics of the solve whose gains a branch has copied."""
+    inherited_solves: tuple[dict[str, float], ...] = ()
+    """Those of the last two solves that led to them, which show whether the gains had settled."""
+    inherits_doubt: bool = False  # its parent's first solves showed no clear errors
     unjudged: bool = False
     """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
     given_model: Input | None = None  # the user's, with which such a parent began
@@ -547,7 +550,7 @@ class SelfCalibrator(Cleaner):
         depth = sum(isinstance(each.operation, Residual) for each in self.alone)
         deeper = (each.statistics for each in self.rounds if each.series == FINAL)
         as_deep = next(islice(deeper, depth, None), None)
-        doubted = any(each.name == f"gains-{UNCALIBRATED}" for each in self.history.outcomes)
+        doubted = self.settings.inherits_doubt or has_doubted(e.name for e in self.history.outcomes)
         figures = measure.statistics, found, solve
         return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted)
 
@@ -918,7 +921,8 @@ class SelfCalibrator(Cleaner):
 
     @property
     def _gains_wander(self) -> bool:
-        return safeguards.gains_wander([each.statistics for each in self._finished_solves])
+        own = (each.statistics for each in self._finished_solves)
+        return safeguards.gains_wander([*self.settings.inherited_solves, *own])
 
     @property
     def _is_centred(self) -> bool:
@@ -982,6 +986,11 @@ class SelfCalibrator(Cleaner):
             if is_solve and after.kind == "model" and after.finished:
                 return after
         return None
+
+
+def has_doubted(steps: Iterable[str]) -> bool:
+    """Return whether a run's first solves showed no clear errors, by the names of its steps."""
+    return f"gains-{UNCALIBRATED}" in steps
 
 
 def _is_empty(round: StepOutcome) -> bool:
