@@ -234,6 +234,14 @@ def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image(
     assert run.has_gains and run.image[74, 84] == pytest.approx(cleaned.image[74, 84], rel=0.15)
 
 
+@pytest.mark.parametrize("state", ["running", "complete"])
+def test_a_branch_with_no_cycles_keeps_a_flare(monkeypatch, state):
+    case = Case(15, (*FAINT, Source(20, 10, 0.15, dump=9)), antennas=12, dumps=80, degrees=20)
+    parent = replace(case.service.unfinished("image", **case.request), state=state)
+    run = branch_of(monkeypatch, case, parent, count=0, cycle=3)
+    assert run.has_gains and run.image[74, 84] > 0.1
+
+
 class Glitched(Case):
     """In one dump the phases jump, and all the amplitudes rise by a fifth."""
 

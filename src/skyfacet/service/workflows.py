@@ -115,6 +115,7 @@ class _Legacy(NamedTuple):
     model_id: str | None = None
     solves: tuple[dict[str, float], ...] = ()
     doubted: bool = False
+    noise: float = 0.0
 
 
 class WorkflowBuilder:
@@ -421,6 +422,7 @@ class WorkflowBuilder:
             inherited_figures=legacy.figures,
             inherited_solves=legacy.solves,
             inherits_doubt=legacy.doubted,
+            inherited_noise=legacy.noise,
             unjudged=legacy.unjudged,
             given_model=given_model,
             given_model_id=legacy.model_id,
@@ -515,14 +517,16 @@ class WorkflowBuilder:
             own = (each.statistics for each in solves if "gains" in each.makes and each.reads_data)
             last = (*workflow.inherited_solves, *own)[-2:]
         doubted = workflow.inherits_doubt or has_doubted(each.name for each in parent.steps)
+        round = _last_model(parent, series)
+        noise = round.statistics.get("noise", workflow.inherited_noise) if round else 0.0
         id = parent.provenance.settings.get("model") or workflow.given_model_id
+        legacy = _Legacy(figures, model_id=id, solves=last, doubted=doubted, noise=noise)
         if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
-            anchored = workflow.anchored or bool(workflow.model)
-            return _Legacy(figures, anchored, model_id=id, solves=last, doubted=doubted)
+            return legacy._replace(anchored=workflow.anchored or bool(workflow.model))
         model = None
         with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
             model = self._find_image(id, None) if id else None
-        return _Legacy(figures, bool(model), bool(figures), model, id, last, doubted)
+        return legacy._replace(anchored=bool(model), unjudged=bool(figures), model=model)
 
     def _needed_finer(self, parent: Run) -> bool:
         workflow = workflow_of(self._context.store, parent)

@@ -139,6 +139,7 @@ class SelfCalibrate(Clean):
     inherited_solves: tuple[dict[str, float], ...] = ()
     """Those of the last two solves that led to them, which show whether the gains had settled."""
     inherits_doubt: bool = False  # its parent's first solves showed no clear errors
+    inherited_noise: float = 0.0  # Jy/beam, that the round whose model a branch copies had found
     unjudged: bool = False
     """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
     given_model: Input | None = None  # the user's, with which such a parent began
@@ -456,9 +457,12 @@ class SelfCalibrator(Cleaner):
         """Image the outliers, of the thinned data if there are any, unless they are only noise."""
         sample = self.settings.thinned if True in self.psfs else None
         rejected = self.residual.statistics.get("rejected_fraction", 0)
-        if not self.rounds or rejected <= (0 if sample else FEW_OUTLIERS):
+        noise = (
+            self.rounds[-1].statistics["noise"] if self.rounds else self.settings.inherited_noise
+        )
+        if not (self.rounds or noise) or rejected <= (0 if sample else FEW_OUTLIERS):
             return False
-        data, noise = sample or self.residual.data, self.rounds[-1].statistics["noise"]
+        data = sample or self.residual.data
         measure = MeasureOutliers(**vars(self.imaging(data)))
         step = self.run("outliers", measure, data, self._latest_series)
         if step.finished and safeguards.outliers_hold_sky(step.statistics, noise, data.pixels):
