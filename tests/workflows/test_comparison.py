@@ -128,6 +128,26 @@ def test_gains_must_settle_if_several_sources_were_found_outside(kind, change, o
     assert is_cleaning_alone(state) != kept
 
 
+@pytest.mark.parametrize("kind", ["whole", "thinned", "firm limit"])
+@pytest.mark.parametrize(
+    "excuse",
+    [
+        {},
+        {"flux_lost": 0.05},
+        {"flux_invented": 0.05},
+        {"phase_rms": 30},
+        {"possible_shift": 2},
+        {"outside_sources": 0},
+    ],
+    ids=lambda each: next(iter(each), "none"),
+)
+def test_gains_that_settle_may_not_replace_the_sources_by_one_from_outside(kind, excuse):
+    """The figures are those of a run of `Case.random(12089)`, whose fluxes were 87% off."""
+    found = {"phase_rms": 60, "possible_shift": 17, "change": 0.14, "outside_sources": 1}
+    found |= {"sidelobe": 0.1, "flux_lost": 0.22, "flux_invented": 0.47}
+    assert is_cleaning_alone(finished(kind, {"rms": 6}, **found | excuse)) == (not excuse)
+
+
 @pytest.mark.parametrize(
     ("as_deep", "last", "kept"), [(0.97, 0.5, False), (0.85, 0.5, True), (0.97, 0.95, True)]
 )

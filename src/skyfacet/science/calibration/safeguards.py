@@ -50,6 +50,7 @@ MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
 _MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
+_REPLACED = 0.1  # of the sources' brightness: gains that caught a far source lost and invented 0.2
 _SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
 _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
@@ -168,7 +169,7 @@ def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
             gains may then undo as much of a shift as errors of their size make by chance.
     """
     variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)
-    may_be_far = phases_look_random(solve) and solve.get("possible_shift", math.inf) > _NEAR_SHIFT
+    may_be_far = phases_look_random(solve) and _delays_allow_a_far_shift(solve)
     if may_be_far or (_coherence(solve) < _COHERENT and solve.get("least_shift", 0) > _NEAR_SHIFT):
         return "its gains may have moved a source from outside the image into it"
     by_chance = _SHIFT_SIGMAS * math.sqrt(
@@ -314,7 +315,24 @@ def reason_to_roll_back(
         return "its gains may only have absorbed part of a spectral line or a flare"
     if lost > most:
         return f"with gains the sources lost {lost:.0%} of their brightness"
+    if _may_have_caught_a_far_source(calibrated, solve):
+        return "its gains may have moved a source from outside the image into it"
     return None
+
+
+def _may_have_caught_a_far_source(image: Figures, solve: Figures) -> bool:
+    """Return whether new sources have replaced old ones, by phases that could be a far shift.
+
+    A source that is known to lie outside needs no high sidelobe to be mistaken for one inside.
+    Gains that move it in can settle, and leave a far lower residual than cleaning alone does.
+    """
+    replaced = min(image.get("flux_lost", 0), image.get("flux_invented", 0)) > _REPLACED
+    could_be_far = _coherence(solve) < _COHERENT and _delays_allow_a_far_shift(solve)
+    return replaced and could_be_far and bool(solve.get("outside_sources"))
+
+
+def _delays_allow_a_far_shift(solve: Figures) -> bool:
+    return solve.get("possible_shift", math.inf) > _NEAR_SHIFT
 
 
 def _is_lower(residual: Figures, other: Figures) -> bool:
