@@ -11,6 +11,9 @@ A case has come to harm if, against the true sky, it is worse than cleaning alon
 or by a tenth of a beam in position. Cleaning alone has the settings of the run's final clean, or with `--plain` those of `invert --niter`.
 The wing of a source beyond the edge is left out of the error, since a run may rightly subtract it. That was decided after the first four rows below.
 
+**Every figure on this page, but for the last row below, is from runs that lacked one of a cluster's statistics.** They [never made the PSF again](bugs/far-source-still-draws-the-gains.md) after gains had flagged samples.
+Such a case could end otherwise on a cluster, and seed 12089 was ruined there while it passed here. The earlier rows were not run again.
+
 | seeds | code | harmed | what it led to |
 |---|---|---|---|
 | 0 to 119 | before any fix | 26 | the worst had fluxes 630% off, and another a sky moved by 6.75 beams |

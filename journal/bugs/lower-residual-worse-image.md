@@ -14,11 +14,19 @@ Found by: the project's trials of self-calibration.
 - Errors that the first solves did not show are not clear beside several sources outside. This mends seed 11090. Its significance is just that of true gains in the test of a flare, so asking for more failed that test, and only the false sources tell the two apart. The rule rests on few cases.
 - While the final clean still lowers the residual by a tenth, a lead of 2% at the same depth is chance, so it must be 10%. Seed 11052 lay on the old limit: it passed with `1b89120`, and failed with `1ba19d1`.
 
+These rules were chosen from runs in one process that [did not always take a cluster's steps](far-source-still-draws-the-gains.md). On a cluster, seed 12089 was still ruined, and it needed a fourth rule, which that page gives.
+
 For earlier causes, see [flares](outliers-erase-sources.md), [the edge](edge-source-moves-the-sky.md) and [the depth of the comparison](more-rounds-pass-for-gains.md).
 
 **Why it stays open.** In seeds 20062, 20066 and 22038 the gains are about right, and the harm comes from cleaning a line, which no model holds, by another path. In others a flare or a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
 
-**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As an expected failure, `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone[diffuse emission and few dumps]`
+Gains with errors of 60 degrees and a band of 1% can also leave a better image that lies over a tenth of a beam further off. Seed 12089's array and sky, with 16 other draws of its errors, had one whose fluxes went from 27% to 38% off while its error halved.
+
+**Beside a plain clean.** An independent tester found that seeds 3051 and 10037 are worse than `invert --niter`, although they are no worse than cleaning with the run's own settings. Their fluxes are 58% and 20% off, where a plain clean has 46% and 12%. The first has no gains at all.
+The cause is that self-calibration cleans a wide band with Gaussians too, which does worse here beside a bright source just beyond the edge. With `--no-multiscale` they have 47% and 7%, though the first's error is still 7% above the plain clean's. Of 20 other wide bands with such a source, Gaussians harmed the clean of three and helped one.
+We tried keeping Gaussians half a width or a whole one from the edge, raising `_CUT_EDGES` to 8, `_MIN_RESPONSE` to 0.5, and `_PREFERENCE` to 1.3. Each helped some of six cases, but none mended both seeds, or seed 3051's error. The default stays, since diffuse emission needs it.
+
+**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As an expected failure, `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone[diffuse emission and few dumps]`, and both seeds of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
 
 **Cost.** Seed 21481 gives up gains that had lowered its error from 19.2 to 17.8 sigmas, and raised that of its fluxes from 11% to 14%.
 
