@@ -11,7 +11,7 @@ A case has come to harm if, against the true sky, it is worse than cleaning alon
 or by a tenth of a beam in position. Cleaning alone has the settings of the run's final clean, or with `--plain` those of `invert --niter`.
 The wing of a source beyond the edge is left out of the error, since a run may rightly subtract it. That was decided after the first four rows below.
 
-**Every figure on this page, but for the last row below, is from runs that lacked one of a cluster's statistics.** They [never made the PSF again](bugs/far-source-still-draws-the-gains.md) after gains had flagged samples.
+**Every figure on this page, but for those of seeds from 33000, is from runs that lacked one of a cluster's statistics.** They [never made the PSF again](bugs/far-source-still-draws-the-gains.md) after gains had flagged samples.
 Such a case could end otherwise on a cluster, and seed 12089 was ruined there while it passed here. The earlier rows were not run again.
 
 | seeds | code | harmed | what it led to |
@@ -31,11 +31,17 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | 12000 to 12099 | `1b89120`, and with most of that review's repairs | 2, and 1 | |
 | 20000 to 20239 | `1ba19d1` | 5 | with 170 more that have a far source or a flare, [three more rules](bugs/lower-residual-worse-image.md) |
 | 22000 to 22299 | with those rules | 2 | nothing. Both were among the 135 cases with no errors, and `1ba19d1` harmed them alike. It also harmed 22041, which is mended |
+| 33000 to 33199 | `e924f3d`, which takes a cluster's steps, and [a rule for far sources](bugs/far-source-still-draws-the-gains.md) | 5 | nothing. They head the next table |
 
 **The misses that remain.** Cleaning alone has the first figure of each pair. A star marks a case that was last run with `1ba19d1`.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
+| 33103 | 7 in a Y, 4 degrees, diffuse emission, thinned | 2.2, **3.1** | 1%, 2% | 0.02, 0.02 |
+| 33069 | 16 compact, 9 dumps, no errors, a flare | 3.4, 3.1 | 3%, **17%** | 0.02, 0.02 |
+| 33057 | 7 east-west, 30 degrees, a line and a source on the edge | 3.35, **3.69** | 19%, **73%** | 0.05, 0.08 |
+| 33041 | 8 east-west, 15 degrees, a flare | 43.1, **60.1** | 10%, 8% | 0.02, 0.03 |
+| 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.4 | 51%, 29% | 0.01, **0.16** |
 | 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.5 | 4%, **12%** | 0.04, 0.01 |
 | 22038 | 19 east-west, no errors, a line, thinned | 9.4, **10.5** | 2%, 3% | 0.00, 0.00 |
 | 21223 | 33 east-west, 4 degrees, a flare and a source on the edge, thinned | 28.5, **31.3** | 36%, 27% | 0.04, 0.03 |
@@ -49,8 +55,8 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | 10102 | 20 east-west, 15 degrees, diffuse emission | 11.5, **12.9** | 9%, 4% | 0.02, 0.03 |
 | 6179\* | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
 
-Seed 10102 is in the tests as an expected failure.
-The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175 and 21256 were mended. The six with `--plain` were not run again.
+Seed 10102 is in the tests as an expected failure. So are 3051 and 10037, which come to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
+The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175 and 21256 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
 
 The first 40 seeds from 23000 that have a source on the edge or far outside were also run with errors of 55 degrees. The new rules took no gains that `1ba19d1` kept. Three came to harm, as they do with `1ba19d1`.
 Two had better images that lay 0.4 beams off. Seed 23070, with five antennas, had an error of 65 sigmas where cleaning alone had 37.
