@@ -27,3 +27,8 @@ Unrelated fixes changed the order of events, and then none was, with no violatio
 `test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget` lost its objects once in a full run, and once in 12 more runs under load. Its fault puts back a snapshot of an OSD's disk, but keeps the launcher's
 latest record, so that the count cannot give it away. That record also names the last map that the OSD saw. If the launcher counted in the moment between two kills, the old data came with a map from after the other OSD's death, which no snapshot can have.
 With that moment made long, the objects were lost in both of two runs. The fault now keeps the latest count with the snapshot's own map, and both such runs keep every object. No limit, timing or assertion has changed.
+
+## The simulation's judge of a refinement
+
+A refinement now solves against [its model times the scale that the pass before measured](bugs/refinement-depends-on-model-scale.md). The simulation's reference for the last pass still used the model as it was given, and so
+differed by 0.17 in signal to noise. It now takes that factor from the earlier step, as it already took that step's gains. The seeds, the faults and every limit are as they were.

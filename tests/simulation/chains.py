@@ -21,7 +21,7 @@ from skyfacet.science.calibration.refinement import (
     refine_spectrum,
 )
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
-from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.calibration.subtraction import ResidualRows, Subtraction
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
 
 
@@ -52,15 +52,24 @@ def errors_of_pass(
     old: ChainTable,
     new: ChainTable,
     image: np.ndarray,
+    factor: float,
 ) -> dict[str, float]:
-    """Return the relative errors of a pass's residual image and of its new table, by name."""
+    """Return the relative errors of a pass's residual image and of its new table, by name.
+
+    The gains are solved against the model times `factor`, which the pass before has measured.
+    """
+
+    def add(rows: ResidualRows) -> None:
+        left = rows.residuals + (1 - factor) * rows.model
+        sums.add(rows._replace(residuals=left, model=factor * rows.model))
+
     sums = UnitAntennaSums(solving, old, old.bins, 0)
     subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
     models, count = [], len(old.directions)
     for number, unit in enumerate(_units(data, plan)):
         for (chunk, model), bundle in zip(unit, plan.unit_bundles(number), strict=True):
             sums.begin_chunk(bundle)
-            own = subtraction.residuals(chunk, model.astype(np.complex64), sums.add).chunk
+            own = subtraction.residuals(chunk, model.astype(np.complex64), add).chunk
             place = own.sampling.uvw, own.sampling.frequencies
             blocks.append((*place, own.visibilities, own.weights))
             models.append((*place, model, own.weights))

@@ -326,9 +326,12 @@ class User:
         """Judge the last pass of a refinement, given the chain that the pass before it made."""
         before = f"gains-{len(REFINING['refinements'])}"
         (solving, old), (_, new) = (self._read_chain(run.id, p) for p in (before, "image"))
-        plan = self._ask(lambda api: api.runs.plan(api.runs.get(run.id)))
+        plan, steps = self._ask(
+            lambda api: (api.runs.plan(record := api.runs.get(run.id)), record.steps)
+        )
         image = self._read_image(run.id, "image")
-        errors = errors_of_pass(self._data, plan, solving, old, new, image)
+        [factor] = (step.statistics["scale"] for step in steps if step.name == before)
+        errors = errors_of_pass(self._data, plan, solving, old, new, image, factor)
         for name, error in errors.items():
             limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
             require(error <= limit, 1, f"In run {run.id}, the error of the {name} is {error:.1e}.")
