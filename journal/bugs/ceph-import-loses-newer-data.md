@@ -23,4 +23,4 @@ The script followed the old runbook, and printed BUG. It now follows the new one
 **Cost.** There is one more command. It runs on one machine, and reads all that the target holds of what it is asked to copy. It has been tried only on stores of a few hundred MB.
 
 **What is left.** An unchecked object that is damaged in the source is copied as it is, and its reader then finds the damage. Mending a run that is going also puts back its old checkpoints, until it is swept.
-An object that is mended just as its owner deletes it may stay as an orphan. The command has not been tried with S3.
+An object that is mended just as its owner deletes it may stay as an orphan. Of S3 stores, the command has been tried only with [SeaweedFS](seaweed-site-cannot-be-restored-by-copy.md).

@@ -18,6 +18,7 @@ from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
+from tests.support.commands import Shell
 from tests.support.plans import observe, one_pass, plan_of
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
 from tests.support.site import RunningSite
@@ -248,3 +249,41 @@ def test_ceph_is_mended_while_it_is_used_and_then_restored_on_empty_disks(tmp_pa
         expected = fits.getdata(tmp_path / "before.fits")
         for name in ("resumed.fits", "late.fits"):
             assert np.abs(fits.getdata(tmp_path / name) - expected).max() < 1e-6 * expected.max()
+
+
+@pytest.mark.parametrize("catalog", ["lost", "kept"])
+def test_seaweed_is_restored_on_empty_disks_into_a_new_bucket(tmp_path, catalog):
+    """The old bucket's names stay in etcd, and tell of bytes that no disk has."""
+    with RunningSite(tmp_path, "seaweed") as site:
+        shell = Shell(tmp_path / "home", tmp_path, **site.user_variables | site.secrets)
+        shell.run(f"{SIMULATE} early")
+        shell.run(f"invert early {IMAGE} -o before.fits")
+        site.run("backup", tmp_path / "catalog")
+        shell.run(f"copy {site.run('flags')} --to objects")
+
+        site.__exit__()
+        site.file.write_text(site.file.read_text() + 'bucket = "restored"\n')
+        for machine in site.machines:
+            for role in ("master", "volume", "gateway", *["etcd"] * (catalog == "lost")):
+                shutil.rmtree(machine.directory / role)
+            machine.start(*["--bootstrap"] * (catalog == "lost"))
+        site.wait_for_storage()
+        site.run("prepare")
+        if catalog == "lost":
+            site.__exit__()
+            site.run("restore", site.hosts[0], site.machines[0].directory, tmp_path / "catalog")
+            for machine in site.machines:
+                machine.start()
+            site.wait_for_storage()
+            site.run("prepare")
+        flags = site.run("flags").strip()
+        shell.run(f"copy {flags} --from objects")
+        shell.run(f"scrub {flags} --trust-store")
+        for node in site.nodes:
+            node.arguments = [*node.arguments[:2], *flags.split(), *node.arguments[4:]]
+        site.start_nodes()
+
+        shell.run(f"invert early {IMAGE} -o again.fits")
+        shell.run(f"scrub {flags} --read-all")
+        expected, found = (fits.getdata(tmp_path / name) for name in ("before.fits", "again.fits"))
+        assert np.abs(found - expected).max() < 1e-6 * expected.max()
