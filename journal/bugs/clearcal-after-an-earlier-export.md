@@ -1,6 +1,6 @@
 # Resetting an earlier version's corrected data gave `DATA` the scaled weights
 
-Scripts: `clearcal-after-an-earlier-export`. State: fixed.
+Scripts: `clearcal-after-an-earlier-export`, `copy-of-an-earlier-export-is-misread`. State: partly fixed.
 
 Found by: an independent tester of the clients' fixes.
 
@@ -18,4 +18,7 @@ Data that were given the corrected values of a solve for phases alone, which sca
 
 **Cost.** A set without checksums of its rows is refused, with a sentence that says what to do, if its corrected data equal the data or have gone, and nothing shows whether the data were written. That includes most plain copies of such a set.
 
-**What is left.** 30df955 left only the files' times as evidence. A plain copy in which they happen to fall in the order of an untouched set cannot be told from one. That matters only if `DATA` was overwritten, and the corrected data no longer show it.
+**What is left.** 30df955 left only the files' times as evidence. A plain copy in which they happen to fall in the order of an untouched set cannot be told from one. That matters if `DATA` was overwritten, and the corrected data no longer show it.
+
+**Why it stays open.** An independent tester found that it also matters if the copy wrote the weights last, and its corrected data are then reset or removed. The scaled weights pass for another program's, and the image was off by 0.14. One of 27 copies by `cp -r` fell in that order.
+We tried refusing all later weights that are the originals times a factor for each antenna. That mended the script, but refused a user's own later weights, which three tests demand to be read. `test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last` is expected to fail.

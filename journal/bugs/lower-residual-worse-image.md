@@ -39,3 +39,6 @@ We tried keeping Gaussians half a width or a whole one from the edge, raising `_
 - In seed 12089 the gains follow a far source with either code. It stopped at the first round of the final clean, with a residual too high to excuse sources that had doubled. The final clean now goes on, and its residual excuses them. Running single commits showed that `33bc9f9`, which changed the outliers and the estimate of the noise, lets it go on. The gains were then still given up, for a shift, until `bae5af6` changed the solves from the first refinement on. Neither commit is at fault: these gains never settle, so any change sends them elsewhere, and both safeguards had caught them by chance.
 
 A minor cycle of seed 6159 had reached 1e14 while these rules were being written. That did not happen again, with this code or `079fca2`, and no step of 120 other cases had a peak over 23 Jy/beam.
+
+**Seed 33057 is mended.** Its errors were clear, so its gains were never held against cleaning alone. That comparison is now always made if a source is known outside the image, and phases of over 34 degrees could be a shift to it.
+Such a run takes the reads of a clean more. The seed is in `test_it_is_no_worse_than_cleaning_alone`, and failed there before. The trial was not run again after this change.

@@ -22,3 +22,5 @@ Flagging a sample that is flagged already leaves no trace but a file's time, whi
 A joined table is refused if its parts keep their originals under different names, or are references that were made before the export.
 
 **What is left.** A checksum of each row's weights would spare a deep copy its refusals, at the price of a new column. A copy that leaves out Skyfacet's own columns has nothing by which to know that its weights were scaled.
+
+**Review.** An independent review accepted that a deep copy must keep the export's flags, since it cannot show whether a user flagged those samples again. Its image can so differ from that of the original flags, by 0.27 in the script.

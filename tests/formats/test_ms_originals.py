@@ -330,6 +330,19 @@ def test_such_a_reset_is_refused_if_the_data_may_have_been_written(path, has_rec
         weights_read(path)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/clearcal-after-an-earlier-export.md")
+@pytest.mark.parametrize("how", ["TRUE", "removed"])
+def test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last(path, how):
+    write_corrected_column(path, correction(path, 20))
+    forget_the_record(path)
+    undo_the_calibration(path, how)
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, "WEIGHT_SPECTRUM"):
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
+    with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
+        weights_read(path)
+
+
 def test_data_that_were_given_corrected_phases_keep_the_flags_of_their_gains(path):
     write_corrected_column(path, correction(path, 2, scale_weights=False))
     forget_the_record(path)

@@ -62,7 +62,7 @@ def beside_cleaning(case: Case):
         Case(5, (*FAINT, Source(20, 10, 0.5, dump=9)), dumps=24),
         Case.random(3051),
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
-        *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090]),
+        *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090, 33057]),
         pytest.param(Case.random(10102), marks=NO_MODEL_FITS),
     ],
     ids=[
@@ -88,6 +88,7 @@ def beside_cleaning(case: Case):
         "gains that wander after a far source",
         "wandering gains and a residual that has not halved",
         "errors that grow clear by fitting a flare",
+        "clear errors that could be a shift to the edge",
         "diffuse emission and few dumps",
     ],
 )

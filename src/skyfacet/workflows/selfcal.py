@@ -531,6 +531,8 @@ class SelfCalibrator(Cleaner):
         # A branch's first model was made with gains, and so cannot show what they have lost.
         if self.settings.unjudged or self._doubt_of_positions(solve):
             return False
+        if safeguards.could_catch_a_far_source(solve):
+            return False
         keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
         return keeps_sources and safeguards.errors_are_clear(solve)
 

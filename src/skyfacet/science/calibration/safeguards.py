@@ -327,8 +327,13 @@ def _may_have_caught_a_far_source(image: Figures, solve: Figures) -> bool:
     Gains that move it in can settle, and leave a far lower residual than cleaning alone does.
     """
     replaced = min(image.get("flux_lost", 0), image.get("flux_invented", 0)) > _REPLACED
+    return replaced and could_catch_a_far_source(solve)
+
+
+def could_catch_a_far_source(solve: Figures) -> bool:
+    """Return whether a source is known outside the image, and the phases could be a shift to it."""
     could_be_far = _coherence(solve) < _COHERENT and _delays_allow_a_far_shift(solve)
-    return replaced and could_be_far and bool(solve.get("outside_sources"))
+    return could_be_far and bool(solve.get("outside_sources"))
 
 
 def _delays_allow_a_far_shift(solve: Figures) -> bool:
