@@ -10,7 +10,8 @@ Found by: an independent tester of the core.
 The bandpass, the outliers and the fluxes of the directions had the same fault.
 
 **Fix.** Each pass of a `solve` measures the data's scale over the model, and the next multiplies the model by it. A residual image is still of the model as it was given.
-A pass that cannot know the scale, as in self-calibration, no longer counts its misfit as noise, and divides it out even if it is under a half. No antenna is weak if the typical one is lost in the noise.
+A pass that cannot know the scale, as in self-calibration, no longer counts its misfit as noise, and divides it out even if it is under a half. No antenna is newly weak if the typical one is lost in the noise.
+At first that also [took back earlier flags](refining-unflags-dead-antennas.md).
 
 Models from 0.01 to 1,000 times the sky now give a `solve` the same gains. A `selfcal --model` at 0.01, 1.3, 2, 4, 10 and 20 times ended with its residual at the noise.
 

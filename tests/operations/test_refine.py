@@ -384,3 +384,31 @@ def test_refining_another_runs_gains_against_a_far_brighter_model_keeps_them() -
     sound = refined(cluster, *[CHAIN] * 3, calibration=phases)
     gains = refined(cluster, CHAIN, gains=sound, calibration=phases, scale=100)
     assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 0.01
+
+
+def flags_before_and_after_refining(alive, calibration) -> list[np.ndarray]:
+    cluster = cluster_of(noise=1, gain_phase=20, dead=24 - alive if alive else 0)
+    if not alive:
+        random = np.random.default_rng(1)
+        for chunk in cluster.chunks:
+            chunk.visibilities[:] = random.normal(size=(*chunk.sampling.shape, 2)) @ [1, 1j]
+    pixels = cluster.simulation.model(*WHOLE)
+    return [
+        values_of(cluster, solved(cluster, pixels, calibration, *[CHAIN] * passes)) == 0
+        for passes in (0, 4)
+    ]
+
+
+@pytest.mark.parametrize("calibration", [Calibration(), AMPLITUDES])
+@pytest.mark.parametrize("alive", [0, 9])
+def test_refining_keeps_the_flags_if_most_antennas_have_no_signal(alive, calibration) -> None:
+    before, after = flags_before_and_after_refining(alive, calibration)
+    assert after.mean() > 0.5
+    assert after[..., before.all(axis=(0, 1))].all()
+    assert (~after).all(axis=(0, 1)).sum() >= alive
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/refining-unflags-dead-antennas.md")
+def test_a_dead_antenna_that_the_plain_solve_passed_once_does_not_come_back() -> None:
+    before, after = flags_before_and_after_refining(9, AMPLITUDES)
+    assert after[before].all()

@@ -205,7 +205,7 @@ def refine_fast_terms(
     whole = steps.pop() if inside else steps[0]
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
-    flags = _flags(whole, logarithms[0, ..., 0].real)
+    flags = _flags(whole, logarithms[0, ..., 0].real, old["flag"])
     jumps, delays, strong = _large_delays(sums, whole)
     flags[strong] = Flag.GOOD  # its delay only made it look weak
     drowned = _drowned_by_outliers(sums, flags)
@@ -342,11 +342,13 @@ def _unexplained(terms: Floats) -> Floats:
     return np.divide(left, 2 * freedom, out=np.full_like(left, math.inf), where=judged)
 
 
-def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
+def _flags(step: _Step, log_amplitudes: Floats, earlier: NDArray[np.uint8]) -> NDArray[np.uint8]:
     """Flag the antennas that have no data, and those that are dead or nearly so.
 
     Power is measured without regard to phase. An antenna that is too faint to judge in one interval
-    is judged by all of them together.
+    is judged by all of them together. If the `earlier` flags are on most solutions, the median one
+    may be dead. Then only an antenna with a clear signal loses them, and the unflagged solutions
+    set the standard if they stand out of the noise.
     """
     precision = step.precisions[..., 0, 0]
     present = precision > 0
@@ -355,15 +357,24 @@ def _flags(step: _Step, log_amplitudes: Floats) -> NDArray[np.uint8]:
         return flags
     freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
     found = _chi_squares(step.linear + unity, step.precisions) - freedom
+    doubt = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
+    clear, standard = 2 * doubt, present
+    flagged = present & (earlier != Flag.GOOD) & (earlier != Flag.NO_DATA)
+    if 2 * flagged.sum() > present.sum():
+        signals = np.minimum(found, clear) * present  # so that one wild interval proves nothing
+        silent = signals.sum(axis=0) < clear * np.sqrt(present.sum(axis=0))
+        np.copyto(flags, earlier, where=flagged & silent)
+        trusted = present & ~flagged
+        if trusted.any() and np.median(found[trusted]) >= clear:
+            standard = trusted
     expected = precision * np.exp(-2 * log_amplitudes)
-    typical = np.median(found[present] / expected[present])
+    typical = np.median(found[standard] / expected[standard])
     if typical <= 0:  # most antennas are lost in the noise, so none is clearly weaker
         return flags
     weakest = WEAKEST**2 * typical * expected
-    doubt = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
     excess = (found - weakest) * present
     always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
-    flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
+    flags[present & ((excess < -doubt) | (always & (excess < clear)))] = Flag.WEAK
     return flags
 
 
