@@ -21,7 +21,7 @@ For earlier causes, see [flares](outliers-erase-sources.md), [the edge](edge-sou
 **Why it stays open.** In seeds 20062, 20066 and 22038 the gains are about right, and the harm comes from cleaning a line, which no model holds, by another path. In others a flare or a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
 
 With those steps, 5 of 200 new cases came to harm. The worst is seed 33057, whose fluxes are 73% off where cleaning alone has 19%.
-It passes as plainly better, against its shallow first model. Held against a full clean, it gives up its gains. So what is left to try is to require that comparison whenever phases of over 34 degrees could be a far shift beside a source outside.
+It passes as plainly better, against its shallow first model. Held against a full clean, it gives up its gains. It has since been mended, as the end of this page says.
 Gains for errors of 55 or 60 degrees can also leave a better image that lies over a tenth of a beam further off. Seed 12089's array and sky, with 16 other draws of its errors, had one whose fluxes went from 27% to 38% off while its error halved.
 
 **Beside a plain clean.** An independent tester found that seeds 3051 and 10037 are worse than `invert --niter`, although they are no worse than cleaning with the run's own settings. Their fluxes are 58% and 20% off, where a plain clean has 46% and 12%. The first has no gains at all.
