@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955, and are not in this repository.
 
-Of 199 bugs, 181 are fixed, 18 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 228 bugs, 207 are fixed, 21 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -234,3 +234,32 @@ Of 199 bugs, 181 are fixed, 18 partly fixed and 0 open. [The known issues](../..
 | [For a minute after an upgrade, a node could not take its port](upgraded-node-cannot-listen.md) | fixed |
 | [`verify` called a prediction sound that could not be read](verify-passes-an-unreadable-predict.md) | fixed |
 | [A restoring beam of over 115 pixels was cut off](wide-beam-is-cut-off.md) | fixed |
+| [A branch copied a PSF that lacked the samples which its parent's gains had flagged](branch-copies-a-flagged-psf.md) | fixed |
+| [A branch with no cycles erased a flare that its parent had kept](branch-erases-a-flare.md) | fixed |
+| [A branch kept gains that had never settled, which its parent would have given up](branch-keeps-wandering-gains.md) | fixed |
+| [A branch was refused after its parent's export](branch-refused-after-to-ms.md) | fixed |
+| [A backup of Ceph gave up whenever a run replaced a checkpoint](ceph-backup-aborts-under-a-run.md) | fixed |
+| [Mending one object of Ceph from a backup lost all newer data](ceph-import-loses-newer-data.md) | fixed |
+| [Resetting an earlier version's corrected data gave `DATA` the scaled weights](clearcal-after-an-earlier-export.md) | **partly fixed** |
+| [Directions that held the whole model gave gains of NaN, unflagged](directions-that-hold-the-whole-model.md) | fixed |
+| [Sparse files that an earlier version had ingested were refused as copies](earlier-versions-split-files-refused.md) | fixed |
+| [Gains could settle on a far source, and the trials in one process could not show it](far-source-still-draws-the-gains.md) | fixed |
+| [Gains of two observations were applied to one's band at the other's times](gains-for-a-band-at-other-times.md) | fixed |
+| [An MSv4's pointings were ignored if they had been interpolated to its dumps](interpolated-pointing-is-ignored.md) | fixed |
+| [Under a limit on reads, the model was averaged over the band by the sample's weights](model-by-the-samples-weights.md) | fixed |
+| [An MSv4 that had lost its fields' names was imaged without a partition](msv4-lost-field-name-drops-a-window.md) | fixed |
+| [Another sender sealed a mixture of two versions of an MSv4](msv4-written-during-a-senders-ingest.md) | fixed |
+| [`delete --older-than` took a run whose gains or model a kept run had used](older-than-takes-a-used-run.md) | fixed |
+| [After a power cut while data were moving, OSDs waited for each other for ever](osds-wait-for-one-that-is-moving.md) | fixed |
+| [During a partial outage of Ceph, sound objects were blamed](partial-outage-blames-objects.md) | fixed |
+| [A pushed row whose time was none of the declared dumps got another dump's gains](pushed-times-that-are-no-dump.md) | fixed |
+| [In a notebook, a self-calibration's `psf` was not that of its image](python-psf-is-the-first.md) | fixed |
+| [The model file of a rectangle lacked a part of its starting model](rectangle-crops-a-listed-model.md) | fixed |
+| [Refining spoilt sound gains if the model was too bright](refinement-depends-on-model-scale.md) | **partly fixed** |
+| [Refining unflagged the gains if most antennas were dead](refining-unflags-dead-antennas.md) | **partly fixed** |
+| [A residual without gains kept an earlier export's flags and weights](residual-keeps-an-earlier-exports-flags.md) | fixed |
+| [A scrub missed objects that a run's later steps need](scrub-misses-later-plans.md) | fixed |
+| [A scrub passed a store that the nodes refuse](scrub-passes-an-old-copy.md) | fixed |
+| [A lost SeaweedFS could not be restored from a whole backup](seaweed-site-cannot-be-restored-by-copy.md) | fixed |
+| [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | fixed |
+| [Running WSClean made an export's flags permanent](wsclean-makes-gain-flags-permanent.md) | fixed |
