@@ -1,9 +1,9 @@
 # The bugs of the last round
 
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
-review of commit 30df955, and are not in this repository.
+review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 228 bugs, 207 are fixed, 21 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 229 bugs, 207 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -263,3 +263,4 @@ Of 228 bugs, 207 are fixed, 21 partly fixed and 0 open. [The known issues](../..
 | [A lost SeaweedFS could not be restored from a whole backup](seaweed-site-cannot-be-restored-by-copy.md) | fixed |
 | [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | fixed |
 | [Running WSClean made an export's flags permanent](wsclean-makes-gain-flags-permanent.md) | fixed |
+| [Refining unflags antennas that were dead for a part of the track](refining-unflags-a-partial-outage.md) | **open** |

@@ -23,3 +23,5 @@ The likely cause is that its bandpass has been fitted to that interval's noise. 
 The bandpass of an antenna with no good solution could be reset. `test_a_dead_antenna_that_the_plain_solve_passed_once_does_not_come_back` is expected to fail.
 
 A refinement that starts from no gains has no flags to keep, and still judges by the median.
+
+**Review.** An independent tester measured the cost. With 20 sound antennas and a noise of 40 Jy, refining keeps 6% of the samples and warns, where it used to keep all. At 20 and 30 Jy it still keeps all.

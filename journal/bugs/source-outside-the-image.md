@@ -34,7 +34,7 @@ if the cluster has no room for it. The estimates err on the safe side, so some r
 Plans, manifests, tallies and workflows have new fields, with defaults under which older runs go on as they were.
 
 **Tried and undone.** 1217e6b refused a predict, and failed an invert after its passes, if the estimate said that it would miss. But that estimate is no proof: of the four images that warned in 310 random cases, three were right.
-An accepted run of many hours would have been thrown away on its word, and the right answer was no nearer. So such a run completes, and its manifest gives the accuracy that it reached.
+An accepted run of many hours would have been thrown away on its word, and the right answer was no nearer. An independent tester saw it fail an image of uncalibrated data that was right to 3.7e-8 (`right-image-of-raw-data-is-failed`). So such a run completes, and its manifest gives the accuracy that it reached.
 
 **Why it stays open.** Three gaps remain.
 

@@ -412,3 +412,22 @@ def test_refining_keeps_the_flags_if_most_antennas_have_no_signal(alive, calibra
 def test_a_dead_antenna_that_the_plain_solve_passed_once_does_not_come_back() -> None:
     before, after = flags_before_and_after_refining(9, AMPLITUDES)
     assert after[before].all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/refining-unflags-a-partial-outage.md"
+)
+def test_refining_keeps_the_flags_of_antennas_that_are_dead_for_a_part_of_the_track() -> None:
+    cluster, random = cluster_of(noise=10, gain_phase=20), np.random.default_rng(1)
+    for chunk in cluster.chunks:
+        is_early = chunk.sampling.times < cluster.simulation.contents.dumps[6]
+        dead = is_early & (chunk.sampling.antennas >= 10).any(axis=1)
+        shape = dead.sum(), chunk.sampling.shape[1], 2
+        chunk.visibilities[dead] = 10 * random.normal(size=shape) @ [1, 1j]
+    pixels = cluster.simulation.model(*WHOLE)
+    before, after = (
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes))[:6, :, 10:]
+        == 0
+        for passes in (0, 4)
+    )
+    assert after.mean() > before.mean() / 2
