@@ -187,6 +187,23 @@ def test_a_whole_copy_does_not_take_the_place_of_a_store_that_is_in_use(
     other.put("a/b", b"data")
 
 
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_a_mark_that_lands_in_a_copy_does_not_outdate_the_store(
+    tmp_path, catalog, monkeypatch, mounted, comes_back
+):
+    def astray(store, key):
+        shutil.copytree(tmp_path / "store", tmp_path / "copy")
+        mount(tmp_path, "copy")
+        write(store, key)
+        if comes_back:
+            mount(tmp_path, "store")
+
+    monkeypatch.setattr(identity, "write", astray)
+    with pytest.raises(UnavailableError, match="may be a copy"):
+        mounted.mark()
+    open_cluster_store(str(tmp_path / "store"), catalog).check()
+
+
 @pytest.mark.parametrize("is_alone", [False, True])
 def test_a_store_that_is_mounted_anew_is_soon_used(
     tmp_path, catalog, monkeypatch, mounted, is_alone

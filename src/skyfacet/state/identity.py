@@ -54,6 +54,7 @@ _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
 _LASTING = "_lasting"  # ends the token of a mark that is never deleted
 _BRIEF = "_brief"  # ends that of a mark which follows a write, and is deleted after two more
 _CLAIM_KEY = "identity/founder"
+_NEWLY_MOUNTED = "The store was mounted only just now, and may be a copy: try again in a moment."
 _MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
 
 
@@ -253,8 +254,10 @@ class IdentifiedStore:
             self._require_same_folder(self._catalog, place, _version_of(entry))
         key = f"{identity_key(self._identity())}.{number + 1}.{secrets.token_hex(8)}{place}{kind}"
         write(self._store, key)
-        if place and not trust:  # or a mount that has just dropped would make an old copy current
+        if self.place and not trust:  # or a mount that has just dropped would make a copy current
             self._require_current(needs_catalog=True)
+            if self.place() != place or not exists(self._store, key):
+                raise UnavailableError(_NEWLY_MOUNTED)
         kept = _worth_keeping([key, *marks])
         named = {_MARK: " ".join(kept).encode()}
         is_named = self._catalog.commit({_MARK: _version_of(entry)}, named) is not None
@@ -273,9 +276,7 @@ class IdentifiedStore:
             or any(place in key for key in self._store.keys("identity/"))
             or not is_led(catalog)
         ):
-            raise UnavailableError(
-                "The store was mounted only just now, and may be a copy: try again in a moment."
-            )
+            raise UnavailableError(_NEWLY_MOUNTED)
         self._known_place = place
 
     def _is_ahead_of(self, marks: list[str]) -> bool:
