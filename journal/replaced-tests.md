@@ -32,3 +32,4 @@ With that moment made long, the objects were lost in both of two runs. The fault
 
 A refinement now solves against [its model times the scale that the pass before measured](bugs/refinement-depends-on-model-scale.md). The simulation's reference for the last pass still used the model as it was given, and so
 differed by 0.17 in signal to noise. It now takes that factor from the earlier step, as it already took that step's gains. The seeds, the faults and every limit are as they were.
+An independent review accepted that, but found that nothing judged the factor itself. The judge now also holds the last pass's new factor against the reference's.

@@ -53,10 +53,12 @@ def errors_of_pass(
     new: ChainTable,
     image: np.ndarray,
     factor: float,
+    new_factor: float,
 ) -> dict[str, float]:
     """Return the relative errors of a pass's residual image and of its new table, by name.
 
     The gains are solved against the model times `factor`, which the pass before has measured.
+    `new_factor` is what this pass has measured in its turn.
     """
 
     def add(rows: ResidualRows) -> None:
@@ -107,6 +109,7 @@ def errors_of_pass(
         "image": reference.error(scale + (image - residual), scale),
         "signal to noise": float(abs(after["snr"] - right["snr"]).max() / right["snr"].max()),
         "gains": float(abs(np.exp(logarithms_of(after, solved) - expected) - 1).max()),
+        "scale": abs(new_factor / (factor * statistics.scale) - 1),
         "flags": float((after["flag"] != right["flag"]).any()),
         "bandpass": float(abs(now - bandpass).max()),
         "spectra": reference.error(

@@ -330,8 +330,8 @@ class User:
             lambda api: (api.runs.plan(record := api.runs.get(run.id)), record.steps)
         )
         image = self._read_image(run.id, "image")
-        [factor] = (step.statistics["scale"] for step in steps if step.name == before)
-        errors = errors_of_pass(self._data, plan, solving, old, new, image, factor)
+        factors = [step.statistics["scale"] for step in steps if step.name in (before, "image")]
+        errors = errors_of_pass(self._data, plan, solving, old, new, image, *factors)
         for name, error in errors.items():
             limit = TOLERANCE if name == "image" else CHAIN_TOLERANCE
             require(error <= limit, 1, f"In run {run.id}, the error of the {name} is {error:.1e}.")
