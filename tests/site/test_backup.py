@@ -260,6 +260,9 @@ def test_seaweed_is_restored_on_empty_disks_into_a_new_bucket(tmp_path, catalog)
         shell.run(f"invert early {IMAGE} -o before.fits")
         site.run("backup", tmp_path / "catalog")
         shell.run(f"copy {site.run('flags')} --to objects")
+        again = site.attempt("prepare")
+        assert again.returncode and "exists already" in again.stderr
+        assert "Traceback" not in again.stderr
 
         site.__exit__()
         site.file.write_text(site.file.read_text() + 'bucket = "restored"\n')

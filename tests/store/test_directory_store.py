@@ -184,3 +184,14 @@ def test_an_outage_does_not_pass_for_an_object_that_needs_replacing(tmp_path):
     (tmp_path / "store").rename(tmp_path / "away")
     with pytest.raises(UnavailableError):
         holds(store, ref)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Only root can give a file away.")
+def test_what_root_puts_in_a_users_store_belongs_to_that_user(tmp_path):
+    """An operator mends a store with `sudo`, and the nodes must be able to read what she wrote."""
+    store, owner = DirectoryStore(tmp_path), (65534, 65533)
+    os.chown(tmp_path / ".incoming", *owner)
+    (tmp_path / "a").mkdir()
+    store.put("a/b/c/d", b"data")
+    found = [(tmp_path / name).stat() for name in ("a", "a/b", "a/b/c", "a/b/c/d")]
+    assert [(each.st_uid, each.st_gid) for each in found] == [(0, 0), owner, owner, owner]

@@ -69,6 +69,7 @@ class DirectoryStore:
             self._require_room(sum(memoryview(part).nbytes for part in parts))
             try:
                 with temporary.open("xb") as file:
+                    self._give_to_owner(file.fileno())
                     if not self._cache_puts and len(parts) == 1:
                         data = memoryview(parts[0]).cast("B")
                         file.write(_write_with_direct_io(file.fileno(), data))
@@ -180,11 +181,19 @@ class DirectoryStore:
         if folder == self._root or (folder in self._durable_folders and folder.is_dir()):
             return
         self._make_folder(folder.parent)
-        folder.mkdir(exist_ok=True)
+        with suppress(FileExistsError):
+            folder.mkdir()
+            self._give_to_owner(folder)
         _sync_folder(folder.parent)
         if len(self._durable_folders) >= _MAX_KNOWN_FOLDERS:
             self._durable_folders.clear()
         self._durable_folders.add(folder)
+
+    def _give_to_owner(self, new: Path | int) -> None:
+        """Let the nodes' user have what root makes in her store, as SQLite does in a catalog."""
+        if os.geteuid() == 0 and (owner := self._incoming.stat()).st_uid:
+            with suppress(PermissionError):  # a file server may take root for another user
+                os.chown(new, owner.st_uid, owner.st_gid, follow_symlinks=isinstance(new, int))
 
     def _room(self) -> int:
         disk = shutil.disk_usage(self._root)
