@@ -13,8 +13,7 @@ in turn.
 
 **Test.** `tests/cli/test_names.py::test_two_fields_of_a_set_are_cleaned_together_and_both_corrected`
 
-**Cost.** The columns are written once for each field. An export that is interrupted between two fields must be
-repeated.
+**Cost.** The columns were written once for each field, until [that proved to be a bug too](two-fields-are-exported-in-two-steps.md).
 
 **Review.** An independent review moved the second field's phase centre. That field was taken for another set's, and passed over without a word.
 The export is now refused if an observation that does not fit came from the same file as one that does. The test has that case too.

@@ -2,6 +2,7 @@
 
 import shutil
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from skyfacet.client import Client, ingest
 from skyfacet.client.primary_beam import beam_named
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
-from skyfacet.formats.ms import MeasurementSet, write_corrected_column, write_simulation
+from skyfacet.formats.ms import MeasurementSet, swap, write_corrected_column, write_simulation
 from skyfacet.service.views import run_status
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
@@ -169,7 +170,16 @@ def test_two_fields_of_a_set_are_cleaned_together_and_both_corrected(tmp_path):
             fields.putcell("PHASE_DIR", 1, fields.getcell("PHASE_DIR", 1) + 1e-3)
         with pytest.raises(BadInputError, match="than the observation"):
             client.export_corrected(run.id, moved, "RESIDUAL_DATA", residual=True)
-        client.export_corrected(run.id, path, "RESIDUAL_DATA", residual=True)
+        altered = shutil.copytree(path, tmp_path / "altered.ms")
+        with edit(altered) as main:
+            main.putcell("DATA", main.nrows() - 2, data[-2] + 1)
+        with pytest.raises(BadInputError, match="does not hold the visibilities"):
+            client.export_corrected(run.id, altered, "RESIDUAL_DATA", residual=True)
+        with edit(altered) as main:
+            assert "RESIDUAL_DATA" not in main.colnames()
+        with mock.patch.object(swap, "_commit", wraps=swap._commit) as commit:
+            client.export_corrected(run.id, [path, path], "RESIDUAL_DATA", residual=True)
+        assert commit.call_count == 1
     with edit(path) as main:
         changed = (main.getcol("RESIDUAL_DATA") != data).any(axis=(1, 2))
     assert changed[second].all()

@@ -103,7 +103,7 @@ def test_gains_whose_windows_are_not_recorded_reach_only_those_that_they_show(tm
     api.observation = lambda _: SimpleNamespace(pointing=None)
     table, labels = fetch_gain_table(api, "run", info), (np.array([5e9]), np.array([[0, 1]]))
     write_h5parm(tmp_path / "g.h5", table, CENTRE, [wide], "run")
-    target = Destination(tmp_path, "obs", range(1), Correction("CORRECTED_DATA", None))
+    target = Destination("obs", range(1), Correction("CORRECTED_DATA", None))
     for channels, is_solved in ((wide, True), (narrow, False)):
         if through == "the run":
             sampling = Sampling(np.ones((1, 3)), channels, np.arange(1), 0, 0, *labels)

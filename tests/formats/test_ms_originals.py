@@ -393,6 +393,39 @@ def test_each_row_of_a_partly_rewritten_column_keeps_the_weights_that_suit_it(
             write_corrected_column(path, correction(path, 2, field))
 
 
+HISTORIES = {
+    "none": "",
+    "exported": "",
+    "one field rewritten": "DATA = CORRECTED_DATA where FIELD_ID == 1",
+    "some rows rewritten": "DATA = CORRECTED_DATA where FIELD_ID == 0 and ANTENNA1 == 1",
+    "both": "DATA = CORRECTED_DATA where FIELD_ID == 1 or ANTENNA1 == 1",
+    "new weights": "WEIGHT_SPECTRUM = 7",
+}
+
+
+@pytest.mark.parametrize("levels", [(3, 4), (0, 0)])
+@pytest.mark.parametrize("history", HISTORIES)
+def test_fields_that_are_exported_together_get_what_each_would_alone(tmp_path, history, levels):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=3, blemished=False)
+    fields = column(path, "FIELD_ID")
+    for field in range(3 * (history != "none")):
+        write_corrected_column(path, correction(path, 2, field))
+    if HISTORIES[history]:
+        update(path, HISTORIES[history])
+    before = [weights_read(path, field=field) for field in range(3)]
+    alone = [shutil.copytree(path, tmp_path / f"{field}.ms") for field in (0, 1)]
+    both = [correction(path, level, field) for field, level in enumerate(levels)]
+    skies = [list(predictions(path, field=field)) for field in (0, 1)]
+    write_corrected_column(path, both, skies[0] + skies[1])
+    for field, copy in enumerate(alone):
+        write_corrected_column(copy, both[field], skies[field])
+        for name in ("CORRECTED_DATA", "WEIGHT_SPECTRUM", "FLAG"):
+            rows = fields != 1 - field
+            np.testing.assert_array_equal(column(path, name)[rows], column(copy, name)[rows])
+    for field in range(3):
+        np.testing.assert_array_equal(weights_read(path, field=field), before[field])
+
+
 def test_a_residual_for_one_field_leaves_another_fields_correction_known(tmp_path):
     path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
     write_corrected_column(path, correction(path, 2, field=0))

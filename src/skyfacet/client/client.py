@@ -392,23 +392,26 @@ class Client(Jobs):
                 api.observation(name)  # which fails if the name has passed to other data meanwhile
                 return self.wait(id, watch=lambda _: ensure_workers()).id
 
-            for target in corrected.destinations(api, names, _as_list(paths), column, calibrated):
-                correction, predicted = target.correction, None
-                if solved and table:
-                    info = self.gains_info(solved, product)
-                    correction = corrected.with_gains(api, target, table, info, peel)
-                elif calibrated:
-                    correction = replace(correction, gains=gains_of_one)
-                if model:
-                    chunks = all_predicted(
-                        self, prediction(target.observation, model), target.chunks
-                    )
-                    if flag_outliers:
-                        chunks = corrected.with_outliers_marked(api, status, target, chunks, table)
-                    predicted = ((each.sampling, each.visibilities) for each in chunks)
-                correction = replace(correction, scale_weights=scale_weights, subtract=residual)
-                report = write_corrected_column(target.path, correction, predicted)
-                reports[target.path] = corrected.added(report, reports.get(target.path))
+            sets = corrected.destinations(api, names, _as_list(paths), column, calibrated)
+            for path, fields in sets.items():
+                corrections, models = [], []
+                for target in fields:
+                    own = target.correction
+                    if solved and table:
+                        info = self.gains_info(solved, product)
+                        own = corrected.with_gains(api, target, table, info, peel)
+                    elif calibrated:
+                        own = replace(own, gains=gains_of_one)
+                    corrections.append(replace(own, scale_weights=scale_weights, subtract=residual))
+                    if model:
+                        sky = all_predicted(
+                            self, prediction(target.observation, model), target.chunks
+                        )
+                        if flag_outliers:
+                            sky = corrected.with_outliers_marked(api, status, target, sky, table)
+                        models.append(sky)
+                pairs = ((each.sampling, each.visibilities) for each in chain(*models))
+                reports[path] = write_corrected_column(path, corrections, pairs if model else None)
         return reports
 
     def export_gains(self, run: str, path: str | Path, product: str | None = None) -> list[Path]:

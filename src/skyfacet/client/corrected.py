@@ -23,7 +23,6 @@ from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
-    CorrectionReport,
     Origin,
     check_correction,
     check_model_target,
@@ -37,9 +36,8 @@ _TRANSFERS_AT_ONCE = 4
 
 @dataclass(frozen=True)
 class Destination:
-    """A Measurement Set, the observation and the chunks that came from it, and its new column."""
+    """A field of a set: the observation and the chunks that came from it, and its new column."""
 
-    path: Path
     observation: str
     chunks: range
     correction: Correction
@@ -47,13 +45,13 @@ class Destination:
 
 def destinations(
     api: Api, names: Sequence[str], paths: Sequence[str | Path], column: str, with_gains: bool
-) -> list[Destination]:
+) -> dict[Path, list[Destination]]:
     """Match each Measurement Set to these observations, and check that it can be written.
 
     A set has a destination for each of its fields that is among them.
     """
-    found = []
-    for path in map(Path, paths):
+    found = {Path(path): list[Destination]() for path in paths}
+    for path, fields in found.items():
         for name, chunks in _origins(api, names, path, column):
             stokes = api.observation(name).pointing.stokes
             correction = Correction(
@@ -65,17 +63,8 @@ def destinations(
                 antennas=api.contents(name).antennas if with_gains else (),
             )
             check_correction(path, correction, with_gains)
-            found.append(Destination(path, name, chunks, correction))
+            fields.append(Destination(name, chunks, correction))
     return found
-
-
-def added(report: CorrectionReport, earlier: CorrectionReport | None) -> CorrectionReport:
-    """Add the counts of a set's earlier fields, if any, to the report of one more."""
-    if earlier is None:
-        return report
-    usable, flagged = report.usable + earlier.usable, report.flagged + earlier.flagged
-    kept, outdated = report.kept or earlier.kept, sorted({*report.outdated, *earlier.outdated})
-    return replace(report, usable=usable, flagged=flagged, kept=kept, outdated=tuple(outdated))
 
 
 def with_gains(
@@ -155,18 +144,18 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
 
     An observation that does not fit is passed over only if it came from another set.
     """
-    found, refusals = dict[int, tuple[str, range]](), {}
+    found, refusals = dict[int | None, tuple[str, range]](), {}
     for name in names:
         try:
             count = api.observation(name).accepted.chunks
             [chunks] = chunks_of_files(api, name, [path], count).values()
             sampling = api.chunk(name, chunks.start).sampling
             centre = api.observation(name).pointing.direction
-            check_model_target(path, [sampling], column, Origin(centre))
+            field = check_model_target(path, [sampling], column, Origin(centre))
         except BadInputError as error:
             refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves
-            found.setdefault(int(sampling.rows[0]), (name, chunks))
+            found.setdefault(field, (name, chunks))
     own = {
         file.identity
         for name, chunks in found.values()

@@ -12,9 +12,10 @@ back the flags that the last one added, so none is cumulative. Weights or flags 
 has written meanwhile become the new originals. A residual without gains puts the originals back.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -41,6 +42,7 @@ from skyfacet.formats.ms.originals import (
     DataColumn,
     WeightColumns,
     corrected_columns,
+    joint_originals,
     kept_flags,
     kept_name,
     read_cells,
@@ -69,7 +71,7 @@ Corrections = Callable[[Sampling], NDArray[np.complex64]]
 
 @dataclass(frozen=True)
 class Correction:
-    """What is to be written to a Measurement Set.
+    """What is to be written to one field of a Measurement Set.
 
     Attributes:
         column: The name of the new column.
@@ -109,6 +111,17 @@ class CorrectionReport:
     outdated: tuple[str, ...] = ()  # corrected columns whose weights and flags were taken back
 
 
+class _Field(NamedTuple):
+    """A field that has passed every check, and where its data, weights and flags are read."""
+
+    number: int
+    target: TargetMeasurementSet
+    correction: Correction
+    source: str
+    originals: WeightColumns
+    outdated: list[str]  # the corrected columns whose weights and flags are taken back
+
+
 def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
     """Return corrections that change no data, and leave the original weights and flags."""
     return np.ones(sampling.shape, np.complex64)
@@ -124,38 +137,48 @@ def check_correction(path: str | Path, correction: Correction, with_gains: bool)
 
 
 def write_corrected_column(
-    path: str | Path, correction: Correction, predicted: Iterable[Predicted] | None = None
+    path: str | Path,
+    corrections: Correction | Sequence[Correction],
+    predicted: Iterable[Predicted] | None = None,
 ) -> CorrectionReport:
     """Write corrected visibilities to a Measurement Set, less the `predicted` ones if given.
 
-    A sample that is predicted as NaN is an outlier, and is flagged like one that has no gain.
+    Several corrections are for one field each, and for the same column. `predicted` covers them
+    all. A sample that is predicted as NaN is an outlier, and is flagged like one that has no gain.
 
     Rows of other fields keep what the column had, or else get a copy of their data. If this fails
-    or is interrupted, the data, weights and flags all stay as they were.
+    or is interrupted, the data, weights and flags of every field stay as they were.
     """
+    corrections = [corrections] if isinstance(corrections, Correction) else corrections
     with open_for_swap(Path(path)) as main:
-        target = TargetMeasurementSet(main, correction.column, correction.origin)
-        source = _source_column(main, target, correction)
-        _check_source(main, target, source, bool(correction.gains))
-        assert target.field is not None
-        old = DataColumn(main, correction.column)
-        corrected_from = source if correction.gains else None
-        columns, outdated = weight_columns(main, source, target.field), list[str]()
-        if not correction.gains and columns.are_originals:
-            correction = replace(correction, gains=gains_of_one)
-            outdated = corrected_columns(main, source, target.field)
-        originals = columns if correction.gains else None
+        fields = [_checked_field(main, each) for each in corrections]
+        target, old = fields[0].target, DataColumn(main, corrections[0].column)
+        sources = {f.number: (f.source, f.originals) for f in fields if f.correction.gains}
+        originals = joint_originals(main, sources) if sources else None
         swap = _swap(main, target, {old.name: old.kept_as}, originals)
         with replacing_columns(main, *swap) as draft:
             slabs = _sorted(main, target, draft.scratch, predicted or ())
-            writer = _Writer(main, target, correction, source, originals or WeightColumns(), draft)
+            writer = _Writer(main, fields, originals, draft)
             for span in slabs.spans:
                 writer.fill(span, None if predicted is None else slabs.take(span))
-            old.record(draft, target.field, corrected_from)
-            if originals:
-                record_weights(main, draft, source, target.field, originals)
-        others = tuple(each for each in outdated if each != old.name)
-        return replace(writer.report, kept=old.kept_as, outdated=others)
+            pairs = zip(fields, corrections, strict=True)
+            old.record(draft, {f.number: f.source if given.gains else None for f, given in pairs})
+            if sources:
+                record_weights(main, draft, sources)
+        others = sorted({name for each in fields for name in each.outdated} - {old.name})
+        return replace(writer.report, kept=old.kept_as, outdated=tuple(others))
+
+
+def _checked_field(main: Table, correction: Correction) -> _Field:
+    target = TargetMeasurementSet(main, correction.column, correction.origin)
+    source = _source_column(main, target, correction)
+    _check_source(main, target, source, bool(correction.gains))
+    assert target.field is not None
+    originals, outdated = weight_columns(main, source, target.field), list[str]()
+    if not correction.gains and originals.are_originals:
+        correction = replace(correction, gains=gains_of_one)
+        outdated = corrected_columns(main, source, target.field)
+    return _Field(target.field, target, correction, source, originals, outdated)
 
 
 def _swap(
@@ -278,20 +301,18 @@ def _stokes(data: NDArray, setup: SpectralSetup, stokes: Stokes) -> NDArray[np.c
 
 
 class _Writer:
-    """A writer of the draft columns, a batch of rows at a time."""
+    """A writer of the draft columns, a batch of rows at a time.
+
+    Weights and flags are written if there are `originals`, which are those of the fields jointly.
+    """
 
     def __init__(
-        self,
-        main: Table,
-        target: TargetMeasurementSet,
-        correction: Correction,
-        source: str,
-        originals: WeightColumns,
-        draft: Draft,
+        self, main: Table, fields: Sequence[_Field], originals: WeightColumns | None, draft: Draft
     ) -> None:
-        self.report = CorrectionReport(source)
-        self._main, self._target, self._correction, self._draft = main, target, correction, draft
-        self._originals = originals
+        self.report = CorrectionReport(" and ".join(dict.fromkeys(each.source for each in fields)))
+        self._main, self._fields, self._originals, self._draft = main, fields, originals, draft
+        _, target, correction, source, *_ = fields[0]
+        self._column = correction.column
         kinds = dict.fromkeys((WEIGHTS, ORIGINAL_WEIGHTS), "float")
         kinds |= dict.fromkeys(("FLAG", GAIN_FLAG, PREVIOUS_FLAG), "boolean")
         for name in draft.names:
@@ -304,65 +325,69 @@ class _Writer:
         draft.table.putcolkeywords(draft.names[correction.column], keywords)
 
     def fill(self, span: range, predicted: Iterable[Predicted] | None) -> None:
-        for batch in self._target.batches(span, predicted):
+        first, *others = (each.target for each in self._fields)
+        for batch in first.batches(span, predicted, *others):
             view, setup = select(self._main, batch.rows), batch.setup
-            cells = {} if batch.ours.all() else self._present_cells(view, setup)
-            if batch.ours.any():
-                model = None if batch.model is None else batch.model[batch.ours]
-                outliers = False if model is None else np.isnan(model)[..., None]
-                own = self._corrected(batch.rows[batch.ours], setup, outliers)
-                if model is not None and self._correction.subtract:
-                    _add(own[self._correction.column], -np.nan_to_num(model), setup.hands("I"))
-                for name in cells:
-                    cells[name][batch.ours] = own[name]
-                cells = cells or own
+            numbers, parts = view.getcol("FIELD_ID"), []
+            for field in self._fields:
+                if (ours := numbers == field.number).any():
+                    model = None if batch.model is None else batch.model[ours]
+                    outliers = False if model is None else np.isnan(model)[..., None]
+                    own = self._corrected(field, batch.rows[ours], setup, outliers)
+                    if model is not None and field.correction.subtract:
+                        _add(own[self._column], -np.nan_to_num(model), setup.hands("I"))
+                    parts.append((ours, own))
+            cells = self._merged(view, setup, parts)
             for name in self._draft.names:
                 self._draft.put(name, batch.rows, cells[name])
 
+    def _merged(
+        self, view: Table, setup: SpectralSetup, parts: list[tuple[NDArray, dict[str, NDArray]]]
+    ) -> dict[str, NDArray]:
+        """Lay each field's new cells, given with a mask of its rows, over the present ones."""
+        for ours, own in parts:
+            if ours.all() and own.keys() >= self._draft.names.keys():
+                return own
+        cells = self._present_cells(view, setup)
+        for ours, own in parts:
+            for name in cells.keys() & own.keys():
+                cells[name][ours] = own[name]
+        return cells
+
     def _present_cells(self, view: Table, setup: SpectralSetup) -> dict[str, NDArray]:
         """Read what the columns hold now, which rows of other fields keep."""
-        shape, column = (view.nrows(), *setup.cell_shape), self._correction.column
-        cells = {
-            column: read_cells(view, [column, self.report.source], np.zeros(shape, np.complex64))
-        }
-        if self._correction.gains:
+        shape, columns = (view.nrows(), *setup.cell_shape), [self._column, self._fields[0].source]
+        cells = {self._column: read_cells(view, columns, np.zeros(shape, np.complex64))}
+        if self._originals:
             cells[WEIGHTS] = read_weights(view, WEIGHTS, shape)
             if self._originals.rewritten:
                 cells[ORIGINAL_WEIGHTS] = read_weights(view, ORIGINAL_WEIGHTS, shape)
             cells[ROW_CHECKSUM] = read_cells(
                 view, [ROW_CHECKSUM], np.zeros((shape[0], 1, 1), np.int32)
             )
-            cells |= self._present_flags(view, shape)
+            cells |= _present_flags(view, self._originals, shape)
         return cells
 
-    def _present_flags(self, view: Table, shape: tuple[int, ...]) -> dict[str, NDArray]:
-        """Read all the flags, and those that are certainly the last export's and nobody else's."""
-        stored, own, late = (
-            read_cells(view, [name] if name else [], np.zeros(shape, bool))
-            for name in ("FLAG", self._originals.unflag, self._originals.late)
-        )
-        return {"FLAG": stored | late, GAIN_FLAG: own & ~late, PREVIOUS_FLAG: stored}
-
     def _corrected(
-        self, rows: Rows, setup: SpectralSetup, outliers: NDArray[np.bool_] | bool
+        self, field: _Field, rows: Rows, setup: SpectralSetup, outliers: NDArray[np.bool_] | bool
     ) -> dict[str, NDArray]:
-        """Compute the new cells of some rows of the field, as [row, channel, correlation]."""
-        view, correction = select(self._main, rows), self._correction
-        data = view.getcol(self.report.source).astype(np.complex64, copy=False)
+        """Compute the new cells of some rows of a field, as [row, channel, correlation]."""
+        view, correction, originals = select(self._main, rows), field.correction, field.originals
+        data = view.getcol(field.source).astype(np.complex64, copy=False)
         if correction.gains is None:
             return {correction.column: data}
         labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
-        uvw = np.nan_to_num(self._target.frame.uvw(view.getcol("UVW")))
+        uvw = np.nan_to_num(field.target.frame.uvw(view.getcol("UVW")))
         where = 0, setup.window.number, labels["time"], labels["antennas"]
         sampling = Sampling(uvw, frequencies, rows, *where)
         factors = correction.gains(sampling)[..., None]
         lacking = factors == 0
         factors = np.where(lacking, 1, factors)
-        weights = read_weights(view, self._originals.spectrum, data.shape)
-        cells = self._present_flags(view, data.shape) | {ROW_CHECKSUM: row_checksums(data)}
-        if len(new := np.flatnonzero(self._originals.is_rewritten(rows))):
+        weights = read_weights(view, originals.spectrum, data.shape)
+        cells = _present_flags(view, originals, data.shape) | {ROW_CHECKSUM: row_checksums(data)}
+        if len(new := np.flatnonzero(originals.is_rewritten(rows))):
             weights[new] = select(view, new).getcol(WEIGHTS)
-        if self._originals.rewritten:
+        if ORIGINAL_WEIGHTS in self._draft.names:
             cells[ORIGINAL_WEIGHTS] = weights.copy()
         flags = cells["FLAG"] & ~cells[GAIN_FLAG]
         added = (lacking | outliers) & ~flags
@@ -377,6 +402,17 @@ class _Writer:
         self.report.flagged += int(np.count_nonzero(added[counted]))
         cells |= {"FLAG": flags | added, GAIN_FLAG: added}
         return cells | {correction.column: data, WEIGHTS: weights}
+
+
+def _present_flags(
+    view: Table, originals: WeightColumns, shape: tuple[int, ...]
+) -> dict[str, NDArray]:
+    """Read all the flags, and those that are certainly the last export's and nobody else's."""
+    stored, own, late = (
+        read_cells(view, [name] if name else [], np.zeros(shape, bool))
+        for name in ("FLAG", originals.unflag, originals.late)
+    )
+    return {"FLAG": stored | late, GAIN_FLAG: own & ~late, PREVIOUS_FLAG: stored}
 
 
 def _add(data: NDArray, values: NDArray, hands: CorrelationPair) -> None:

@@ -80,7 +80,7 @@ class RowBatch(NamedTuple):
 
     rows: Rows
     setup: SpectralSetup
-    ours: NDArray[np.bool_]  # [row], whether it belongs to the observation's field
+    ours: NDArray[np.bool_]  # [row], whether it belongs to a field that is written
     model: NDArray[np.complex64] | None  # [row, channel]
 
 
@@ -95,13 +95,18 @@ def check_model_target(
     samplings: Iterable[Sampling] = (),
     column: str = _COLUMN,
     origin: Origin = UNKNOWN_ORIGIN,
-) -> None:
-    """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
+) -> int | None:
+    """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples.
+
+    Returns:
+        The field that the samples belong to, if there are any.
+    """
     with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, column, origin)
         for sampling in samplings:
             target.check(sampling)
         check_swap(main, {column: kept_name(main, column)}, target.room())
+        return target.field
 
 
 def write_model_column(
@@ -133,7 +138,7 @@ def write_model_column(
             for span in slabs.spans:
                 target.fill(draft, span, slabs.take(span))
             assert target.field is not None
-            old.record(draft, target.field)
+            old.record(draft, {target.field: None})
     return old.kept_as
 
 
@@ -307,20 +312,25 @@ class TargetMeasurementSet:
                 cells[kept] = select(view, kept).getcol(self._column)
             draft.put(self._column, rows, cells)
 
-    def batches(self, span: range, parts: Iterable[Predicted] | None) -> Iterator[RowBatch]:
+    def batches(
+        self, span: range, parts: Iterable[Predicted] | None, *others: "TargetMeasurementSet"
+    ) -> Iterator[RowBatch]:
         """Yield a range of rows in batches, with the predictions for them if `parts` are given.
 
-        Raises unless those match the rows, and cover all of them that belong to the field.
+        Raises unless those match the rows, and cover all of them that belong to the field, or to
+        those of the `others`, which are the same set.
         """
+        targets = {each.field: each for each in others}
         places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
         values = np.zeros((len(span), self.most_channels), np.complex64)
         given = np.zeros(values.shape, bool)
         for sampling, visibilities in parts or ():
             rows, first = sampling.rows - span.start, sampling.first_channel
-            self._check_rows_match(sampling, _RowMetadata._make(column[rows] for column in places))
+            own = _RowMetadata._make(column[rows] for column in places)
+            targets.get(int(own.fields[0]), self)._check_rows_match(sampling, own)
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
-        ours = places.fields == self.field
+        ours = np.isin(places.fields, np.array([self.field, *targets]))
         for setup, rows in self._same_shape_batches(places.descriptions):
             channels, model = setup.cell_shape[0], None
             if parts is not None:

@@ -8,7 +8,7 @@ next export keeps it.
 import json
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -127,28 +127,48 @@ def kept_flags(originals: WeightColumns) -> str:
     return PREVIOUS_FLAG if originals.unflag else ORIGINAL_FLAG
 
 
-def record_weights(
-    main: Table, draft: Draft, source: str, field: int, originals: WeightColumns
-) -> None:
-    """Record a draft's finished weights and flags, which were made from these `originals`."""
+Sources = Mapping[int, tuple[str, WeightColumns]]
+"""For each field of an export, the column that is corrected, and its weights and flags."""
+
+
+def joint_originals(main: Table, sources: Sources) -> WeightColumns:
+    """Choose how the whole set's weights and flags are kept when these fields are exported.
+
+    If only some rows' weights are read as they stand, all the originals are written anew.
+    """
+    fields = [originals for _, originals in sources.values()]
+    joint = fields[0]._replace(unflag=GAIN_FLAG if any(each.unflag for each in fields) else None)
+    if len({each.spectrum == WEIGHTS for each in fields}) > 1 or any(f.rewritten for f in fields):
+        return joint._replace(spectrum=ORIGINAL_WEIGHTS, rewritten=(0, main.nrows()))
+    return joint
+
+
+def record_weights(main: Table, draft: Draft, sources: Sources) -> None:
+    """Record a draft's finished weights and flags, which were made from these `sources`."""
     draft.sync()
-    own: dict[str, Any] = {
-        "column": source,
-        "probes": _probes(main, source, field),
-        "times": _file_times(main, source),
-        "has_checksums": True,
+    originals = joint_originals(main, sources)
+    own: dict[str, dict[str, Any]] = {
+        str(field): {
+            "column": source,
+            "probes": _probes(main, source, field),
+            "times": _file_times(main, source),
+            "has_checksums": True,
+        }
+        for field, (source, _) in sources.items()
     }
     # An earlier version did not record which fields it had corrected.
+    like = max(sources, key=lambda field: sources[field][1].are_originals)
     unknown: dict[str, Any] = (
-        {_OTHER_FIELDS: own | {"probes": {}}} if GAIN_FLAG in main.colnames() else {}
+        {_OTHER_FIELDS: own[str(like)] | {"probes": {}}} if GAIN_FLAG in main.colnames() else {}
     )
-    if unknown and originals.rewritten:  # so that their rows go on being compared
+    if unknown and sources[like][1].rewritten:  # so that their rows go on being compared
         unknown[_OTHER_FIELDS]["times"] = None
     earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
     has_originals = ORIGINAL_WEIGHTS in main.colnames()
     if originals.spectrum != WEIGHTS:
-        own["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else originals.spectrum
-    elif set(earlier) - {str(field)} and _own_weights(main):
+        for field, (_, read) in sources.items():
+            own[str(field)]["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else read.spectrum
+    elif set(earlier) - set(own) and _own_weights(main):
         # The other fields' weights are scaled, and their originals get a number.
         moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
         for each in earlier.values():
@@ -157,7 +177,7 @@ def record_weights(
     else:
         earlier = {key: each | {"kept": ORIGINAL_WEIGHTS} for key, each in earlier.items()}
     record = {
-        "sources": earlier | {str(field): own},
+        "sources": earlier | own,
         "has_originals": has_originals
         or originals.spectrum in main.colnames()
         or bool(originals.rewritten),
@@ -189,15 +209,20 @@ class DataColumn:
         self.corrected = {int(k): v for k, v in record["corrected"].items()} if is_ours else {}
         self.kept_as = None if is_ours else kept_name(main, name)
 
-    def record(self, draft: Draft, field: int, corrected_from: str | None = None) -> None:
-        """Mark the finished draft of this column, in which one field is new, as Skyfacet's own."""
+    def record(self, draft: Draft, fields: Mapping[int, str | None]) -> None:
+        """Mark the finished draft of this column as Skyfacet's own.
+
+        Args:
+            draft: The table that has it.
+            fields: Those that are new in it, each with the column that was corrected, if one was.
+        """
         temporary = draft.names[self.name]
-        sources = self.corrected | {field: corrected_from}
+        sources = {**self.corrected, **fields}
         corrected = {key: source for key, source in sources.items() if source}
         if corrected or self.name != "MODEL_DATA":
             record = {"checksum": checksum(self._main, self.name, draft), "corrected": corrected}
             draft.table.putcolkeyword(temporary, _RECORD, json.dumps(record))
-        if corrected_from:
+        if corrected_from := next(filter(None, fields.values()), None):
             draft.table.putcolkeyword(temporary, _CORRECTED_FROM, corrected_from)
 
 
