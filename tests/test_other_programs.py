@@ -94,6 +94,31 @@ def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
     assert "as data are ingested" in shell.refusal(f"invert failing {IMAGE} --gains ours.h5")
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_our_h5parm_flags_the_dumps_that_were_not_solved_on(shell, solved, is_deleted):
+    name = f"part{is_deleted}".lower()
+    times = column(ms := copy(shell, f"{name}.ms"), "TIME")
+    shell.run(f"ingest {ms} --name {name}")
+    shell.run(f"solve {name} --model first-model.fits --interval 2 5 --seconds 1e5s")
+    run = last_run(shell)
+    shell.run(f"export {run} --to-ms {ms}")
+    if is_deleted:
+        with Client(home=shell.folder / "home") as client:
+            client.delete_observation(client.observation(name))
+    shell.run(f"export {run} --gains {name}.h5")
+    dp3(
+        shell.folder,
+        "msin=sky.ms",
+        f"msout={name}-dp3.ms",
+        *APPLY,
+        f"apply.parmdb={name}.h5",
+        *BOTH,
+    )
+    flags = column(shell.folder / f"{name}-dp3.ms", "FLAG")
+    np.testing.assert_array_equal(flags, column(ms, "FLAG"))
+    np.testing.assert_array_equal(np.unique(times[~flags.all(axis=(1, 2))]), np.unique(times)[2:5])
+
+
 def test_wscleans_image_of_our_corrected_data_is_our_own(shell, solved):
     shutil.copytree(shell.folder / "failing.ms", shell.folder / "corrected.ms")
     shell.run(f"export {solved} --to-ms corrected.ms")

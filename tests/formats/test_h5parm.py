@@ -43,6 +43,20 @@ def test_antennas_of_one_name_are_matched_in_order_or_refused(tmp_path):
         read(tmp_path / "g.h5", ("a", "b"))
 
 
+@pytest.mark.parametrize("seconds", [0, 25, 1e4])
+def test_dumps_that_were_left_out_of_each_observation_get_no_gains(tmp_path, seconds):
+    tracks = [tuple((start + 10.0 * np.arange(8)).tolist()) for start in (5e9, 5e9 + 1e5)]
+    contents = [replace(CONTENTS, times=(own[0], own[-1]), dumps=own) for own in tracks]
+    solving = GainSolveSetup.of(Calibration(seconds=seconds), contents, Selection(dumps=(1, 5)))
+    dumps = np.ravel(tracks)
+    write_h5parm(
+        tmp_path / "g.h5", GainTable(solving.intervals, row), CENTRE, CHANNELS, "run", dumps
+    )
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    gains = file.gains(dumps, CHANNELS[0], np.ones(16, int), "X")
+    np.testing.assert_allclose(gains[:, 0], [0, 2, 2, 2, 2, 0, 0, 0] * 2)
+
+
 @pytest.mark.parametrize("chain", [False, True])
 @pytest.mark.parametrize("is_older", [False, True])
 def test_a_window_between_those_that_were_solved_gets_no_gains(tmp_path, chain, is_older):

@@ -3,7 +3,6 @@
 import math
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
 from dataclasses import asdict
 from functools import partial
 from itertools import product
@@ -20,6 +19,7 @@ from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import SourceFile
 from skyfacet.errors import BadInputError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece, image_format
+from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable, GainTable, chain_dtype
 from skyfacet.science.deconvolution.sources import SOURCE
@@ -35,6 +35,7 @@ if TYPE_CHECKING:
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
+_BESIDE = 1e-3  # seconds: less than a dump, and more than the rounding of a time
 _PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
 
@@ -201,21 +202,33 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
     info, status = api.gains_info(run, product), api.status(run)
     settings, pinned = status.provenance.settings, api.pinned(status.observations)
     table, channels = fetch_gain_table(api, run, info), list[NDArray[np.float64]]()
+    dumps, selection = list[float](), settings.get("selection", {})
     for observation in status.observations:
-        with suppress(NotFoundError):  # the gains outlive their observation
-            windows = pinned.contents(observation.name).windows
-            channels += [np.array(own.frequencies) for own in windows]
+        try:
+            contents = pinned.contents(observation.name)
+        except NotFoundError:  # the gains outlive their observation
+            if selection.get("dumps") or selection.get("times"):
+                dumps += _times_beside(table.intervals.times, len(status.observations) > 1)
+        else:
+            channels += [np.array(own.frequencies) for own in contents.windows]
+            dumps += contents.dumps
     if not channels:
         known = np.union1d(table.frequencies, np.ravel(table.solved_spans))
         channels = [known[table.was_solved(known)]]
     regions = regions_beside(path) if table.directions else None
-    write_h5parm(path, table, info.direction, channels, run)
+    write_h5parm(path, table, info.direction, channels, run, dumps)
     if not regions:
         return [path]
     image, farthest = settings.get("image"), max(max(abs(d.l), abs(d.m)) for d in table.directions)
     reach = 0.51 * image["size"] * image["pixel"] if image else min(1.2 * farthest, 0.7)
     write_regions(regions, table, info.direction, reach, run, info.frame)
     return [path, regions]
+
+
+def _times_beside(intervals: Sequence[Span], between: bool) -> list[float]:
+    """Stand in for dumps that were left out before and after the intervals, or `between` them."""
+    spans = intervals if between else [(intervals[0][0], intervals[-1][1])]
+    return [time for first, last in spans for time in (first - _BESIDE, last + _BESIDE)]
 
 
 def fetch_sources(api: Api, run: str) -> "QTable":

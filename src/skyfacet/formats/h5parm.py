@@ -46,7 +46,12 @@ Floats = NDArray[np.float64]
 
 
 def write_h5parm(
-    path: str | Path, table: GainTable, centre: Direction, windows: Sequence[Floats], run: str
+    path: str | Path,
+    table: GainTable,
+    centre: Direction,
+    windows: Sequence[Floats],
+    run: str,
+    dumps: Sequence[float] = (),
 ) -> None:
     """Write a table of gains as the tables amplitude000 and phase000 of an H5parm.
 
@@ -60,6 +65,7 @@ def write_h5parm(
         windows: The frequencies in Hz of each of the observation's spectral windows, at which
             smooth gains are sampled.
         run: The id of the run that solved for them.
+        dumps: The observation's times. Those that are in no solution interval get flagged gains.
     """
     directions = named_directions(table, centre)
     names = np.char.encode(table.intervals.antennas, "utf-8")
@@ -71,7 +77,7 @@ def write_h5parm(
         [(name.encode(), place) for name, place in directions.items()],
         [("name", f"S{max(128, *(len(name.encode()) for name in directions))}"), ("dir", "f4", 2)],
     )
-    times = _samples_of(table.intervals.times)
+    times = _times(table.intervals.times, np.unique(dumps))
     channels = np.unique(np.hstack(windows))
     solved = np.isin(channels, np.hstack([each[table.was_solved(each)] for each in windows]))
     frequencies = _frequencies(table, channels, solved, len(times) * len(names) * len(sources))
@@ -122,6 +128,14 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
     return (
         middles if ((ends[:-1, 1] < borders) & (borders < ends[1:, 0])).all() else np.unique(ends)
     )
+
+
+def _times(intervals: Sequence[Span], dumps: Floats) -> Floats:
+    """Choose the time axis, with entries for the ascending dumps that lie in no interval."""
+    spans = np.transpose(intervals)
+    unsolved = dumps[find_spans(spans, dumps) < 0]
+    runs = np.split(unsolved, np.flatnonzero(np.diff(spans[0].searchsorted(unsolved))) + 1)
+    return _samples_of(sorted([*intervals, *((run[0], run[-1]) for run in runs if len(run))]))
 
 
 def _frequencies(
