@@ -16,6 +16,7 @@ from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.fits import image_header
+from skyfacet.formats.ms.description import uvw_frame
 from skyfacet.formats.output import UNLABELLED
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.formats.sources import source_table
@@ -224,6 +225,19 @@ def test_a_phase_centre_that_moves_is_refused(path, by):
             fields.putcell("EPHEMERIS_ID", 0, 0)
     with pytest.raises(BadInputError, match="moves"):
         open_chunked_file(path)
+
+
+@pytest.mark.parametrize("keyword", ["WSCLEAN_DL", "WSCLEAN_DM"])
+def test_phases_that_chgcentre_shifted_back_are_refused(path, keyword):
+    with edit(path, "FIELD") as fields:
+        fields.putkeywords({"WSCLEAN_DL": 0.0, "WSCLEAN_DM": 0.0})
+    open_chunked_file(path)
+    with edit(path, "FIELD") as fields:
+        fields.putkeyword(keyword, -1e-3)
+    with pytest.raises(BadInputError, match="without -shiftback"):
+        open_chunked_file(path)
+    with pytest.raises(BadInputError, match="without -shiftback"), edit(path) as main:
+        uvw_frame(main, 0)  # as an export does
 
 
 def test_names_that_are_not_utf8_are_read_as_latin1(path):

@@ -112,6 +112,12 @@ def antenna_names(main: Table) -> tuple[str, ...]:
 
 
 def _phase_centre(fields: Table, field: int) -> tuple[Direction, str]:
+    # That shift is within the tangent plane, so the phases then have no centre on the sky.
+    if any(map(fields.getkeywords().get, ("WSCLEAN_DL", "WSCLEAN_DM"))):
+        raise BadInputError(
+            f"The phases of {Path(fields.name()).parent} were shifted away from its phase centre: "
+            "run chgcentre on it again, without -shiftback."
+        )
     east, north = fields.getcell("PHASE_DIR", field).ravel()[:2].tolist()
     return (east, north), _direction_frame(fields, "PHASE_DIR", field)
 
