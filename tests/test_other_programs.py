@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -14,6 +16,8 @@ from skyfacet.client.models import Model
 from skyfacet.data.sky import SPEED_OF_LIGHT, STOKES
 from skyfacet.formats.ms import write_simulation
 from skyfacet.formats.recordings import open_chunked_file
+from skyfacet.formats.source_lists import read_source_list
+from skyfacet.formats.sources import write_components
 from skyfacet.science.calibration import SkyCircle
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
@@ -387,6 +391,37 @@ thin, GAUSSIAN, one, {ra:.9f}deg, {dec - step:.9f}deg, 1, , , {3 * width}, 0, 11
     theirs = dp3s_predict(shell, "bbs.ms", "bbs.skymodel")
     assert reference.error(column(ms, "MODEL_DATA"), theirs) < 1e-6
     assert "outside the image" in shell.refusal(f"invert sky {IMAGE} --subtract bbs.skymodel")
+
+
+@pytest.mark.parametrize("logarithmic", ["true", "false"])
+def test_a_lists_spectrum_is_of_stokes_i_alone_as_in_dp3(shell, logarithmic):
+    (ra, dec), path = SIMULATION.pointing.direction, shell.folder / "polarised.txt"
+    path.write_text(
+        "Format = Name, Type, Ra, Dec, I, Q, U, V, "
+        "SpectralIndex, LogarithmicSI, ReferenceFrequency\n"
+        f"s,POINT,{ra!r}rad,{dec!r}rad,2,0.5,0.3,0.1,[-0.8],{logarithmic},1.2e9\n"
+        f"t,POINT,{ra!r}rad,{dec!r}rad,0,0.2,0,0,[0.4],{logarithmic},1.2e9\n"
+    )
+    xx, xy, yx, yy = dp3s_predict(shell, "sky.ms", path.name)[0].T
+    for stokes, twice in zip(STOKES, (xx + yy, xx - yy, xy + yx, (xy - yx) / 1j), strict=True):
+        ours = sum(each.flux(stokes, SIMULATION.frequencies) for each in read_source_list(path))
+        np.testing.assert_allclose(ours, twice / 2, atol=1e-6)
+
+
+@pytest.mark.parametrize("stokes", "QUV")
+def test_dp3_refuses_our_list_of_polarised_spectra_which_it_cannot_follow(shell, stokes):
+    pointing, path = replace(SIMULATION.pointing, stokes=stokes), shell.folder / "ours.txt"
+    terms = np.reshape([0.5, -1.0], (2, 1, 1))
+    write_components(path, SIMULATION.image, pointing, [(3, 4, terms[0])])
+    assert dp3s_predict(shell, "sky.ms", path.name).any()
+    write_components(path, SIMULATION.image, pointing, [(3, 4, terms)], 1e9)
+    with pytest.raises(subprocess.CalledProcessError):
+        dp3s_predict(shell, "sky.ms", path.name)
+    earlier = path.with_name("earlier.txt")
+    earlier.write_text(path.read_text().replace(f"SpectralIndex{stokes}", "SpectralIndex"))
+    for [source] in map(read_source_list, (path, earlier)):
+        found = {each: source.flux(each, np.array([1e9, 2e9])).tolist() for each in STOKES}
+        assert found == {each: [0, 0] for each in STOKES} | {stokes: [0.5, -0.5]}
 
 
 def test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks(tmp_path):

@@ -20,6 +20,7 @@ _NUMBERED_TERM = re.compile(r"spectralindex:(\d{1,2})")  # the older form of BBS
 _COLUMNS = {
     *("name", "type", "patch", "category", "ra", "dec", "i", "q", "u", "v"),
     *("referencefrequency", "spectralindex", "spectralindexdegree", "logarithmicsi"),
+    *("spectralindexq", "spectralindexu", "spectralindexv"),  # which are Skyfacet's own
     *("majoraxis", "minoraxis", "orientation", "orientationisabsolute"),
     *("rotationmeasure", "polarizedfraction", "polarizationangle", "ishapelet", "dummy", ""),
 }
@@ -41,6 +42,7 @@ class ListedSource:
     minor: float = 0.0
     angle: float = 0.0  # of the major axis, from north through east
     own_north: bool = False  # whether that is the north at the source, or else at the phase centre
+    terms_of: Stokes = "I"  # the other parameters are the same at every frequency
 
     def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
         """Return the flux in Jy at some frequencies in Hz.
@@ -49,15 +51,12 @@ class ListedSource:
         flux * x^(c0 + c1 log10 x + ...), and an ordinary one is flux + c0 (x - 1) + ...
         """
         flux = self.fluxes[STOKES.index(stokes)]
-        if not self.terms:
+        if not self.terms or stokes != self.terms_of:
             return np.full(len(frequencies), flux)
         x = frequencies / self.reference
         if self.logarithmic:
             return flux * x ** polynomial.polyval(np.log10(x), self.terms)
-        if stokes != "I" and self.fluxes[0]:  # the terms are of I, and the others keep their share
-            return flux * polynomial.polyval(x - 1, (self.fluxes[0], *self.terms)) / self.fluxes[0]
-        is_of_another = not flux and any(self.fluxes)
-        return polynomial.polyval(x - 1, (flux, *self.terms)) * (not is_of_another)
+        return polynomial.polyval(x - 1, (flux, *self.terms))
 
 
 def is_source_list(path: Path) -> bool:
@@ -117,11 +116,24 @@ def _columns(text: str, path: Path) -> list[tuple[str, str]]:
     return [(name, _bare(value)) for name, (_, _, value) in zip(names, parts, strict=True)]
 
 
-def _spectral_terms(cells: Mapping[str, str]) -> tuple[float, ...]:
-    """Read a source's spectral terms, from a list in one column or from a column for each."""
-    listed = tuple(
-        map(_finite, cells.get("spectralindex", "").strip("[] ").replace(",", " ").split())
-    )
+def _column_of_terms(cells: Mapping[str, str]) -> tuple[Stokes, str]:
+    """Find which Stokes parameter has a source's spectrum, and the text that lists its terms."""
+    texts = {
+        each: cells.get(f"spectralindex{each.lower()}".removesuffix("i"), "") for each in STOKES
+    }
+    given = [each for each in STOKES if texts[each].strip("[] ")] or ["I"]
+    if given[1:]:
+        raise ValueError("it has the spectra of two Stokes parameters")
+    # An earlier version gave a model of Q, U or V that one column, an I of 0, and I's terms.
+    others = [each for each in STOKES[1:] if each.lower() in cells]
+    if len(others) == 1 and (cells.get("i"), cells.get("logarithmicsi")) == ("0", "false"):
+        return others[0], texts[given[0]]
+    return given[0], texts[given[0]]
+
+
+def _spectral_terms(cells: Mapping[str, str], text: str) -> tuple[float, ...]:
+    """Read a source's spectral terms, from the list in a text or from a column for each."""
+    listed = tuple(map(_finite, text.strip("[] ").replace(",", " ").split()))
     matches = filter(None, map(_NUMBERED_TERM.fullmatch, cells))
     numbered = {int(match[1]): _finite(cells[match[0]] or "0") for match in matches}
     if not any(numbered.values()):
@@ -152,7 +164,8 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
         raise ValueError("its Ra and Dec are not like 12:30:49.4 and +12.23.28.0, or 187.7deg")
     if number("rotationmeasure") or number("polarizedfraction"):
         raise ValueError("rotation measures are not supported")
-    terms = _spectral_terms(cells)
+    stokes, text = _column_of_terms(cells)
+    terms = _spectral_terms(cells, text)
     if terms and not number("referencefrequency") > 0:
         raise ValueError("it has a spectrum, but no ReferenceFrequency")
     widths = [
@@ -169,6 +182,7 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
         widths[1],
         math.radians(number("orientation")),
         is_true("orientationisabsolute", "false"),
+        stokes,
     )
 
 

@@ -17,7 +17,7 @@ from skyfacet.formats.fits import sky_keywords
 from skyfacet.formats.output import Piece, atomic_output
 
 _COLUMNS = (
-    "Name, Type, Ra, Dec, {fluxes}, SpectralIndex, LogarithmicSI, "
+    "Name, Type, Ra, Dec, {fluxes}, {terms}, LogarithmicSI, "
     "ReferenceFrequency='{frequency}', MajorAxis, MinorAxis, Orientation"
 )
 _ROWS_AT_ONCE = 64
@@ -70,14 +70,17 @@ def write_components(
         pointing: Its centre, frequency and Stokes parameter. For Q, U or V, the column I is 0.
         pieces: Parts of the model in Jy/pixel that cover it once. One is held at a time.
         reference: If the model has a spectrum, its reference frequency in Hz. The pieces are then
-            [term, y, x], and the later terms are listed as an ordinary polynomial.
+            [term, y, x], and the later terms are listed as an ordinary polynomial. DP3 takes
+            `SpectralIndex` to be of I, so those of Q are in `SpectralIndexQ`, which it refuses.
     """
     wcs, written = _celestial_wcs(geometry, pointing), 0
     frequency = f"{reference:.17g}" if reference else f"{pointing.frequency:.10g}"
     fluxes, stokes_i = ("I", "") if pointing.stokes == "I" else (f"I, {pointing.stokes}", "0,")
+    spectral = "SpectralIndex" + (pointing.stokes if reference and stokes_i else "")
+    header = _COLUMNS.format(fluxes=fluxes, terms=spectral, frequency=frequency)
     ra, dec = (separator.join(["%s%02d", "%02d", f"%02d.%0{_DECIMALS}d"]) for separator in ":.")
     with atomic_output(path, replace=True) as draft, draft.open("w") as file:
-        print(f"Format = {_COLUMNS.format(fluxes=fluxes, frequency=frequency)}", file=file)
+        print("Format =", header, file=file)
         for top, left, pixels in pieces:
             terms = pixels if reference else pixels[None]
             slopes = ",".join(["%.9g"] * (len(terms) - 1))
