@@ -287,10 +287,10 @@ def test_a_chain_of_gains_with_directions_reaches_dp3_and_wsclean(shell):
     assert abs(here - there) < 0.2 * abs(other - there)
 
 
-def assert_we_apply_it_as_dp3_does(shell, gains, *steps):
+def assert_we_apply_it_as_dp3_does(shell, gains, *steps, ms="sky.ms"):
     table, output = f"apply.parmdb={gains.partition(':')[0]}", "msout.overwrite=true"
-    dp3(shell.folder, "msin=sky.ms", "msout=by-dp3.ms", output, *APPLY, table, *steps)
-    ours = open_chunked_file(shell.folder / "sky.ms", stokes="IQUV", gains=shell.folder / gains)
+    dp3(shell.folder, f"msin={ms}", "msout=by-dp3.ms", output, *APPLY, table, *steps)
+    ours = open_chunked_file(shell.folder / ms, stokes="IQUV", gains=shell.folder / gains)
     theirs = open_chunked_file(shell.folder / "by-dp3.ms", stokes="IQUV")
     for stokes in STOKES:
         for here, there in zip(all_chunks(ours, stokes), all_chunks(theirs, stokes), strict=True):
@@ -304,6 +304,31 @@ def test_we_apply_dp3s_gains_for_each_feed_as_it_does(shell, solved):
     settings = [f"solve.{each}" for each in ("type=gaincal", "solint=3", "nchan=4", *solving)]
     dp3(shell.folder, "msin=sky.ms", "msout=", "steps=[solve]", *settings)
     assert_we_apply_it_as_dp3_does(shell, "theirs.h5", *BOTH)
+
+
+@pytest.mark.parametrize("nudge", [-1, 0, 1])
+def test_samples_midway_between_solutions_take_the_same_as_in_dp3(tmp_path, nudge):
+    """The later solution is moved by the least that a number can be, or not at all."""
+    simulation = Simulation("demo", 5, **ARRAY | {"antennas": 4, "dumps": 203, "channels": 4})
+    write_simulation(simulation, ms := tmp_path / "even.ms")
+    with edit(ms) as main:
+        main.putcol("TIME", 5e9 + 8 * np.unique(main.getcol("TIME"), return_inverse=True)[1])
+        main.putcol("INTERVAL", np.full(main.nrows(), 8.0))
+    with edit(ms, "SPECTRAL_WINDOW") as windows:
+        windows.putcell("CHAN_FREQ", 0, 1e9 + 8e6 * np.arange(4))
+    axes = {}
+    for name, first, step, count in (("time", 5e9, 4, 203), ("freq", 1e9, 4e6, 4)):
+        axes[name] = first + step * np.arange(-1.0, 2 * count, 2)
+        axes[name][1::2] += nudge * np.spacing(first)
+    axes["ant"] = list(simulation.contents.antennas)
+    values = np.random.default_rng(0).uniform(1, 2, [*map(len, axes.values())])
+    file = h5parm(str(tmp_path / "even.h5"), readonly=False)
+    file.makeSolset("sol000").makeSoltab(
+        "amplitude", "amplitude000", list(axes), list(axes.values()), None, values, values > 0
+    )
+    file.close()
+    shell = Shell(tmp_path, tmp_path)
+    assert_we_apply_it_as_dp3_does(shell, "even.h5", "apply.correction=amplitude000", ms=ms.name)
 
 
 def test_we_apply_losotos_clocks_and_ionosphere_as_dp3_does(shell):

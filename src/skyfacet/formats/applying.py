@@ -6,6 +6,7 @@ holds only Stokes parameters.
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from functools import reduce
 from pathlib import Path
 
 import numpy as np
@@ -34,7 +35,15 @@ class WithGains(VisibilityReader):
         self.has_corrected_data = file.has_corrected_data
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
-        self._gains = H5parm(gains, field.antennas, centre)
+        self._gains = H5parm(gains, field.antennas, centre, self._all_times)
+        self._dumps: list[float] = []
+
+    def _all_times(self) -> list[float]:
+        if not self._dumps:
+            parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
+            times = (np.unique(self._file.times(key, rows)) for key, rows in parts if len(rows))
+            self._dumps = reduce(np.union1d, times).tolist()
+        return self._dumps
 
     def samples(
         self,

@@ -6,7 +6,7 @@ and in frequency, and a solution of weight 0 is flagged.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import lru_cache
@@ -33,6 +33,7 @@ MAX_GAINS = 2**27
 
 _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
+_DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
 _CENTRE = "POINTING"
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
 _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solved channels
@@ -246,9 +247,17 @@ class H5parm:
         antennas: The names of the data's antennas. Those that the file lacks are flagged.
         centre: The data's phase centre. Unless a direction is named, the nearest to it is taken, or
             in Skyfacet's own files the first, which holds for the whole field.
+        dumps: Gives the data's distinct times, ascending, if a sample is midway between solutions.
     """
 
-    def __init__(self, text: str | Path, antennas: Sequence[str], centre: Direction) -> None:
+    def __init__(
+        self,
+        text: str | Path,
+        antennas: Sequence[str],
+        centre: Direction,
+        dumps: Callable[[], Sequence[float]] = tuple,
+    ) -> None:
+        self._dumps = dumps
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self._antennas = Path(path or text).absolute(), antennas
         with _reading(self.path) as file:
@@ -300,11 +309,12 @@ class H5parm:
         """
         is_known = not len(self._known) or np.isin(frequencies, self._known).any()
         has_gains = np.array(self._limits.allow(frequencies.tolist()))[channels] & is_known
-        frequencies = frequencies[channels]
+        first_channel, frequencies = frequencies[:1].tolist(), frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
-            rows, columns = _nearest(term.times, times), _nearest(term.frequencies, frequencies)
+            rows = _nearest(term.times, times, lambda: self._dumps()[::_DP3_BLOCK])
+            columns = _nearest(term.frequencies, frequencies, lambda: first_channel)
             places, values = term.antennas[antennas], np.empty(total.shape)
             for time in np.unique(rows).tolist():
                 solutions = _solutions(self.path, self.stamp, term.name, term.direction, time)
@@ -439,9 +449,20 @@ def _as_gains(kind: str, values: Floats, frequencies: Floats) -> NDArray[Any]:
     return np.exp(1j * values * radians[kind])
 
 
-def _nearest(axis: Floats, values: Floats) -> NDArray[np.intp]:
+def _nearest(
+    axis: Floats, values: Floats, firsts: Callable[[], Sequence[float]] = tuple
+) -> NDArray[np.intp]:
+    """Find the place of the nearest point of an axis to each value.
+
+    A tie goes to the lower, as in DP3, but for the `firsts` of the blocks that DP3 looks up.
+    """
     order = np.argsort(axis)
-    return order[np.searchsorted((axis[order][1:] + axis[order][:-1]) / 2, values)]
+    above = np.minimum(np.searchsorted(axis[order], values), len(axis) - 1)
+    lower, upper = order[np.maximum(above - 1, 0)], order[above]
+    excess = (values - axis[lower]) - (axis[upper] - values)  # exact, unlike a midpoint
+    if (ties := (excess == 0) & (lower != upper)).any():
+        excess[ties] = np.isin(values[ties], firsts())
+    return np.where(excess > 0, upper, lower)
 
 
 def _kind(table: h5py.Group) -> str:
