@@ -77,6 +77,23 @@ def test_flags_overrule_the_file(place):
 
 
 @pytest.mark.parametrize(
+    "flags",
+    [
+        "--seconds 5min --min-snr 3 --no-multiscale --solve-min-uv 20 --gain 0.1",
+        "--min-uv 10m --nmiter 3",
+        "--cycle 2:seconds=1min,min_snr=7 --min-snr 5",
+    ],
+)
+def test_flags_overrule_the_cycles_in_a_file(place, flags):
+    earlier = "--min-snr 9 --gain 0.2"
+    run, _ = submitted(place, f"selfcal obs {SKY} --bands 2 {earlier}")
+    (place[1].folder / "b.toml").write_text(place[1].run(f"settings {run}"))
+    left = [f"--{each}" for each in earlier.split("--")[1:] if f"--{each.split()[0]} " not in flags]
+    _, wanted = submitted(place, f"selfcal obs {SKY} --bands 2 {' '.join(left)} {flags}")
+    assert submitted(place, f"selfcal obs --settings b.toml {flags}")[1] == wanted
+
+
+@pytest.mark.parametrize(
     ("text", "hint"),
     [
         ("channels_out = 2", "write channels-out"),

@@ -43,6 +43,7 @@ Start = Annotated[
 
 
 def selfcal(
+    context: typer.Context,
     names: selecting.Names,
     *,
     size: sizing.Size = None,
@@ -85,6 +86,9 @@ def selfcal(
     sky = None if model is None else jobs.model_named(model)
     window = None if mask is None else jobs.model_named(mask, "mask")
     sizing.check(size, scale)
+    flags, saved = settings.given_as_flags(context), (context.default_map or {}).get("cycle", [])
+    texts = (cycle or []) if "cycle" in flags else []
+    insisted = {name.removeprefix("solve_") for name in flags - {"min_uv"}}  # that is the image's
     parent, its_data = None, []
     if origin:
         with connect() as client:
@@ -95,7 +99,8 @@ def selfcal(
         cleaning.check_beam(client, client.find(names), primary_beam)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column)
-        chosen = cycles.cycles(count, final, solving, cycle or (), parent.cycle if parent else 0)
+        done = parent.cycle if parent else 0
+        chosen = cycles.cycles(count, final, solving, texts, done, saved, insisted)
         if parent:
             image = cycles.image_of(client, parent, size, wording.pixel(scale), height)
         else:

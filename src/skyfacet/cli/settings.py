@@ -63,6 +63,12 @@ File = Annotated[
 ]
 
 
+def given_as_flags(context: typer.Context) -> set[str]:
+    """Return the names of a command's parameters that come from neither a file nor a default."""
+    sources = {name: context.get_parameter_source(name) for name in context.params}
+    return {name for name, source in sources.items() if source and source.name == "COMMANDLINE"}
+
+
 def settings(run: RunId) -> None:
     """Print the options of a run as TOML, to be changed and given to --settings."""
     import tomli_w

@@ -1,7 +1,7 @@
 """The settings of self-calibration's cycles, as people write them: `2:seconds=5min,bands=4`."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import asdict, fields
 from typing import Any
 
@@ -32,21 +32,25 @@ def cycles(
     solving: Mapping[str, Any],
     texts: Iterable[str] = (),
     done: int = 0,
+    saved: Iterable[str] = (),
+    insisted: Collection[str] = (),
 ) -> list[Cycle]:
     """Build the settings of each cycle of self-calibration from the user's options.
 
     The defaults are changed by `final`'s method of cleaning and by `solving`, and then by each
-    text.
+    text. Those that were `saved` in a file come first, and yield to the options named `insisted`.
 
     A branch has `done` cycles behind it, and goes on counting from there.
     """
     shared = {name: value for name, value in solving.items() if value is not None}
-    changed = (name for name in _METHOD if getattr(final, name) != getattr(FINAL_CLEANING, name))
-    shared |= {name: getattr(final, name) for name in changed}
+    method = {name: getattr(final, name) for name in _METHOD}
+    firm = {name: value for name, value in (shared | method).items() if name in insisted}
+    shared |= {name: own for name, own in method.items() if own != getattr(FINAL_CLEANING, name)}
     defaults = enumerate(default_cycles(count, done), done + 1)
     chosen = {number: _with_settings(cycle, shared) for number, cycle in defaults}
-    for text in texts:
-        number, settings = _parse_cycle_option(text)
+    changes = list(map(_parse_cycle_option, saved))
+    changes += [(number, firm) for number, _ in changes]
+    for number, settings in (*changes, *map(_parse_cycle_option, texts)):
         if number not in chosen:
             raise BadInputError(f"The run has no cycle {number} of its own: see --cycles.")
         chosen[number] = _with_settings(chosen[number], settings)
@@ -110,7 +114,7 @@ def cycle_text(number: int, cycle: Mapping[str, Any]) -> str:
     return f"{number}:{','.join(pairs)}"
 
 
-def _parse_cycle_option(text: str) -> tuple[int, dict[str, str]]:
+def _parse_cycle_option(text: str) -> tuple[int, dict[str, Any]]:
     match = re.fullmatch(r"(\d{1,3}):([^=,]+=[^=,]+(?:,[^=,]+=[^=,]+)*)", text.strip())
     if not match:
         raise BadInputError(f"{text!r} is not a cycle: write it like 2:seconds=5min,bands=4.")
