@@ -1,6 +1,7 @@
 """MSv4 as xradio writes it. Every set without pointings has passed xradio's check of the schema."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -183,6 +184,55 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
         small.setattr(reading, "_SEGMENT_ROWS", 170)
         check_the_same_samples(tmp_path / "mosaic", "DATA", 0)
     check_refusals(tmp_path, monkeypatch)
+
+
+@pytest.fixture(scope="module")
+def unusual(tmp_path_factory):
+    """Sets in B1950 whose UVW state each frame, and two that give two antennas one name."""
+    folder, frames = tmp_path_factory.mktemp("unusual"), ("B1950", "J2000", "ITRF")
+    for frame in frames:
+        build_polarised(path := folder / f"{frame}.ms")
+        with edit(path, "FIELD") as fields:
+            for name in ("PHASE_DIR", "DELAY_DIR", "REFERENCE_DIR"):
+                fields.putcolkeyword(name, "MEASINFO", {"type": "direction", "Ref": "B1950"})
+        with edit(path) as main:
+            main.putcolkeyword("UVW", "MEASINFO", {"type": "uvw", "Ref": frame})
+    build_polarised(path := folder / "twins.ms")
+    with edit(path, "ANTENNA") as antennas:
+        antennas.putcell("NAME", 2, antennas.getcell("NAME", 1))
+    with edit(path) as main:  # as if the antenna had been moved
+        main.query("ANTENNA1 != 1 or ANTENNA2 != 2").copy(str(folder / "moved.ms"), True).close()
+    convert = "from xradio.measurement_set import convert_msv2_to_processing_set as convert\n"
+    convert += f"for n in {[*frames, 'twins', 'moved']}: convert(f'{{n}}.ms', f'{{n}}.ps.zarr')"
+    subprocess.run([XRADIO, "-c", convert], cwd=folder, check=True)
+    return folder
+
+
+@pytest.mark.parametrize("frame", ["B1950", "J2000", "ITRF"])
+def test_baselines_are_turned_as_their_originals_are(unusual, frame):
+    check_the_same_samples(unusual / frame)
+
+
+def test_two_antennas_of_one_name_are_refused_if_they_have_a_baseline(unusual):
+    with pytest.raises(BadInputError, match="two antennas named"):
+        open_chunked_file(unusual / "twins.ps.zarr")
+    old, new = (open_chunked_file(unusual / f"moved{end}") for end in (".ms", ".ps.zarr"))
+    totals = (sum(chunk.weight_sum for chunk in all_chunks(each)) for each in (old, new))
+    assert next(totals) == pytest.approx(next(totals))
+
+
+@pytest.mark.parametrize("linked", ["B1950_0", "B1950_0/FLAG", "B1950_0/FLAG/c/0"])
+def test_a_write_behind_a_symbolic_link_is_noticed(unusual, tmp_path, linked):
+    path = shutil.copytree(unusual / "B1950.ps.zarr", tmp_path / "a.zarr")
+    zarr.open_array(path / "B1950_0/FLAG")[0] = True
+    (path / linked).symlink_to((path / linked).rename(tmp_path / "elsewhere"))
+    (path / "B1950_1/FLAG/loop").symlink_to(path / "B1950_1")
+    recording = open_chunked_file(path)
+    version, file = recording.version(), path / "B1950_0/FLAG/c/0/0/0/0"
+    os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    assert open_chunked_file(path).version() != version
+    with pytest.raises(ConflictError, match="was written to"):
+        all_chunks(recording)
 
 
 def flagged_partition(folder, **config):

@@ -1,5 +1,6 @@
 """The interface through which ingest reads a file of visibilities, whatever its format."""
 
+import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -112,7 +113,7 @@ class VisibilityReader(ABC):
 
     def stamps(self) -> Sequence[object] | None:
         """Return values that any write to what is read would change, or None if there are none."""
-        files = sorted(self.path.rglob("*")) if self.path.is_dir() else [self.path]
+        files = paths_within(self.path) if self.path.is_dir() else [self.path]
         return list(map(change_stamp, files))
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
@@ -152,6 +153,19 @@ class VisibilityReader(ABC):
             f"{self.path} was written to while it was being read: run the command again, "
             "which resumes only if what was sent is unchanged."
         )
+
+
+def paths_within(folder: Path) -> list[Path]:
+    """List all that a folder holds, in order. Unlike `rglob`, follow links to folders, once."""
+    found, seen = list[Path](), set[Path]()
+    for parent, folders, files in os.walk(folder, followlinks=True):
+        if (real := Path(parent).resolve()) in seen:
+            folders.clear()
+            continue
+        seen.add(real)
+        folders.sort()
+        found += [Path(parent, name) for name in (*folders, *files)]
+    return sorted(found)
 
 
 def change_stamp(path: Path) -> tuple[int, int, int]:

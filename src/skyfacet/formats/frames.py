@@ -13,6 +13,7 @@ from skyfacet.data.sky import Direction
 _EPOCHS = {"B1950": "B1950", "FK4": "B1950", "B1950_VLA": "B1979.9"}
 """The date at which each of these frames' positions hold, since the frame itself slowly turns."""
 
+_MODERN = "J2000", "FK5", "ICRS"
 _STEP = 1e-3  # radians
 
 
@@ -30,8 +31,17 @@ class J2000(NamedTuple):
         return np.column_stack([u * cos + v * sin, v * cos - u * sin, w])
 
 
+def uvw_axes(direction: Direction, frame: str, stated: str) -> J2000:
+    """Return what turns UVW to the axes of J2000.
+
+    They are in the frame of their phase centre, unless they have `stated` that it is J2000 already.
+    """
+    converted = to_j2000(direction, frame)
+    return J2000(converted.direction) if stated.upper() in _MODERN else converted
+
+
 def is_supported(frame: str) -> bool:
-    return frame.upper() in ("J2000", "FK5", "ICRS", *_EPOCHS)
+    return frame.upper() in (*_MODERN, *_EPOCHS)
 
 
 @lru_cache(maxsize=64)

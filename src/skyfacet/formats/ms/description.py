@@ -11,7 +11,7 @@ from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
-from skyfacet.formats.frames import J2000, to_j2000
+from skyfacet.formats.frames import J2000, to_j2000, uvw_axes
 from skyfacet.formats.ms.pointings import recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
@@ -74,14 +74,10 @@ def read_field(main: Table, number: int) -> Field:
 
 
 def uvw_frame(main: Table, number: int) -> J2000:
-    """Return what turns a field's UVW to the axes of J2000.
-
-    They are in the frame of its phase centre, unless their column says that it is J2000 already.
-    """
+    """Return what turns a field's UVW to the axes of J2000."""
+    stated = main.getcolkeywords("UVW").get("MEASINFO", {}).get("Ref", "")
     with open_subtable(main, "FIELD") as fields:
-        converted = to_j2000(*_phase_centre(fields, number))
-    stated = main.getcolkeywords("UVW").get("MEASINFO", {}).get("Ref")
-    return J2000(converted.direction) if stated in ("J2000", "ICRS") else converted
+        return uvw_axes(*_phase_centre(fields, number), stated)
 
 
 def _interval(main: Table, field: int) -> float:

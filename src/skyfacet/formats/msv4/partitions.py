@@ -178,6 +178,17 @@ class Partition:
                     "write it again in chunks of about 128 MB, cut along time."
                 )
 
+    def check_antennas(self) -> None:
+        """Raise if two antennas of one name have a baseline, which would be an autocorrelation."""
+        names, counts = np.unique(self.values("antenna_xds/antenna_name"), return_counts=True)
+        first, second = (self.values(f"baseline_antenna{end}_name") for end in (1, 2))
+        for place in np.flatnonzero((first == second) & np.isin(first, names[counts > 1])).tolist():
+            if np.nan_to_num(self.array("uvw")[:, place]).any():
+                raise BadInputError(
+                    f"{self.path} has two antennas named {first[place]}, which its baselines do "
+                    "not tell apart: rename one before you convert it, or ingest the original."
+                )
+
     def has_visibilities(self) -> bool:
         return self.array("correlated_data").nchunks_initialized > 0
 

@@ -14,9 +14,17 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import Stokes
 from skyfacet.errors import BadInputError
-from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
+from skyfacet.formats.archive import (
+    LABEL,
+    Field,
+    Rows,
+    VisibilityReader,
+    choose_field,
+    paths_within,
+    split,
+)
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.frames import to_j2000
+from skyfacet.formats.frames import uvw_axes
 from skyfacet.formats.msv4.partitions import (
     Partition,
     chunk_bytes,
@@ -72,8 +80,11 @@ class ProcessingSet(VisibilityReader):
                 partitions[key].check_complete(["weight", "uvw", "correlated_data"][: 3 - is_empty])
             antennas = (each.values("antenna_xds/antenna_name").tolist() for each in partitions)
             self._antennas = tuple(dict.fromkeys(name for own in antennas for name in own))
-        field = self.field()
-        self._frame = to_j2000(field.direction, field.frame)
+            field, self._frames = self.field(), {}
+            for key in self.setups:
+                partitions[key].check_antennas()
+                stated = partitions[key].array("uvw").attrs.get("frame", "")
+                self._frames[key] = uvw_axes(field.direction, field.frame, str(stated))
 
     def field(self) -> Field:
         with translating_zarr_errors(self.path):
@@ -113,7 +124,7 @@ class ProcessingSet(VisibilityReader):
 
     def uvw(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         cells, places = self._read(setup, "uvw", rows)
-        return self._frame.uvw(np.asarray(cells[places], np.float64))
+        return self._frames[setup].uvw(np.asarray(cells[places], np.float64))
 
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         with translating_zarr_errors(self.path):
@@ -206,7 +217,7 @@ class ProcessingSet(VisibilityReader):
         """Hash the sizes and times of a partition's files, so that a write to them is noticed."""
         digest = xxhash.xxh3_64()
         for role in ("correlated_data", "weight", "flag", "uvw"):
-            for file in sorted((partition.path / partition.variables[role]).rglob("*")):
+            for file in paths_within(partition.path / partition.variables[role]):
                 with suppress(FileNotFoundError):  # a writer has just renamed or deleted it
                     status = file.stat()
                     digest.update(f"{status.st_size} {status.st_mtime_ns}".encode())
