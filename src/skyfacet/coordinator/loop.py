@@ -23,7 +23,13 @@ from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet
 from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.passes import new_pass
-from skyfacet.coordinator.passes.base import Pass, PassContext, is_back, retry_until_available
+from skyfacet.coordinator.passes.base import (
+    LostUnitsError,
+    Pass,
+    PassContext,
+    is_back,
+    retry_until_available,
+)
 from skyfacet.coordinator.patrol import CheckpointPatrol
 from skyfacet.coordinator.store_watch import PROBE_SECONDS, STORE_WATCH, StoreWatch
 from skyfacet.errors import (
@@ -377,6 +383,8 @@ class Coordinator:
             await self._carry_out_with_doubts(fenced, entry)
         except (_UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
             raise
+        except LostUnitsError as lost:
+            await retry_until_available(fenced.discard_receipts, lost.units, lost.share, str(lost))
         except MissingObjectError as error:
             if not is_lost_to_restore(fenced.run, error.key):
                 raise

@@ -421,6 +421,10 @@ class Rewrite(Operation):
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         """Do one work unit on a gridder, and return once all that it has written is durable."""
 
+    @abstractmethod
+    def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
+        """List the objects without which a unit must be done again, each by its first part."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class PerFacet(Operation):

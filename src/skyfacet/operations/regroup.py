@@ -20,6 +20,7 @@ from skyfacet.state.regrouping import (
     SampleChecksum,
     ScatteredLoadError,
     require_same_samples,
+    sorted_chunks,
     table_pages,
 )
 from skyfacet.state.runs import folder, keys_after_end, write_document
@@ -42,6 +43,10 @@ class _Regrouping(Rewrite):
 
     def result_bytes(self, data: Dataset) -> int:
         return 0  # the copy counts against the quota as an observation
+
+    def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
+        chunks = sorted_chunks(store, self.copy_id, receipt)
+        return [chunk.ref for chunk in chunks if not chunk.offset]
 
     def _regrouper(self, unit: RewriteUnit) -> Regrouper:
         plan, scratch = unit.cached(self._read_plan), f"{folder(unit.job.run)}regrouping/"
@@ -90,6 +95,9 @@ class Scatter(_Regrouping):
 
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         return _receipt(self._regrouper(unit).scatter_load(unit.index))
+
+    def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
+        return []  # gathering scatters a load again if it must
 
     def result(self, gathered: PassResults) -> Result:
         loads, store, blocks = _regroup_receipts(gathered), gathered.store, []

@@ -115,6 +115,9 @@ class PredictSchedule(Schedule):
         """
         return self._committed_share + float(self._shares[list(units)].sum())
 
+    def durable_fraction_without(self, units: Iterable[int]) -> float:
+        return max(self._committed_share - float(self._shares[list(units)].sum()), 0.0)
+
     def on_receipts_committed(self, batch: dict[int, Receipt]) -> None:
         self._committed_share = self.durable_fraction_with(batch)
         for unit in batch:

@@ -8,7 +8,7 @@ as an object of its own, a replacement, which readers try after the original has
 
 import re
 from collections.abc import Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 from typing import Self
 
@@ -129,11 +129,15 @@ class StoredChunk:
         """Judge by a byte of the visibilities that is far from any chunk's coordinates."""
         return is_in_memory(store, self.key, self.offset + 3 * sum(self.section_sizes) // 4)
 
+    @property
+    def ref(self) -> Ref:
+        """The chunk's bytes, which begin at `offset` in the object."""
+        return Ref(self.key, sum(self.section_sizes), self.checksum)
+
     def damage(self, store: Store) -> str:
         """Return a sentence if neither the chunk nor a replacement is sound, or else ""."""
-        size = sum(self.section_sizes)
-        found = damage_to(store, Ref(self.key, size, self.checksum), self.offset)
-        is_lost = found and damage_to(store, Ref(self._replacement_key, size, self.checksum))
+        found = damage_to(store, self.ref, self.offset)
+        is_lost = found and damage_to(store, replace(self.ref, key=self._replacement_key))
         return found if is_lost else ""
 
     def repair(self, store: Store, data: Bytes) -> None:

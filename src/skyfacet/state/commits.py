@@ -17,7 +17,7 @@ and appends the next step, which the caller has chosen. No commit of an earlier 
 import math
 import sys
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
 
@@ -174,7 +174,22 @@ class FencedRun:
                 self.warn(_NO_ROOM)
             self._require_step_under_way()
             raise UnavailableError(_NO_ROOM)
-        self._commit(lambda run: _with_progress(run, run.overall_progress(share)), new)
+
+        def change(run: Run) -> Run:
+            if run.lost_progress:
+                return _with_saved_share(run, share)
+            return _with_progress(run, run.overall_progress(share))  # which a late commit may lead
+
+        self._commit(change, new)
+
+    def discard_receipts(self, units: Sequence[int], share: float, warning: str) -> None:
+        """Have units done again whose results nobody has seen. `share` of the pass is left."""
+        keys = [receipt_key(self.run.id, self.run.step.name, unit) for unit in units]
+        for first in range(0, len(keys), MAX_RECEIPTS):
+            self._commit(
+                lambda run: _with_saved_share(_with_warnings(run, [warning]), share),
+                spent=keys[first : first + MAX_RECEIPTS],
+            )
 
     def write_manifest(self, manifest: Manifest) -> Ref:
         """Check that a step's manifest counts every chunk once, and store it."""
@@ -265,8 +280,12 @@ class FencedRun:
         change: Callable[[Run], Run],
         new: Mapping[str, bytes] | None = None,
         ends_wait: bool = False,
+        spent: Sequence[str] = (),
     ) -> None:
-        """Commit `change` to the run's record, and create those keys of `new` that do not exist."""
+        """Commit `change` to the run's record, and create those keys of `new` that do not exist.
+
+        The keys that are `spent` are deleted.
+        """
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
             run, version = self._require_step_under_way()
@@ -274,7 +293,7 @@ class FencedRun:
             put, delete = catalog_changes_for(run)
             delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
-            if catalog.commit(expect, put | new, delete) is not None:
+            if catalog.commit(expect, put | new, [*delete, *spent]) is not None:
                 self.run, self.record_bytes = run, len(put[f"runs/{run.id}"])
                 return
             check_fence(catalog, self._fence)
@@ -298,9 +317,13 @@ def _clamp_infinities(statistics: dict[str, float]) -> dict[str, float]:
 
 
 def _with_checkpoints(run: Run, checkpoints: dict[int, Checkpoint], facet_count: int) -> Run:
-    share = run.overall_progress(sum(each.done for each in checkpoints.values()) / facet_count)
-    lost = max(run.progress - share, 0.0)
-    return _with_progress(replace(run, checkpoints=checkpoints, lost_progress=lost), share)
+    share = sum(each.done for each in checkpoints.values()) / facet_count
+    return _with_saved_share(replace(run, checkpoints=checkpoints), share)
+
+
+def _with_saved_share(run: Run, share_of_step: float) -> Run:
+    share = run.overall_progress(share_of_step)
+    return _with_progress(replace(run, lost_progress=max(run.progress - share, 0.0)), share)
 
 
 def _with_progress(run: Run, share: float) -> Run:

@@ -105,7 +105,9 @@ class _Copier:
             refs, lacks_checksums = list(refs_in(run)), True
         yield from _problems_of(self._copy_object, refs)
         if lacks_checksums:
+            chunks = runs.Runs(self._catalog, self._target).unsealed_chunks(run)
             yield from self._add_unchecked(runs.folder(id), {ref.key for ref in refs})
+            yield from _problems_of(self._copy_chunks, _by_object(chunks))
 
     def _objects_of(self, run: Run) -> list[Ref]:
         """List a run's objects, though each store may have only some of those that name others."""

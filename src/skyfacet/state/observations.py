@@ -375,12 +375,15 @@ class Observations:
         observation, _ = self.versioned(name, id)
         yield from find_damage(self._store, self.documents(observation), read_all)
         for chunks in self.stored_chunks(name):
-            if not read_all:  # a chunk whose object is lost may have been sent again
-                missing = set(find_missing(self._store, (chunk.key for chunk in chunks), opens))
-                chunks = [chunk for chunk in chunks if chunk.key in missing]
-            with ThreadPoolExecutor(_CHECKERS, "check") as threads:
-                yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))
+            yield from self.damage_to_chunks(chunks, read_all)
         yield from find_damage(self._store, self._spares(observation), read_all)
+
+    def damage_to_chunks(self, chunks: list[StoredChunk], read_all: bool) -> Iterator[str]:
+        if not read_all:  # a chunk whose object is lost may have been sent again
+            missing = set(find_missing(self._store, (chunk.key for chunk in chunks), opens))
+            chunks = [chunk for chunk in chunks if chunk.key in missing]
+        with ThreadPoolExecutor(_CHECKERS, "check") as threads:
+            yield from filter(None, threads.map(lambda x: x.damage(self._store), chunks))
 
     def documents(self, observation: Observation) -> list[Ref]:
         """List the objects that say what an observation holds, and what its senders declared."""

@@ -281,7 +281,7 @@ class Run:
     finished: float | None = None
     error: str | None = None
     warnings: tuple[str, ...] = ()
-    lost_progress: float = 0.0  # the part of `progress` whose checkpoints the store has damaged
+    lost_progress: float = 0.0  # the part of `progress` whose saved work the store has damaged
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
     dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids

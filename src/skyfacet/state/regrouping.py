@@ -30,9 +30,11 @@ from skyfacet.data.regrouping import (
 from skyfacet.errors import DamagedError
 from skyfacet.planning.regrouping import RegroupPlan
 from skyfacet.state import chunk_table
+from skyfacet.state.artifacts import Receipt
 from skyfacet.state.chunk_format import decode_chunk, encode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, locate
 from skyfacet.state.chunk_table import ROW
+from skyfacet.state.records import decode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, write
 
@@ -231,6 +233,13 @@ def require_same_samples(accepted: Tally, read: SampleChecksum, written: SampleC
             "Regrouping wrote other samples than it read, so its result was not sealed: "
             "check the nodes' memory, and submit it again."
         )
+
+
+def sorted_chunks(store: Store, copy_id: str, receipt: Receipt) -> list[StoredChunk]:
+    """List the chunks of the copy that one sorting unit has written."""
+    index = decode(RegroupReceipt, receipt.report.encode()).index
+    rows = np.frombuffer(read(store, index), ROW)
+    return [StoredChunk.at(copy_id, location) for location in rows["location"]]
 
 
 def table_pages(store: Store, indices: Sequence[Ref]) -> list[Callable[[], NDArray[np.void]]]:

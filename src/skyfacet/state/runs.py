@@ -25,6 +25,7 @@ from skyfacet.errors import (
 from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
+from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
@@ -42,6 +43,7 @@ from skyfacet.state.records import (
     decode_readable_entries,
     encode,
 )
+from skyfacet.state.regrouping import sorted_chunks
 from skyfacet.state.views import open_source
 from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read, write
 
@@ -563,6 +565,13 @@ class Runs:
             named = refs_in(msgspec.json.decode(settings), is_described=True)
             refs += [ref for ref in named if ref.key.startswith(folder(run.id))]
         return list(dict.fromkeys(refs))
+
+    def unsealed_chunks(self, run: Run) -> Iterator[list[StoredChunk]]:
+        """Give the chunks of each unit that a regrouping has by now, which no table names yet."""
+        step = run.step
+        is_sorting = run.state in ACTIVE and run.kind == "regroup" and step.kind != "scatter"
+        receipts = [receipt for _, receipt in self.receipts(run)] if is_sorting else []
+        return (sorted_chunks(self.store, step.operation["copy_id"], each) for each in receipts)
 
     def _indices(self, run: Run, step: Step) -> list[Ref]:
         """List the index of each unit that has predicted chunks in this step."""

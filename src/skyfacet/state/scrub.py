@@ -121,9 +121,11 @@ class _ScrubChecks:
 
     def _check(self, kind: str, name: str) -> Iterator[str]:
         if kind == "observations":
-            return self._observations.find_damage(name, self._read_all)
-        if kind == "runs":
-            refs = self._runs.needed_objects(self._runs.get(name))
+            yield from self._observations.find_damage(name, self._read_all)
+        elif kind == "runs":
+            run = self._runs.get(name)
+            yield from find_damage(self._store, self._runs.needed_objects(run), self._read_all)
+            for chunks in self._runs.unsealed_chunks(run):
+                yield from self._observations.damage_to_chunks(chunks, self._read_all)
         else:
-            refs = list(refs_in(self._models.find(name)))
-        return find_damage(self._store, refs, self._read_all)
+            yield from find_damage(self._store, refs_in(self._models.find(name)), self._read_all)

@@ -50,7 +50,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         if isinstance(operation, Rewrite):
             return RewritePass(context, fenced, job, schedule, runs)
         served = await retry_until_available(operation.model.image, store)
-        return MapPass(context, fenced, replace(job, terms=served.terms), schedule, served)
+        return MapPass(context, fenced, replace(job, terms=served.terms), schedule, runs, served)
     assert isinstance(operation, Reduce)
     model = await retry_until_available(operation.model.image, store) if operation.model else None
     job = replace(job, terms=model.terms if model else None)

@@ -81,6 +81,14 @@ class MisreadError(FacetError):
     """A facet worker found damage in an object that another node reads correctly."""
 
 
+class LostUnitsError(DamagedError):
+    """The store has lost what some units wrote. Without them, `share` of the pass is saved."""
+
+    def __init__(self, ref: Ref, units: list[int], share: float) -> None:
+        super().__init__(f"The store has lost {ref.key}, so its work is redone.")
+        self.ref, self.units, self.share = ref, units, share
+
+
 async def _retry_once_on_damage(step: Callable[[], Awaitable[T]]) -> T:
     """Run a step again if it finds damage, since an object may only have been spoilt in transit."""
     with suppress(DamagedError):
@@ -162,6 +170,9 @@ class Pass(ABC, Generic[S, O]):
     def _gather_results(self) -> PassResults:
         """Return what the workers have made, once the schedule is done."""
 
+    async def _require_saved_work(self) -> None:
+        """Raise `DamagedError` if the store has lost work that the pass saved, and has not read."""
+
     def adopt(self, job: InheritedJob) -> None:
         """Resume from the facets and units that the workers still hold of this pass.
 
@@ -198,6 +209,7 @@ class Pass(ABC, Generic[S, O]):
             for task in self._tasks:
                 task.cancel()
             peaks = {} if self._fleet.deposed else await self._end_job()
+        await self._require_saved_work()
         manifest, findings = await retry_until_available(
             self.operation.conclude, self._gather_results()
         )

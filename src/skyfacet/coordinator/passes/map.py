@@ -1,6 +1,9 @@
 """Carrying out a `Map` operation: gridders write each unit's chunks, and receipts name them."""
 
+import asyncio
+from abc import abstractmethod
 from contextlib import suppress
+from typing import cast
 
 from skyfacet.coordinator.passes.base import (
     PATIENCE,
@@ -10,24 +13,64 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     retry_until_available,
 )
-from skyfacet.errors import MissingObjectError
+from skyfacet.errors import DamagedError, MissingObjectError
 from skyfacet.operations.base import Job, Map, PassResults
 from skyfacet.planning.memory import IO_BYTES
 from skyfacet.scheduler.messages import FacetIncarnation, WorkAbandonedError
 from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.schedule import UnitAttempt
-from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.artifacts import Receipt, StoredImage
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.predictions import read_index
-from skyfacet.store import Ref
+from skyfacet.state.runs import Runs
+from skyfacet.store import Ref, exists
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 
 WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
+_UNITS_CHECKED_AT_ONCE = 16
 
 
 class ReceiptPass(Pass[PredictSchedule, O]):
     """A pass whose durable work is a receipt for each unit."""
+
+    def __init__(
+        self,
+        context: PassContext,
+        fenced: FencedRun,
+        job: Job,
+        schedule: PredictSchedule,
+        runs: Runs,
+    ) -> None:
+        super().__init__(context, fenced, job, schedule)
+        self._runs = runs
+
+    @abstractmethod
+    def _objects_of(self, receipt: Receipt) -> list[Ref]:
+        """List the results that a receipt leads to. A reference may cover only a first part."""
+
+    @abstractmethod
+    def _error_for(self, lost: dict[int, Ref]) -> DamagedError:
+        """Return what ends the pass, given an object that each of some units has lost."""
+
+    async def _require_saved_work(self) -> None:
+        """Ask for every result, since a disk or a restore may have lost some of the earlier."""
+        receipts = await retry_until_available(lambda: dict(self._runs.receipts(self._fenced.run)))
+        units, lost = sorted(receipts), dict[int, Ref]()
+        for first in range(0, len(units), _UNITS_CHECKED_AT_ONCE):
+            batch = units[first : first + _UNITS_CHECKED_AT_ONCE]
+            asks = (retry_until_available(self._lost_object, receipts[unit]) for unit in batch)
+            found = await asyncio.gather(*asks)
+            lost |= {unit: ref for unit, ref in zip(batch, found, strict=True) if ref}
+        if lost:
+            raise self._error_for(lost)
+
+    def _lost_object(self, receipt: Receipt) -> Ref | None:
+        try:
+            refs = self._objects_of(receipt)
+        except DamagedError as error:
+            return cast(Ref, error.ref)
+        return next((ref for ref in refs if not exists(self._store, ref.key)), None)
 
     def tick(self) -> None:
         """Commit the receipts that have gathered since the last tick, so that commits stay few."""
@@ -58,9 +101,10 @@ class MapPass(ReceiptPass[Map]):
         fenced: FencedRun,
         job: Job,
         schedule: PredictSchedule,
+        runs: Runs,
         model: StoredImage,
     ) -> None:
-        super().__init__(context, fenced, job, schedule)
+        super().__init__(context, fenced, job, schedule, runs)
         self._model = model
 
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
@@ -80,17 +124,30 @@ class MapPass(ReceiptPass[Map]):
         finally:
             self._free_later(attempt)
         if self._folder and receipt.index:
-            await self._confirm(await retry_until_available(self._objects_under, receipt.index))
+            await self._confirm(await retry_until_available(self._keys_written, receipt))
         self.schedule.on_unit_predicted(attempt, result, receipt, self._now())
         if self.schedule.all_written:
             self._commit_soon()
         return None
 
-    def _objects_under(self, index: Ref) -> list[str]:
+    def _objects_of(self, receipt: Receipt) -> list[Ref]:
+        index = receipt.index
+        return [index, *read_index(self._store, index).refs] if index else []
+
+    def _keys_written(self, receipt: Receipt) -> list[str]:
         """List the keys of a unit's index and of its chunks, or give the attempt up."""
         with suppress(MissingObjectError):
-            return [ref.key for ref in (index, *read_index(self._store, index).refs)]
+            return [ref.key for ref in self._objects_of(receipt)]
         raise WorkAbandonedError
+
+    def _error_for(self, lost: dict[int, Ref]) -> DamagedError:
+        """Fail the run. A unit is not done again, since its chunks may already have been read."""
+        ref = next(iter(lost.values()))
+        error = DamagedError(
+            f"The store has lost or damaged {ref.key}, which this run had written: submit it again."
+        )
+        error.ref = ref
+        return error
 
     async def _load_facet(self, incarnation: FacetIncarnation) -> None:
         await self._call_facet_worker(

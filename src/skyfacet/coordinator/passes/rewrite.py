@@ -1,30 +1,25 @@
 """Carrying out a `Rewrite` operation: gridders work from store to store, and return receipts."""
 
-from skyfacet.coordinator.passes.base import PassContext
+from skyfacet.coordinator.passes.base import LostUnitsError
 from skyfacet.coordinator.passes.map import ReceiptPass
-from skyfacet.operations.base import Job, PassResults, Rewrite, RewriteResults
+from skyfacet.errors import DamagedError
+from skyfacet.operations.base import PassResults, Rewrite, RewriteResults
 from skyfacet.scheduler.messages import FacetIncarnation, UnitPredictedReport
-from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.commits import FencedRun
-from skyfacet.state.runs import Runs
+from skyfacet.store import Ref
 from skyfacet.workers.gridder import Gridder
 
 
 class RewritePass(ReceiptPass[Rewrite]):
     """A pass in which gridders read objects from the store, and write others."""
 
-    def __init__(
-        self,
-        context: PassContext,
-        fenced: FencedRun,
-        job: Job,
-        schedule: PredictSchedule,
-        runs: Runs,
-    ) -> None:
-        super().__init__(context, fenced, job, schedule)
-        self._runs = runs
+    def _objects_of(self, receipt: Receipt) -> list[Ref]:
+        return self.operation.objects_of(receipt, self._store)
+
+    def _error_for(self, lost: dict[int, Ref]) -> DamagedError:
+        share = self.schedule.durable_fraction_without(lost)
+        return LostUnitsError(next(iter(lost.values())), list(lost), share)
 
     async def _compute_unit(self, attempt: UnitAttempt) -> None:
         spent, receipt, written = await self._call_gridder(attempt, Gridder.rewrite)
