@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 233 bugs, 211 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 237 bugs, 215 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -268,3 +268,7 @@ Of 233 bugs, 211 are fixed, 21 partly fixed and 1 open. [The known issues](../..
 | [Objects that root mended could not be read by the nodes](root-mends-what-nodes-cannot-read.md) | fixed |
 | [Preparing SeaweedFS a second time ended in a traceback](seaweed-prepared-twice.md) | fixed |
 | [A regrouping sealed a copy that had lost a chunk, and a predict completed without some of its own](regroup-seals-a-copy-that-has-lost-a-chunk.md) | fixed |
+| [An export compared the antennas and times of only one chunk](antennas-checked-in-one-chunk.md) | fixed |
+| [A clean whose first major cycle diverged had no model](first-cycle-diverges-and-leaves-no-model.md) | fixed |
+| [A residual missed 1e-6 if the samples that saw its model were not in the image](resolved-model-with-short-baselines-left-out.md) | fixed |
+| [An export that was refused or killed left one field corrected and another raw](two-fields-are-exported-in-two-steps.md) | fixed |

@@ -253,6 +253,22 @@ def test_any_residual_takes_the_kernel_that_its_model_needs(client, job, width):
     assert (stated > 1e-6) == is_warned == (job == "hopeless")
 
 
+def test_a_residual_is_right_though_the_baselines_that_see_its_model_are_flagged(client):
+    samples = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
+    samples.uvw[::7] *= 0.02
+    lengths = np.hypot(*samples.uvw.T[:2])
+    weights = np.ones(samples.shape) * (lengths > 0.3 * lengths.max())[:, None]
+    push(client, "flagged", samples, np.zeros(samples.shape), weights)
+    y, x = np.indices((128, 128))
+    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 4**2))
+    model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
+    run = client.wait(client.invert("flagged", IMAGE, subtract=model).id)
+    data = samples.uvw, samples.frequencies, -samples.visibilities_of(seen, pixels[seen]), weights
+    places = y[::5, ::5].ravel(), x[::5, ::5].ravel()
+    true = reference.direct_invert(*data, 128, IMAGE.pixel, *places)
+    assert reference.error(client.image(run.id)[places], true) <= 1e-6 and not run.warnings
+
+
 def test_the_residual_of_a_solve_is_repeated_if_it_misses(client):
     samples, values, weights = beside_a_source(1.1)
     push(client, "solved", samples, values, weights)

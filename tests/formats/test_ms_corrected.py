@@ -3,6 +3,7 @@
 import multiprocessing
 import signal
 from contextlib import nullcontext
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -250,6 +251,19 @@ def test_gains_are_written_only_where_antennas_have_their_numbers(tmp_path, inge
     names = tuple(ingested(MeasurementSet(path).contents.antennas))
     with pytest.raises(BadInputError, match="numbers its") if is_refused else nullcontext():
         write_corrected_column(path, correction(path, 2, antennas=names))
+
+
+@pytest.mark.parametrize(("column", "refusal"), [("ANTENNA2", "antennas"), ("TIME", "other times")])
+def test_the_labels_of_every_chunk_are_compared_before_gains_are_written(tmp_path, column, refusal):
+    path = build(tmp_path / "a.ms")
+    chunks = all_chunks(source := MeasurementSet(path))
+    wanted = correction(path, 2, antennas=source.contents.antennas, chunks=lambda: chunks)
+    row, *others = wanted.ingested.sampling.rows
+    kept = np.arange(1, 1 + len(others)), slice(None)
+    with edit(path) as main:
+        main.putcell(column, row, main.getcell(column, row) + 1)
+    with pytest.raises(BadInputError, match=refusal):
+        write_corrected_column(path, replace(wanted, ingested=wanted.ingested.take(*kept)))
 
 
 def test_gains_are_not_written_to_rows_that_name_other_antennas(tmp_path):

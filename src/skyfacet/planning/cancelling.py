@@ -22,6 +22,7 @@ _TYPICAL_SAMPLES = 48
 _INNER_CHUNKS = 32
 _RANKED_CHUNKS = _INNER_CHUNKS + _TYPICAL_SAMPLES + 1  # so that one of them goes unread
 _INNER_SAMPLES = 16
+_FEWEST_PROBES = 8  # in a mean, since one alone may lie in a null
 _BLOCKS = 32  # across the image, and so the cells across the neighbourhood of a sample
 _KERNEL_REACH = 3  # cells, beyond which only rays and the kernel's tails reach
 _LEAST_REACHED = 0.1
@@ -146,18 +147,27 @@ class Probes:
         It is the larger ratio, in the two norms by which errors are measured. `block_sums` are
         those of the whole model.
         """
-        spectra = np.abs(np.fft.fft2(block_sums, axes=(0, 1)))
-        if not spectra.any():
+        if not block_sums.any():
             return 0.0
-        cells = np.abs(np.fft.fftfreq(_BLOCKS, 1 / _BLOCKS))
-        reached = (_KERNEL_REACH / np.maximum.outer(cells, cells).clip(_KERNEL_REACH)) ** 2
-        spectra /= spectra.max()
-        nearby = (spectra * reached.clip(_LEAST_REACHED)[..., None]).max(axis=(0, 1))
-        own = spectra[0, 0] + np.finfo(float).eps
+        own, nearby = _own_and_nearby(block_sums)
         in_norm = np.sqrt(self.counts @ nearby**2 / (self.counts @ own**2))
         real = self.counts > 0
         highest = max(nearby[real].max(), _SHIFT_REACHED * own[~real].max())
         return _ERROR_SHARE * float(max(in_norm, highest / own[real].max()))
+
+    def excess_without_the_shortest(self, block_sums: NDArray[Any]) -> float:
+        """Estimate the most by which an image could miss, if it lacks all samples within a radius.
+
+        Flags, gains, weights, uv limits and sub-bands can each take away those that see the model.
+        """
+        if not block_sums.any():
+            return 0.0
+        inwards = np.argsort(-np.hypot(*self.points[:, :2].T))
+        inwards = inwards[self.counts[inwards] > 0]
+        own, nearby = (
+            np.cumsum((self.counts * each**2)[inwards]) for each in _own_and_nearby(block_sums)
+        )
+        return _ERROR_SHARE * float(np.sqrt(nearby / own)[_FEWEST_PROBES:].max(initial=0))
 
     def _fringes(self, axis: int, offsets: NDArray[np.floating[Any]]) -> NDArray[np.complex128]:
         """Return [pixel, probe] phasors along one axis.
@@ -168,6 +178,16 @@ class Probes:
         turns = np.outer(cosines, self.points[:, axis])
         turns += np.outer(np.sqrt(1 - cosines**2) - 1, self.points[:, 2])
         return np.exp(2j * np.pi * turns)
+
+
+def _own_and_nearby(block_sums: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return each probe's amplitude, and the highest that its kernel reaches, on one scale."""
+    spectra = np.abs(np.fft.fft2(block_sums, axes=(0, 1)))
+    cells = np.abs(np.fft.fftfreq(_BLOCKS, 1 / _BLOCKS))
+    reached = (_KERNEL_REACH / np.maximum.outer(cells, cells).clip(_KERNEL_REACH)) ** 2
+    spectra /= spectra.max()
+    nearby = (spectra * reached.clip(_LEAST_REACHED)[..., None]).max(axis=(0, 1))
+    return spectra[0, 0] + np.finfo(float).eps, nearby
 
 
 def _chunks_to_probe(

@@ -19,15 +19,24 @@ from skyfacet.store import Store
 _READERS = 4
 
 
-def kernel_for(store: Store, model: StoredImage, data: ImageData, accuracy: float) -> KernelChoice:
+def kernel_for(
+    store: Store, model: StoredImage, data: ImageData, accuracy: float, is_imaged: bool = False
+) -> KernelChoice:
     """Choose the kernel that predicts this model on these baselines to an accuracy.
 
     This reads the whole model, a few tiles at a time, and the coordinates of a few chunks.
+
+    Args:
+        is_imaged: Whether the prediction goes into an image, which may leave samples out.
     """
     try:
-        return KernelChoice.of(accuracy, _excess(store, model, data))
+        probes, sums = _probe(store, model, data)
     except DamagedError:  # the run will name the tile, and may wait until it is restored
         return KernelChoice(min(FINE_KERNELS), None)
+    excess = probes.excess(sums)
+    at_worst = probes.excess_without_the_shortest(sums) if is_imaged else 0.0
+    planned = KernelChoice.of(accuracy, max(excess, at_worst)).planned
+    return KernelChoice(planned, KernelChoice.of(accuracy, excess).reached)
 
 
 def _sampling(data: ImageData, index: int) -> Sampling | None:
@@ -36,7 +45,8 @@ def _sampling(data: ImageData, index: int) -> Sampling | None:
     return None
 
 
-def _excess(store: Store, model: StoredImage, data: ImageData) -> float:
+def _probe(store: Store, model: StoredImage, data: ImageData) -> tuple[Probes, NDArray[Any]]:
+    """Return some probes of the data, with the block sums of the whole model."""
     with ThreadPoolExecutor(_READERS) as readers:
         probes = Probes.choose(
             model.geometry,
@@ -64,4 +74,4 @@ def _excess(store: Store, model: StoredImage, data: ImageData) -> float:
         sums = probes.block_sums(np.zeros((0, 0)), 0, 0)
         for first in range(0, len(places), 4 * _READERS):
             sums += sum(readers.map(sums_of, places[first : first + 4 * _READERS]))
-    return probes.excess(sums)
+    return probes, sums

@@ -617,7 +617,7 @@ class WorkflowBuilder:
         """Ask for the kernel that predicts a model, if there is one, to the run's accuracy."""
         if model is None:
             return duties
-        kernel = kernel_for(self._context.store, model, data, options.accuracy)
+        kernel = kernel_for(self._context.store, model, data, options.accuracy, is_imaged=True)
         self._model_error = kernel.reached or 0.0
         return replace(duties, finer_accuracy=kernel.planned)
 

@@ -123,6 +123,8 @@ class Cleaner:
         That step measures the last major cycle, and if that diverged, the one before is restored.
         """
         self.update_psf(None)
+        if self.last_round.discarded and not self.rounds:
+            self._keep_starting_model()
         restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning, **rival)
         image = self.run("image", restore, self._cleaning_dataset())
         last = self.last_round
@@ -131,6 +133,14 @@ class Cleaner:
             self.history.rename(image, "diverged-image")
             return self.restore(**rival)
         return image
+
+    def _keep_starting_model(self) -> None:
+        """Add a round that cleans nothing, so that the run has a model, though it may be empty."""
+        cleaning = self.settings.cleaning
+        idle = MinorCycle(
+            **self._survey_of_residual(), cleaning=cleaning, iterations_done=cleaning.niter
+        )
+        self.run("model-0", idle, self._cleaning_dataset())
 
     def discard_if_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
         """Discard a round if the step that next measured the residual found a far higher peak."""

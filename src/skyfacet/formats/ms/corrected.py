@@ -210,13 +210,18 @@ def _sorted(
     return slabs
 
 
+def _check_labels(target: TargetMeasurementSet, correction: Correction, sampling: Sampling) -> None:
+    """Raise unless these rows of the set are the ingested ones, in all that selects their gains."""
+    target.check(sampling)
+    if correction.antennas:
+        target.check_antennas(correction.antennas, sampling)
+
+
 def _possible_sources(
     main: Table, target: TargetMeasurementSet, correction: Correction
 ) -> list[str]:
     """List the columns that may have been ingested, to judge by one chunk, likeliest first."""
-    target.check(correction.ingested.sampling)
-    if correction.antennas:
-        target.check_antennas(correction.antennas, correction.ingested.sampling)
+    _check_labels(target, correction, correction.ingested.sampling)
     columns = [each for each in data_columns(main) if not is_temporary(each)]
     if correction.origin.column in columns:
         columns = [correction.origin.column]
@@ -231,10 +236,12 @@ def _source_column(main: Table, target: TargetMeasurementSet, correction: Correc
     digests = {each: xxhash.xxh3_128() for each in _possible_sources(main, target, correction)}
     if correction.chunks is None:
         return next(iter(digests))
-    stored = (
-        (each.sampling, np.where(each.weights > 0, each.visibilities, np.complex64(0)))
-        for each in correction.chunks()
-    )
+
+    def checked(chunk: Chunk) -> Predicted:
+        _check_labels(target, correction, chunk.sampling)
+        return chunk.sampling, np.where(chunk.weights > 0, chunk.visibilities, np.complex64(0))
+
+    stored = map(checked, correction.chunks())
     check_swap(main, {}, target.room(0))
     with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
         slabs = _sorted(main, target, scratch, stored)
