@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 237 bugs, 215 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 238 bugs, 216 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -272,3 +272,4 @@ Of 237 bugs, 215 are fixed, 21 partly fixed and 1 open. [The known issues](../..
 | [A clean whose first major cycle diverged had no model](first-cycle-diverges-and-leaves-no-model.md) | fixed |
 | [A residual missed 1e-6 if the samples that saw its model were not in the image](resolved-model-with-short-baselines-left-out.md) | fixed |
 | [An export that was refused or killed left one field corrected and another raw](two-fields-are-exported-in-two-steps.md) | fixed |
+| [An OSD that the monitors did not know deleted its own sound disk](old-lone-monitor-wipes-newer-osds.md) | fixed |

@@ -8,8 +8,8 @@ Found by: an independent tester of the core.
 
 **Cause.** The product `model` was the last round of minor cycles that was kept, and none was.
 
-**Fix.** Such a run adds the step `model-0`, which cleans nothing. It holds the starting model, or an empty one.
+**Fix.** Such a run adds the step `model-0`, which cleans nothing, and restores again. It holds the starting model, or an empty one.
 
 **Test.** `tests/workflows/test_cycles.py::test_a_run_whose_first_major_cycle_diverges_still_has_a_model`.
 
-**Cost.** One more short step in such a run.
+**Cost.** Two more short steps in such a run.

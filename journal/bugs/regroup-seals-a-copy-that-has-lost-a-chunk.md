@@ -8,7 +8,7 @@ Found by: an independent tester of the operator's tools.
 
 **Cause.** Nothing asked again for what a receipt named. The chunks of a copy were also unknown to the scrub until it was sealed, since only receipts led to them.
 
-**Fix.** A pass that keeps receipts asks for each of their objects before it ends. If one is missing and other nodes agree, a regrouping forgets those receipts, withholds its progress and does the units again. A predict fails and names the object, because a chunk that may have been read must never change. `scrub` and `copy` follow the receipts of a regrouping that is going.
+**Fix.** A pass that keeps receipts asks for each of their objects before it ends. If one is missing and other nodes agree, a regrouping forgets those receipts, withholds its progress and does the units again. If a restore has taken the run's own objects, it still fails as before, since its source may be gone and its copy whole. A predict fails and names the object, because a chunk that may have been read must never change. `scrub` and `copy` follow the receipts of a regrouping that is going.
 
 **Test.** `tests/simulation/test_lost_results.py`.
 

@@ -1,6 +1,6 @@
 # Preparing SeaweedFS a second time ended in a traceback
 
-Scripts: `seaweed-prepared-twice`. State: fixed.
+Scripts: `seaweed-prepared-twice`, `seaweed-prepare-fails-a-second-time`. State: fixed.
 
 Found by: a lead of an independent tester of the operator's tools.
 

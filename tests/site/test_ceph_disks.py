@@ -12,7 +12,7 @@ from skyfacet.site.ceph import OsdLauncher, _make_osd
 from skyfacet.site.ceph_admission import Admission, starting_together
 from skyfacet.site.ceph_logs import Log, forgetful, leads
 from skyfacet.site.ceph_site import CephSite, bucket_name
-from skyfacet.site.disks import Disk
+from skyfacet.site.disks import Disk, Verdict
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, find_damage, write
 from tests.support.ceph import Ceph
@@ -280,21 +280,55 @@ def test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback(
     assert next(requests) > request_number
 
 
+@pytest.mark.parametrize("trust_disk", [False, True])
+@pytest.mark.parametrize(
+    ("monitors", "osds", "count", "verdict"),
+    [
+        ("a", [], None, "never heard of this OSD"),
+        ("abc", [], None, "never heard of this OSD"),
+        ("a", [], "50", "disk is older"),
+        ("a", [{"uuid": "an-osd"}], None, "disk is older"),
+        ("a", [], "100", None),
+    ],
+    ids=["made later", "founded anew", "forgotten", "not yet counted", "removed"],
+)
+def test_an_osd_gives_its_disk_up_only_to_monitors_that_remember_it(
+    tmp_path, monkeypatch, monitors, osds, count, verdict, trust_disk
+):
+    keys = {"skyfacet/count/an-osd": count} if count else {}
+    answers = {"osd dump": {"fsid": "same", "osds": osds}, "config-key dump": keys}
+    admin = Mock(monitor_command=lambda prefix, **_: answers[prefix])
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "data").mkdir()
+    for name, text in {"kv_backend": "", "ceph_fsid": "same", "fsid": "an-osd"}.items():
+        (tmp_path / "data" / name).write_text(text)
+    Disk.of_ceph(tmp_path).count_up(witnessed=100)
+    launcher = OsdLauncher(CephSite(list(monitors), ["a", "b", "c"], 2), "a", admin)
+    if not verdict:
+        assert launcher._verdict(trust_disk) is Verdict.OLD
+    elif trust_disk and osds:
+        assert launcher._verdict(trust_disk) is Verdict.CURRENT
+    else:
+        with pytest.raises(SystemExit, match=verdict):
+            launcher._verdict(trust_disk)
+
+
 def test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor(tmp_path, monkeypatch):
-    keys = dict[str, str]()
+    keys = {"skyfacet/count/removed": "100"}
 
     def monitor_command(prefix, key="", val=""):
         if prefix == "config-key set":
             keys[key] = val
             raise SystemExit  # the power fails after its first count
-        return {"fsid": "same", "osds": []} if prefix == "osd dump" else dict(keys)
+        found = {name: value for name, value in keys.items() if name.startswith(key)}
+        return {"fsid": "same", "osds": []} if prefix == "osd dump" else found
 
-    def make_osd(_admin, data, _site):
+    def make_osd(_admin, data, _site, identity="new"):
         data.mkdir()
         for name, text in {
             "kv_backend": "",
             "ceph_fsid": "same",
-            "fsid": "",
+            "fsid": identity,
             "whoami": "0",
         }.items():
             (data / name).write_text(text)
@@ -304,7 +338,7 @@ def test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor(tmp_pa
     for name in ("_fetch_key", "_take_place", "Admission", "signal"):
         monkeypatch.setattr(f"skyfacet.site.ceph.{name}", Mock())
     site, admin = CephSite(["a"], ["a", "b", "c"], 2), Mock(monitor_command=monitor_command)
-    make_osd(admin, tmp_path / "data", site)
+    make_osd(admin, tmp_path / "data", site, "removed")
     Disk.of_ceph(tmp_path).count_up(witnessed=100)
     launcher = OsdLauncher(site, "a", admin)
     launcher.prove_or_replace_disk(trust_disk=False)

@@ -48,6 +48,7 @@ def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
 @pytest.mark.parametrize("is_last", [False, True])
 def test_a_run_whose_first_major_cycle_diverges_still_has_a_model(is_last):
     state = after({"converged": 1}).end().end(peak=2.5) if is_last else after({}, {"peak": 2.5})
+    state = state.end(peak=1.0)
     assert state.to_come == ["model-0", "image"]
     assert state.run.step.operation["iterations_done"] == state.workflow.cleaning.niter
     state = state.end(iterations=0).end(peak=1.0)

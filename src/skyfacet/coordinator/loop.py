@@ -383,14 +383,16 @@ class Coordinator:
             await self._carry_out_with_doubts(fenced, entry)
         except (_UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
             raise
-        except LostUnitsError as lost:
-            await retry_until_available(fenced.discard_receipts, lost.units, lost.share, str(lost))
-        except MissingObjectError as error:
-            if not is_lost_to_restore(fenced.run, error.key):
+        except (MissingObjectError, LostUnitsError) as error:
+            if is_lost_to_restore(fenced.run, error.key):
+                kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
+                reason = f"The service was restored from a backup, which lacks {error.key}"
+                await retry_until_available(fenced.fail, f"{reason}: submit the run again{kept}.")
+            elif isinstance(error, LostUnitsError):
+                discard = fenced.discard_receipts
+                await retry_until_available(discard, error.units, error.share, str(error))
+            else:
                 raise
-            kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
-            reason = f"The service was restored from a backup, which lacks {error.key}"
-            await retry_until_available(fenced.fail, f"{reason}: submit the run again{kept}.")
         except Exception as error:
             id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
             log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})

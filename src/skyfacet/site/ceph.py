@@ -347,12 +347,18 @@ class OsdLauncher:
         cluster = self._admin.monitor_command("osd dump")
         if cluster["fsid"] != self._read("ceph_fsid"):
             sys.exit(f"The OSD in {Path.cwd()} belongs to another Ceph cluster than the monitors.")
-        if not trust_disk and self._monitor_has_forgotten():
+        is_known = self._is_known(self._read("fsid"))
+        if not is_known and self._heard() == UNCOUNTED:  # the count of a removed OSD is kept
+            sys.exit(
+                "The monitors have never heard of this OSD, so their disks may be older than this "
+                "OSD's, and it does not start: see 'Old disks' in docs/ceph.md."
+            )
+        if not (trust_disk and is_known) and self._monitor_has_forgotten():
             sys.exit(
                 "The monitor's disk is older than this OSD's, which therefore does not start: see "
                 "'Old disks' in docs/ceph.md."
             )
-        if not self._is_known(self._read("fsid")):  # it has been replaced and removed
+        if not is_known:  # it has been replaced and removed
             return Verdict.OLD
         if trust_disk:  # which may be meant for another server, so the monitors' count still holds
             self._disk.adopt(self._disk.record.count)
@@ -368,7 +374,7 @@ class OsdLauncher:
         if len(self._site.monitors) > 1:
             return False
         counts = self._admin.monitor_command("config-key dump", key=_COUNTS + self._read("fsid"))
-        return any(int(count) < self._witnessed for count in counts.values())
+        return min(map(int, counts.values()), default=UNCOUNTED) < self._witnessed
 
     def _is_known(self, identity: str) -> bool:
         osds = self._admin.monitor_command("osd dump")["osds"]

@@ -43,6 +43,7 @@ class Clean(Workflow):
         cleaner.begin()
         cleaner.major_cycles("cleaning")
         cleaner.restore()
+        cleaner.end_with_a_model()
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         roles = {"model": "model", "image": "residual"}
@@ -123,8 +124,6 @@ class Cleaner:
         That step measures the last major cycle, and if that diverged, the one before is restored.
         """
         self.update_psf(None)
-        if self.last_round.discarded and not self.rounds:
-            self._keep_starting_model()
         restore = Restore(**self._survey_of_residual(), cleaning=self.settings.cleaning, **rival)
         image = self.run("image", restore, self._cleaning_dataset())
         last = self.last_round
@@ -134,13 +133,19 @@ class Cleaner:
             return self.restore(**rival)
         return image
 
-    def _keep_starting_model(self) -> None:
-        """Add a round that cleans nothing, so that the run has a model, though it may be empty."""
-        cleaning = self.settings.cleaning
-        idle = MinorCycle(
-            **self._survey_of_residual(), cleaning=cleaning, iterations_done=cleaning.niter
-        )
-        self.run("model-0", idle, self._cleaning_dataset())
+    def end_with_a_model(self) -> None:
+        """If every round was discarded, add one that cleans nothing, and restore again after it.
+
+        It holds the starting model, or an empty one.
+        """
+        *earlier, image = self.history.outcomes
+        if image.finished and not self.rounds:
+            cleaning, survey = self.settings.cleaning, self._survey_of_residual()
+            idle = MinorCycle(**survey, cleaning=cleaning, iterations_done=cleaning.niter)
+            series = next(each.series for each in reversed(earlier) if each.series)
+            self.history.rename(image, "modelless-image")
+            self.run("model-0", idle, image.data, series)
+            self.run("image", image.operation, image.data)
 
     def discard_if_diverged(self, round: StepOutcome, after: StepOutcome) -> bool:
         """Discard a round if the step that next measured the residual found a far higher peak."""

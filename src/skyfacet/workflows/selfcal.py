@@ -171,6 +171,7 @@ class SelfCalibrate(Clean):
             run.drop_uncalibrated_model()
             run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
         run.keep_the_better_image(is_last=True)
+        run.end_with_a_model()
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         residuals = [each for each in history.kept_finished_steps if each.kind == "image"]

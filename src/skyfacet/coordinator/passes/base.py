@@ -86,7 +86,7 @@ class LostUnitsError(DamagedError):
 
     def __init__(self, ref: Ref, units: list[int], share: float) -> None:
         super().__init__(f"The store has lost {ref.key}, so its work is redone.")
-        self.ref, self.units, self.share = ref, units, share
+        self.ref, self.key, self.units, self.share = ref, ref.key, units, share
 
 
 async def _retry_once_on_damage(step: Callable[[], Awaitable[T]]) -> T:
