@@ -88,13 +88,14 @@ def test_an_old_model_stays_while_a_run_that_used_it_does(service):
         assert len(list(queue._old_targets(client, time.time() + DAY, None, False))) == 1
 
 
-@pytest.mark.parametrize("setting", ["model", "subtract", "gains"])
+@pytest.mark.parametrize("setting", ["model", "subtract", "gains", "parent"])
 def test_an_old_run_stays_while_a_run_that_used_its_results_does(service, setting):
     service.simulate()
     client = service.client
     ended = client.cancel(client.invert("obs", SIMULATION.image).id)
 
     def run(id, used, age):
+        used = {"run": used, "cycle": 1} if used and setting == "parent" else used
         provenance = ended.provenance.model_copy(update={"settings": {setting: used}})
         changes = {"id": id, "finished": ended.finished - age, "provenance": provenance}
         return ended.model_copy(update=changes)

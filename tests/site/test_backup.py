@@ -260,9 +260,7 @@ def test_seaweed_is_restored_on_empty_disks_into_a_new_bucket(tmp_path, catalog)
         shell.run(f"invert early {IMAGE} -o before.fits")
         site.run("backup", tmp_path / "catalog")
         shell.run(f"copy {site.run('flags')} --to objects")
-        again = site.attempt("prepare")
-        assert again.returncode and "exists already" in again.stderr
-        assert "Traceback" not in again.stderr
+        site.run("prepare")  # again, as after new keys
 
         site.__exit__()
         site.file.write_text(site.file.read_text() + 'bucket = "restored"\n')
@@ -271,6 +269,11 @@ def test_seaweed_is_restored_on_empty_disks_into_a_new_bucket(tmp_path, catalog)
                 shutil.rmtree(machine.directory / role)
             machine.start(*["--bootstrap"] * (catalog == "lost"))
         site.wait_for_storage()
+        if catalog == "kept":
+            renamed = site.file.read_text()
+            site.file.write_text(renamed.removesuffix('bucket = "restored"\n'))
+            assert "a name that it has never had" in site.attempt("prepare").stderr
+            site.file.write_text(renamed)
         site.run("prepare")
         if catalog == "lost":
             site.__exit__()

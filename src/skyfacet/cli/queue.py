@@ -118,7 +118,9 @@ def _old_targets(
     in_use, ids_in_use = set[str](), set[str]()
     while kept:
         run = kept.pop()
-        used = {id for name in _INPUTS if (id := run.provenance.settings.get(name))}
+        settings = run.provenance.settings
+        parent = (settings.get("parent") or {}).get("run")
+        used = set(filter(None, [parent, *map(settings.get, _INPUTS)]))
         kept += [old.pop(id) for id in used if id in old]
         in_use.update(run.observation.split(", "))
         ids_in_use |= used

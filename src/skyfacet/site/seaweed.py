@@ -26,7 +26,6 @@ import typer
 from tenacity import retry, stop_after_delay, wait_fixed
 
 from skyfacet.certificates import Keys
-from skyfacet.errors import BadInputError
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
 LOOKS = 10
@@ -161,15 +160,10 @@ def prepare(
         change = f"fs.configure -locationPrefix=/unused/{_group(address)}/ -fsync -apply"
         _shell(masters, keys, change, filer=address)
     listed = _shell(masters, keys, "s3.bucket.list", filer=gateways[0]).splitlines()
-    if not (existed := any(line.split()[:1] == [bucket] for line in listed)):
+    if not any(line.split()[:1] == [bucket] for line in listed):
         _shell(masters, keys, f"s3.bucket.create -name {bucket}", filer=gateways[0])
     # The cleaner of empty folders races with puts into them.
     _shell(masters, keys, f"s3.bucket.allowEmptyFolders -name {bucket} -enable", filer=gateways[0])
-    if existed:  # on empty disks, its names would tell of bytes that are gone
-        raise BadInputError(
-            f"The bucket {bucket} exists already, and is prepared: if its disks were lost, give "
-            "`bucket` a name that it has never had."
-        )
 
 
 @app.command()

@@ -3,7 +3,7 @@
 import io
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import redirect_stdout
+from contextlib import redirect_stdout, suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -12,7 +12,7 @@ import httpx
 import msgspec
 
 from skyfacet.certificates import Keys
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.site import seaweed
 from skyfacet.site.etcd import Member
 from skyfacet.store.s3 import S3Store
@@ -77,12 +77,16 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         filers = [f"{host}:{self.port + 2}" for host in self.gateways]
         seaweed.prepare(self.bucket, filers, self._master_addresses, keys.folder, self.copies)
         for host in self.gateways:
+            store = S3Store(self.bucket, "", [self._endpoint(host)], ca=keys.ca)
             try:
-                S3Store(self.bucket, "", [self._endpoint(host)], ca=keys.ca).put("ready", b"yes")
-            except UnavailableError:
+                with suppress(NotFoundError):
+                    store.get("ready")  # which fails if only the bucket's names are left
+                store.put("ready", b"yes")
+            except (UnavailableError, DamagedError):
                 # One that was asked for the bucket too early remembers that there was none.
                 raise UnavailableError(
-                    f"The bucket is made, but {host} cannot write to it: restart `serve` there."
+                    f"The bucket is made, but {host} cannot use it: restart `serve` there, or if "
+                    "the store's disks were lost, give `bucket` a name that it has never had."
                 ) from None
 
     def problems(self, keys: Keys) -> list[str]:
