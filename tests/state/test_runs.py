@@ -12,8 +12,8 @@ from skyfacet.state.artifacts import ChunkIndex, ChunkRange, Manifest, Receipt, 
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import DeposedError, FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.predictions import read_index
-from skyfacet.state.records import Checkpoint, LivePassProgress, Run, encode
-from skyfacet.state.runs import Runs
+from skyfacet.state.records import Agenda, Checkpoint, LivePassProgress, Run, encode
+from skyfacet.state.runs import Runs, catalog_changes_for, step_key
 from skyfacet.store import Ref, write
 from skyfacet.workflows import complete_step
 from tests.support.plans import new_epoch, observe, one_pass, plan_of
@@ -59,6 +59,20 @@ def test_runs_queue_in_order_and_a_repeat_changes_nothing(runs: Runs) -> None:
         submit(runs, "a", owner="someone-else")
     with pytest.raises(NotFoundError):
         runs.get("other")
+
+
+@pytest.mark.parametrize("thin", [False, True])
+def test_a_sample_that_an_earlier_version_called_dirty_is_not_the_dirty_image(runs: Runs, thin):
+    run, name = submit(runs, kind="invert"), "thin-dirty" if thin else "dirty"
+    dirty = replace(run.step, name="dirty", thin=thin, manifest=write(runs.store, "any", b""))
+    model = replace(run.step, name="model-1", inputs={"residual": "dirty"})
+    agenda = Agenda((dirty, model), 1, aliases={"residual": "dirty"})
+    runs.catalog.commit({}, {step_key(run.id, 0): encode(dirty)})
+    for _ in range(2):  # as that version stored it, and as this one stores it again
+        runs.catalog.commit({}, *catalog_changes_for(replace(run, agenda=agenda)))
+        agenda = (run := runs.get(run.id)).agenda
+        assert run.products == [name]
+        assert run.resolve_product("residual") == run.step.inputs["residual"] == name
 
 
 def test_nothing_is_committed_after_a_cancellation(runs: Runs) -> None:

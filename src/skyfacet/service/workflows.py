@@ -60,7 +60,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
 from skyfacet.state.gains import covers, gains_of, setup_of
-from skyfacet.state.records import Observation, Run, Step, encode
+from skyfacet.state.records import THIN_DIRTY, Observation, Run, Step, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
 from skyfacet.store import checksum, read
@@ -68,7 +68,7 @@ from skyfacet.workflows import Calibrate, Clean, Image, Prediction, SelfCalibrat
 from skyfacet.workflows.base import COARSE, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.image import Band
-from skyfacet.workflows.selfcal import THIN_DIRTY, SelfcalStage, has_doubted
+from skyfacet.workflows.selfcal import SelfcalStage, has_doubted
 
 MIN_MAJOR_CYCLES_TO_THIN = 4
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
@@ -596,11 +596,10 @@ class WorkflowBuilder:
         earlier = workflow_of(self._context.store, parent)
         same_bands = isinstance(earlier, Clean) and earlier.band_edges == clean.band_edges
         for step in sound if before.weighting == new.weighting else ():
-            name = THIN_DIRTY if step.name == "dirty" and step.thin else step.name  # an older run's
-            if name == "psf" and ("gains" in step.inputs or not step.reads_data):
+            if step.name == "psf" and ("gains" in step.inputs or not step.reads_data):
                 continue  # it lacks the samples that gains flagged, as an older run's copy may
-            if name == "density" or (name in ("psf", "dirty", THIN_DIRTY) and same_bands):
-                copies[name] = copy(step, step.makes[0], step.kind)
+            if step.name == "density" or (step.name in ("psf", "dirty", THIN_DIRTY) and same_bands):
+                copies[step.name] = copy(step, step.makes[0], step.kind)
         return copies
 
     # Inputs

@@ -56,6 +56,9 @@ RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
 RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
+THIN_DIRTY = "thin-dirty"
+"""The name of the dirty image of thinned data."""
+
 VISIBILITY_BYTES = 8
 """The bytes that a predicted visibility counts for against a quota."""
 
@@ -246,6 +249,29 @@ class Agenda:
     aliases: dict[str, str] = field(default_factory=dict)  # such as `model`, for the latest one
     warnings: tuple[str, ...] = ()
     held_bytes: int = 0  # what the finished steps count for against a quota
+
+    def with_sample_named(self) -> "Agenda":
+        """Rename the dirty image of a sample, which earlier versions called that of the data."""
+        every: list[Step | Forecast] = [*self.steps, *self.forecast]
+        if not any(each.thin and each.name == "dirty" for each in every):
+            return self
+
+        def new(name: str) -> str:
+            return THIN_DIRTY if name == "dirty" else name
+
+        return replace(
+            self,
+            steps=tuple(
+                replace(
+                    step, name=new(step.name), inputs={k: new(v) for k, v in step.inputs.items()}
+                )
+                for step in self.steps
+            ),
+            forecast=tuple(each._replace(name=new(each.name)) for each in self.forecast),
+            discarded=tuple(map(new, self.discarded)),
+            expired=tuple(map(new, self.expired)),
+            aliases={alias: new(name) for alias, name in self.aliases.items()},
+        )
 
 
 @dataclass(frozen=True)

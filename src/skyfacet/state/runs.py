@@ -354,10 +354,11 @@ class Runs:
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
         run = decode(Run, record)
-        if not (count := run.steps_done - bool(run.step.manifest)):
-            return run
-        read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
-        return replace(run, agenda=replace(run.agenda, steps=(*read(run.id, count), run.step)))
+        agenda = run.agenda
+        if count := run.steps_done - bool(run.step.manifest):
+            read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
+            agenda = replace(agenda, steps=(*read(run.id, count), run.step))
+        return replace(run, agenda=agenda.with_sample_named())
 
     def _read_earlier_steps(self, id: str, count: int) -> tuple[Step, ...]:
         """Read a run's finished steps from the catalog.

@@ -67,9 +67,6 @@ with whole steps it would change its sign for ever."""
 NOISY = 1.2
 """A small observation is read beyond its limit while its residual is this far above the noise."""
 
-THIN_DIRTY = "thin-dirty"
-"""The name of the dirty image of the thinned data."""
-
 _UNREJECTED = "residual-unrejected"
 _CORRECTED_DIRTY = f"residual-{FINAL}-0"
 _SKY_AMONG_OUTLIERS = (
