@@ -312,3 +312,22 @@ def test_a_converted_set_is_judged_by_its_antennas_directions_as_its_original_is
         old, new = (open_chunked_file(tmp_path / f"{number}{end}") for end in (".ms", ".ps.zarr"))
         assert new.pointing == old.pointing
         assert bool(new.pointing.peculiarities) == bool(north)
+
+
+def test_directions_that_are_polynomials_are_judged_by_their_first_terms(tmp_path):
+    """The schema allows that axis, although xradio's converter never writes it."""
+    build_polarised(path := tmp_path / "a.ms")
+    east, north = open_chunked_file(path).pointing.direction
+    with edit(path) as main:
+        times = np.unique(main.getcol("TIME"))
+    record_pointings(path, "J2000", np.tile([east, north + 0.01], (len(times), 1)), TIME=times)
+    convert = "from xradio.measurement_set import convert_msv2_to_processing_set as convert\n"
+    subprocess.run(
+        [XRADIO, "-c", f"{convert}convert('a.ms', 'a.ps.zarr')"], cwd=tmp_path, check=True
+    )
+    for folder in tmp_path.glob("a.ps.zarr/*/pointing_xds/POINTING_BEAM"):
+        old = zarr.open_array(folder)
+        terms = np.stack([old[...], np.full(old.shape, 1e-9)], axis=-1)
+        zarr.create_array(folder, data=terms, attributes=dict(old.attrs), overwrite=True)
+    pointing = open_chunked_file(tmp_path / "a.ps.zarr").pointing
+    assert pointing == open_chunked_file(path).pointing and pointing.peculiarities

@@ -144,6 +144,8 @@ class Partition:
                 used = np.flatnonzero(np.abs(times - nearest) <= self.interval() / 2)
                 used = used[:: len(used) // USED_DIRECTIONS + 1]
                 cells = np.asarray(array.oindex[used])
+                if cells.ndim == 4:  # polynomials in time, whose first terms are the directions
+                    cells = cells[..., 0]
                 frame = self.attributes(beam)["frame"]
                 positions = self.values("antenna_xds/ANTENNA_POSITION")
         except BadInputError:  # most sets have no such table
