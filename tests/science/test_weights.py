@@ -15,7 +15,10 @@ from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
 from skyfacet.state.records import SimulationSpec
+from tests.support import random_skies
 from tests.support.inline import InlineCluster
+from tests.support.inline_runs import InlineService
+from tests.support.random_skies import Case, Source
 from tests.support.weighted import blocks_of
 
 SIMULATION = Simulation("cored", 3, antennas=40, dumps=8, channels=64, size=256)
@@ -95,3 +98,17 @@ def test_briggs_weights_are_right_however_small_they_come_out(scale, robust) -> 
     images, weights = zip(*found, strict=True)
     assert reference.error(*images) < 1e-6
     assert weights[1] == pytest.approx(weights[0], rel=1e-6, abs=0)
+
+
+@pytest.mark.parametrize("octaves", [-140, 120])
+def test_self_calibration_does_not_depend_on_the_scale_of_the_weights(monkeypatch, octaves):
+    def scaled(pointing, contents, chunks):
+        chunks = (replace(each, weights=np.ldexp(each.weights, octaves)) for each in chunks)
+        return InlineService(pointing, contents, chunks)
+
+    sources = Source(10, 5, 200), Source(-20, 30, 1)
+    case = Case(3, sources, antennas=12, dumps=8, degrees=20, amplitude=0.1)
+    usual = case.service.selfcal(**case.request)
+    monkeypatch.setattr(random_skies, "InlineService", scaled)
+    found = replace(case).service.selfcal(**case.request)
+    assert usual.has_gains and reference.error(found.image, usual.image) < 1e-6

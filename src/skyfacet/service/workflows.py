@@ -40,6 +40,7 @@ from skyfacet.science.calibration import (
     safeguards,
 )
 from skyfacet.science.calibration.directions import Chain
+from skyfacet.science.calibration.gain_sums import weight_scale_for
 from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.calibration.selfcal import (
     MAX_BASELINE_SOLVE,
@@ -793,7 +794,10 @@ class WorkflowBuilder:
 
     def _solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""
-        return GainSolveSetup.of(calibration, self._contents(), self.observation.selection)
+        solving = GainSolveSetup.of(calibration, self._contents(), self.observation.selection)
+        accepted = self.observation.accepted
+        mean_weight = float(accepted.weight_sum / max(accepted.visibilities, 1))
+        return replace(solving, weight_scale=weight_scale_for(mean_weight))
 
     def _solver(self, solving: GainSolveSetup) -> Solver:
         size = solving.intervals.solutions * solution_dtype(solving.centred).itemsize

@@ -217,6 +217,7 @@ class GainSolveSetup:
     """The whole span of each window that was solved on only in part, with the span of that part."""
     coverage: tuple[Coverage, ...] = ()
     """What was solved on, if its observations differ both in their times and in their channels."""
+    weight_scale: float = 1.0  # by which the solve multiplies every weight: see `weight_scale_for`
 
     @classmethod
     def of(

@@ -209,7 +209,8 @@ class UnitAntennaSums:
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = corrected.good, parts, shared.astype(float), binned
-            self._open[block] = _OpenRows(sampling, *own, heard @ basis[0])
+            heard = heard @ (basis[0] * np.float32(self._solving.weight_scale))
+            self._open[block] = _OpenRows(sampling, *own, heard)
         bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
         runs = _loops.sum_in_bins(residuals, weights, whole, starts)

@@ -25,6 +25,8 @@ MOMENTS = np.dtype([("tilt", "<c16"), ("breadth", "<f8"), ("place", "<f8", 2)])
 
 BLOCK_SAMPLES = 2**15
 
+_MAX_OCTAVES = 50  # between 1 and the mean weight in a solve
+
 Terms = NDArray[np.void]
 
 
@@ -91,10 +93,21 @@ def find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArr
     return np.where(values <= spans[1].take(found), found, -1)
 
 
+def weight_scale_for(mean_weight: float) -> float:
+    """Return a power of two that keeps weights times squared fluxes within single precision.
+
+    It is 1 for any usual data. No gain depends on it, since a solve's weights are only relative.
+    """
+    octaves = math.frexp(mean_weight)[1]
+    return 2.0 ** (max(-_MAX_OCTAVES, min(octaves, _MAX_OCTAVES)) - octaves)
+
+
 def weights_for_solving(
     solving: GainSolveSetup, weights: NDArray[np.float32], sampling: Sampling
 ) -> NDArray[np.float32]:
-    """Apply a solve's uv limits and taper to weights, which are [row, channel] or [row, 1]."""
+    """Apply a solve's scale, uv limits and taper to weights of [row, channel] or [row, 1]."""
+    if solving.weight_scale != 1:
+        weights = weights * np.float32(solving.weight_scale)
     imaging, (least, most) = solving.imaging, solving.imaging.uvw_range
     if (least, most) != (0, math.inf):
         metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)

@@ -90,7 +90,8 @@ def find_outliers(
             lasting[weighted] = _long_bursts(medians[weighted], *tracks, threshold)
         suspects = np.flatnonzero(rows | lasting)
         used = weights[suspects] > 0
-        powers = (np.abs(model[suspects]) ** 2 * weights[suspects]).sum(axis=1) / used.sum(axis=1)
+        squares = np.abs(model[suspects]).astype(float) ** 2  # since the weights may be huge
+        powers = (squares * weights[suspects]).sum(axis=1) / used.sum(axis=1)
         too_large = medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers)
         samples[suspects] |= used & too_large[:, None]
         rows[suspects] |= too_large  # a lesser one may be a jump in a gain, which images must show
