@@ -12,4 +12,4 @@ Found by: an independent tester of the core.
 
 **Test.** `tests/operations/test_residual.py::test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image`
 
-**Cost.** Restoring with a beam of over 85 pixels takes a few more FFTs for each box. The catalogue and the spectral indices are still measured within a box and its margin.
+**Cost.** Restoring with a beam of over 85 pixels takes a few more FFTs for each box. The catalogue and the spectral indices got the wings [later](catalogue-lacks-far-wings.md).

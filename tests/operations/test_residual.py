@@ -8,14 +8,15 @@ import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.spectra import TaylorTerms
-from skyfacet.operations import MinorCycle, Psf, Residual, Restore
+from skyfacet.operations import Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.minor_cycles import MARGIN
 from skyfacet.science.deconvolution.restoring import _gaussian
+from skyfacet.science.deconvolution.sources import SOURCE
 from skyfacet.state.images import read_region
 from skyfacet.state.records import SimulationSpec, decode, encode
-from skyfacet.store import write
+from skyfacet.store import read, write
 from skyfacet.workers.resident import ResidentFacet
 from tests.support.inline import WHOLE, InlineCluster
 
@@ -73,30 +74,46 @@ def test_one_band_restores_a_spectrum_by_the_imaging_weights() -> None:
     assert cluster.pixels(cluster.run(restore))[70, 50] == pytest.approx(0, abs=1e-4)
 
 
-@pytest.mark.parametrize("edges", [0, 3], ids=["one band", "sub-bands"])
-def test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image(edges) -> None:
+def restored_with_a_wide_beam(points, edges=0, subtracts=True):
+    """Return a cluster, its restored image of some points in Jy by (y, x), and the residual."""
     options = {"antennas": 8, "dumps": 2, "channels": 4, "size": 640, "noise": 0}
     cluster = InlineCluster(replace(RECIPE, options=options), facets=4)
     for place, chunk in enumerate(cluster.chunks):  # short baselines make a wide beam
         sampling = replace(chunk.sampling, uvw=chunk.sampling.uvw / 45)
         cluster.chunks[place] = replace(chunk, sampling=sampling)
     pixels, frequencies = np.zeros((640, 640)), cluster.simulation.frequencies
-    pixels[20, 600] = 1
+    pixels[*np.transpose(list(points))] = list(points.values())
     bands = {
         "band_edges": tuple(
             np.linspace(0.99 * frequencies[0], 1.01 * frequencies[-1], edges).tolist()
         )
     }
     model, psf = cluster.model(pixels), cluster.run(Psf(**bands))
-    residual = cluster.run(Residual(model=model, **bands))
+    residual = cluster.run(Residual(model=model, **bands) if subtracts else Invert(**bands))
     restore = Restore(cleaning=Cleaning(), residual=residual, psf=psf, model=model, **bands)
-    image, left = (each.image(cluster.store) for each in (cluster.run(restore), residual))
+    return cluster, cluster.run(restore), residual
+
+
+@pytest.mark.parametrize("edges", [0, 3], ids=["one band", "sub-bands"])
+def test_a_beam_that_is_wider_than_a_margin_restores_the_whole_image(edges) -> None:
+    cluster, restored, residual = restored_with_a_wide_beam({(20, 600): 1}, edges)
+    image, left = (each.image(cluster.store) for each in (restored, residual))
     north, west = (np.indices((640, 640)) - [[[20]], [[600]]]) * image.geometry.pixel
     for plane in range(max(edges, 1)):
         found, own = (read_region(cluster.store, e.plane(plane), *WHOLE) for e in (image, left))
         true = _gaussian(image.plane(plane).beam, north, west)
         assert max(true[20 + MARGIN + 1 :].max(), true[:, : 600 - MARGIN].max()) > 1e-4
         np.testing.assert_allclose(found - own, true, atol=1e-6)
+
+
+def test_sources_are_listed_from_the_image_that_has_the_wings_of_a_wide_beam() -> None:
+    points = {(200, 450): 1e4, (320, 185): 4e3}
+    cluster, restored, _ = restored_with_a_wide_beam(points, subtracts=False)
+    image = read_region(cluster.store, restored.image(cluster.store), *WHOLE)
+    rows = [read(cluster.store, each) for each in restored.read(cluster.store).sources]
+    found = np.sort(np.frombuffer(b"".join(rows), SOURCE), order="flux")[::-1]
+    assert found["flux"] == pytest.approx(list(points.values()), rel=0.01)
+    assert found["peak"] == pytest.approx([image[place] for place in points], rel=1e-4)
 
 
 def test_a_model_that_is_cleaned_further_is_for_no_longer_baselines_than_it_was() -> None:

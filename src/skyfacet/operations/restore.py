@@ -1,6 +1,7 @@
 """Restore: the residual plus the model convolved with the beam, and a list of its sources."""
 
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import chain
 
 import numpy as np
@@ -84,8 +85,10 @@ class Restore(ResidualOperation):
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None
+            add_wings = partial(state.add_far_wings, scene, materials.beam)
+            add_wings(pixels)
             if isinstance(scene, JoinedBoxImages):
-                indices = index_map(scene, pixels, materials.beam, pixel, orders)
+                indices = index_map(scene, pixels, materials.beam, pixel, orders, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
             return cores, find_sources(scene, pixels, orders, indices).tobytes()
 
@@ -93,7 +96,6 @@ class Restore(ResidualOperation):
         for place, (cores, found) in state.map_boxes(restore):
             planes[:, *place] = cores
             rows.append(found)
-        state.add_far_wings(planes[0], materials.beam)
         tiles: list[Ref | None] = [facet.write_tile(planes[0])]
         if materials.joined:
             tiles += [None] * len(materials.residual.sub_bands)
@@ -129,10 +131,11 @@ def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:
 
     def restore(scene: BoxImages) -> Pixels:
         assert isinstance(scene, JoinedBoxImages)
-        return restore_sub_band(scene, band, beam, pixel)[scene.box.inner].copy()
+        pixels = restore_sub_band(scene, band, beam, pixel)
+        state.add_far_wings(scene, beam, pixels, band)
+        return pixels[scene.box.inner].copy()
 
     image = np.empty_like(state.model)
     for place, pixels in state.map_boxes(restore):
         image[place] = pixels
-    state.add_far_wings(image, beam, band)
     return image

@@ -1,6 +1,7 @@
 """The first step of minor cycles and of restoring: measuring the residual, box by box."""
 
 import math
+import threading
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from typing import NamedTuple, TypeVar
@@ -68,6 +69,7 @@ class FacetBoxes:
 
     def __init__(self, facet: Facet, materials: CleaningInputs) -> None:
         self.materials, self._facet = materials, facet
+        self._adding_wings = threading.Lock()  # one box at a time, for the memory that it takes
         image, beam = facet.job.layout.image, materials.beam
         self._box = whole = CleaningBox.around(
             facet.job.layout.facet_region(facet.index), image.size
@@ -111,8 +113,10 @@ class FacetBoxes:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""
         return restore(scene, self.materials.beam, self._facet.job.layout.image.pixel)
 
-    def add_far_wings(self, restored: Pixels, beam: Beam, band: int | None = None) -> None:
-        """Complete the facet's restored image, of the whole band or of one, if its beam is wide."""
+    def add_far_wings(
+        self, scene: BoxImages, beam: Beam, restored: Pixels, band: int | None = None
+    ) -> None:
+        """Complete a box's restored image, of the whole band or of one, if its beam is wide."""
         if (model := self.materials.model) is None:
             return
         spectra, store = self.materials.spectra, self._facet.store
@@ -123,7 +127,8 @@ class FacetBoxes:
                 return terms[0]
             return mix(spectra.in_whole_band if band is None else spectra.in_bands[band], terms)
 
-        add_far_wings(restored, self._box.core, read, beam, self._facet.job.layout.image)
+        with self._adding_wings:
+            add_far_wings(restored, scene.box.whole, read, beam, self._facet.job.layout.image)
 
     def read_with_margin(self, image: StoredImage | None) -> Pixels:
         """Read the whole band of another image in this facet and its margin, without caching it."""

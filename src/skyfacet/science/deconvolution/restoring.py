@@ -50,10 +50,12 @@ def add_far_wings(
     beam: Beam,
     image: ImageGeometry,
 ) -> None:
-    """Add what a very wide beam brings to a region from beyond any box's margin, in place.
+    """Add what a box lacks of a very wide beam, in place.
+
+    That is the beam's wings beyond `beam_pixels`, and the light of the model outside the box.
 
     Args:
-        restored: [y, x], Jy/beam, of the region.
+        restored: [y, x], Jy/beam, of the box with its margin.
         region: Its place in the image.
         model: Reads any region of the model, in Jy/pixel.
         beam: The restoring beam.
@@ -65,21 +67,32 @@ def add_far_wings(
     for source in boxes((y, x), image.size):
         if not (components := model(source.core)).any():
             continue
+        rows, columns = (
+            (side.start <= own) & (own < side.stop)
+            for side, own in zip(region, np.ogrid[source.core], strict=True)
+        )
         for target in boxes(region, image.size):
             north, west = (
                 np.arange(to.start - of.stop + 1, to.stop - of.start)
                 for to, of in zip(target.core, source.core, strict=True)
             )
             if max(np.abs(north).min(), np.abs(west).min()) <= reach:
-                wings = _gaussian(beam, north[:, None] * image.pixel, west * image.pixel)
-                wings[np.ix_(np.abs(north) <= MARGIN, np.abs(west) <= MARGIN)] = 0
-                shape = [scipy.fft.next_fast_len(side) for side in wings.shape]
-                spectrum = scipy.fft.rfft2(wings, shape)
-                spectrum *= scipy.fft.rfft2(components.astype(np.float64), shape)
-                whole = tuple(map(slice, np.subtract(components.shape, 1), wings.shape))
-                restored[relative_slices(target.core, region)] += scipy.fft.irfft2(spectrum, shape)[
-                    whole
-                ]
+                place = relative_slices(target.core, region)
+                kernel = _gaussian(beam, north[:, None] * image.pixel, west * image.pixel)
+                if (outside := components * ~(rows & columns)).any():
+                    restored[place] += _convolved_within(kernel, outside)
+                kernel[np.ix_(np.abs(north) <= MARGIN, np.abs(west) <= MARGIN)] = 0
+                if (inside := components * (rows & columns)).any():
+                    restored[place] += _convolved_within(kernel, inside)
+
+
+def _convolved_within(kernel: NDArray[np.float64], components: Pixels) -> NDArray[np.float64]:
+    """Return their convolution at those offsets where the kernel covers all the components."""
+    shape = [scipy.fft.next_fast_len(side) for side in kernel.shape]
+    spectrum = scipy.fft.rfft2(kernel, shape)
+    spectrum *= scipy.fft.rfft2(components.astype(np.float64), shape)
+    covered = map(slice, np.subtract(components.shape, 1), kernel.shape)
+    return scipy.fft.irfft2(spectrum, shape)[*covered]
 
 
 def _gaussian(
@@ -144,11 +157,17 @@ def restore_sub_band(scene: JoinedBoxImages, band: int, beam: Beam, pixel: float
 
 
 def index_map(
-    scene: JoinedBoxImages, restored: Pixels, beam: Beam, pixel: float, noise: float
+    scene: JoinedBoxImages,
+    restored: Pixels,
+    beam: Beam,
+    pixel: float,
+    noise: float,
+    add_wings: Callable[[Pixels, int], None] = lambda *_: None,
 ) -> Pixels:
     """Return a box's spectral indices at the model's reference frequency, or NaN where too faint.
 
     They are fitted to the sub-bands as restored with one beam, that of the whole band.
+    `add_wings` does for an image and the number of its sub-band what `add_far_wings` does.
     """
     spectra, bright = scene.spectra, restored > FAINTEST_INDEX * noise
     out = np.full(restored.shape, np.nan, np.float32)
@@ -156,6 +175,9 @@ def index_map(
         kernel = beam_pixels(beam, pixel)
         terms = [_add_convolved(np.zeros_like(each), each, kernel)[bright] for each in scene.terms]
         brightness = scene.residuals[:, bright] + spectra.in_bands @ terms
+        for band, own in enumerate(brightness):
+            add_wings(wings := np.zeros(restored.shape, np.float32), band)
+            own += wings[bright]
         frequencies = np.array([band.frequency for band in spectra.bands])
         reference = spectra.terms.reference
         blocks = np.array_split(brightness, math.ceil(bright.sum() / _FITS_AT_ONCE), axis=1)
