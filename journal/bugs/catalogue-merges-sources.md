@@ -41,3 +41,5 @@ In any other island, each peak that stands 5 sigma above its surroundings, and f
 **Why it stays open.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape, groups of over 12 peaks and islands over 512 pixels wide are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
 
 **Review.** An independent review drew 180 groups of three points or Gaussians under beams up to four times as long as they were wide. None had a spurious row and one had a flux over 10% wrong, where 45 and 42 had before. A box of 768 pixels with 600 resolved sources took 3.3 s in place of 0.4 s, and one with 1,500 points took 0.5 s. The test of two overlapping sources is stricter than it was, since it checks both fluxes.
+
+**Further expected failures.** `test_each_source_of_a_large_group_has_its_own_flux` passes with 12 sources, and finds a spurious row among 13.

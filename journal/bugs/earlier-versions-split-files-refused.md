@@ -1,6 +1,6 @@
 # Sparse files that an earlier version had ingested were refused as copies
 
-Scripts: `earlier-versions-split-files-refused`. State: fixed.
+Scripts: `earlier-versions-split-files-refused`. State: partly fixed.
 
 Found by: an independent tester of the clients' fixes.
 
@@ -14,4 +14,4 @@ Found by: an independent tester of the clients' fixes.
 
 **Cost.** If both were ingested without lengths, an average beside a sparse choice of its own dumps can pass, as it did before 633f903. Its times are those of the case above.
 
-**What is left.** Dumps 0 and 4 beside dump 2 are still refused, since they have the very times of two dumps and their average. Ingesting them again stores their lengths.
+**What is left.** Dumps 0 and 4 beside dump 2 are still refused, since they have the very times of two dumps and their average. Ingesting them again stores their lengths. The last case of the test is expected to fail.

@@ -44,3 +44,5 @@ For bursts, the redundant baselines of one dump count as one neighbour. A run of
 Three kinds of long burst are kept because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.
 
 **Review.** An independent review self-calibrated 13 skies with a flare of 4 to 10 dumps, of 0.01 to 2 Jy, before and after the fix. The rule for long bursts made none of them fainter by over 0.002 Jy. The two worst lost about 80% of their flux both before and after, which was [another fault](outliers-erase-sources.md). With that fixed, they keep at least 93% of what cleaning alone gives. The test of a long burst is stricter than the expected failure that it replaces: it has four bursts, and wants no other row rejected. The antennas that it now passes are those that a gridder passes.
+
+**Further expected failures.** `test_nor_does_it_in_a_few_channels` shows the effect of smoothing, and `tests/science/test_outliers.py::test_any_long_burst_is_rejected` the bursts that are kept.

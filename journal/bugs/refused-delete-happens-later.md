@@ -31,3 +31,5 @@ That costs plain HTTP clients behind a proxy a second request, and stops those t
 `Expect: 100-continue`, and a handler that raised. All got the right answer. It found that HTTP/1.0 was sent an interim response (`test_http_1_0_gets_no_interim_response`), and that [a distant command could starve](distant-command-starves.md), and fixed both.
 A probe added about 50 ms to a command on a link without delay, and 130 ms on one with a round trip of 80 ms. It also filled the disk of an SQLite catalog: where a command took the last pages, its user's reads got 503 until room was freed, as the cost above says.
 The two tests that replace the one of the first read are as strict: they still require reads without a write after a command, and drop only the answer that was unsafe.
+
+**Further expected failures.** `tests/service/test_fencing.py::test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_read` shows the case of a fenced command.

@@ -1,6 +1,6 @@
 # A selection of an exported set gave `DATA` the export's weights and flags
 
-Scripts: `selection-of-an-exported-set`. State: fixed.
+Scripts: `selection-of-an-exported-set`. State: partly fixed.
 
 Found by: an independent tester of combinations of options in plain use.
 
@@ -22,5 +22,9 @@ Flagging a sample that is flagged already leaves no trace but a file's time, whi
 A joined table is refused if its parts keep their originals under different names, or are references that were made before the export.
 
 **What is left.** A checksum of each row's weights would spare a deep copy its refusals, at the price of a new column. A copy that leaves out Skyfacet's own columns has nothing by which to know that its weights were scaled.
+
+**Why it stays open.** No rule can take back a deep copy's flags safely. A copy of an untouched set has the same values and keywords as a copy made after a user flagged the same samples again, and the first must lose those flags while the second must keep them.
+`test_such_a_copy_does_not_show_whether_the_user_flagged_the_same_samples` shows that they are equal. Keeping the flags leaves out data, but never images a sample that a user has condemned.
+`test_such_a_copy_is_read_without_the_exports_flags` and `test_a_copy_without_our_columns_is_read_without_the_exports_weights` are expected to fail.
 
 **Review.** An independent review accepted that a deep copy must keep the export's flags, since it cannot show whether a user flagged those samples again. Its image can so differ from that of the original flags, by 0.27 in the script.

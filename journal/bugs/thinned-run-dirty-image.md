@@ -8,7 +8,7 @@ Found by: an independent review.
 
 **Cause.** The cycles begin from the sample's dirty image, and that step had the name `dirty`.
 
-**Fix.** That step is now `thin-dirty`, and `dirty` is always of all the data. It comes first, and chooses the kernel. Under a limit of less than 7 reads there is no room for it, so the run has no `dirty`, and the command says that it writes none. A branch never copies a sample's image under that name. Runs that an earlier version began keep the image that they have.
+**Fix.** That step is now `thin-dirty`, and `dirty` is always of all the data. It comes first, and chooses the kernel. Under a limit of less than 7 reads there is no room for it, so the run has no `dirty`, and the command says that it writes none. A branch never copies a sample's image under that name. Runs that an earlier version began were [mended later](earlier-runs-sample-as-dirty.md).
 
 **Test.** `tests/test_thinning.py::test_its_dirty_image_is_of_all_the_data_too`, which was an expected failure, and `tests/science/test_no_harm.py::test_only_an_image_of_all_the_data_is_called_the_dirty_image`.
 

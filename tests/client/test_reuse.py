@@ -44,6 +44,10 @@ def whole(tmp_path, monkeypatch):
     return tmp_path / "whole.ms"
 
 
+def still_open(page, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{page}.md")
+
+
 def flag_a_row(path):
     with edit(path) as main:
         main.putcell("FLAG", 1, ~main.getcell("FLAG", 1))
@@ -175,6 +179,16 @@ def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_c
         assert any("only a is used" in each for each in run.warnings) == is_copy
 
 
+@still_open("beam-at-phase-centre")
+def test_a_shifted_copy_that_has_lost_its_pointing_is_a_repeat(service, whole):
+    service.add_node()
+    size = service.client.ingest(whole, "a").accepted.visibilities
+    service.client.ingest(shifted(part(whole, "b.ms", "TRUE"), is_copy=False), "b")
+    selection = Selection(centre=SIMULATION.pointing.direction)
+    run = service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
+    assert run.visibilities == size
+
+
 @pytest.mark.parametrize("differs", ["DATA", "WEIGHT_SPECTRUM", "FLAG", "in size"])
 def test_no_observation_is_left_out_unless_every_sample_is_proved_to_be_anothers(
     service, whole, differs, monkeypatch
@@ -283,7 +297,15 @@ def test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest(
     service.client.invert(["a", "b"], SIMULATION.image)
 
 
-@pytest.mark.parametrize("dumps", [((0, 4), (1,)), ((0, 3), (1,)), ((0, 5), (3,))])
+@pytest.mark.parametrize(
+    "dumps",
+    [
+        *(((0, 4), (1,)), ((0, 3), (1,)), ((0, 5), (3,))),
+        pytest.param(
+            ((0, 4), (2,)), marks=still_open("earlier-versions-split-files-refused", BadInputError)
+        ),
+    ],
+)
 def test_sparse_dumps_that_an_earlier_version_ingested_are_no_average_of_others(
     service, whole, monkeypatch, dumps
 ):
@@ -292,10 +314,6 @@ def test_sparse_dumps_that_an_earlier_version_ingested_are_no_average_of_others(
     for name, own in zip("ab", dumps, strict=True):
         service.client.ingest(part(whole, f"{name}.ms", on_dumps(*own)), name)
     service.client.invert(["a", "b"], SIMULATION.image)
-
-
-def still_open(page, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{page}.md")
 
 
 @pytest.mark.parametrize(

@@ -198,6 +198,45 @@ def test_a_copy_of_some_rows_has_their_original_weights_and_all_their_flags(path
         write_corrected_column(copy, correction(copy, level))
 
 
+COPY_KEEPS_THE_EXPORT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/selection-of-an-exported-set.md"
+)
+
+
+@COPY_KEEPS_THE_EXPORT
+def test_such_a_copy_is_read_without_the_exports_flags(path):
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 2))
+    copy, rows = selection(path, "where ANTENNA2 != 3", "as plain")
+    np.testing.assert_array_equal(weights_read(copy), raw[rows])
+
+
+def test_such_a_copy_does_not_show_whether_the_user_flagged_the_same_samples(path):
+    """So no rule can both pass the test above, and keep a user's flags."""
+
+    def contents(copy):
+        with table(str(copy), ack=False) as main:
+            names = [name for name in main.colnames() if main.iscelldefined(name, 0)]
+            return {name: (main.getcol(name), main.getcolkeywords(name)) for name in names}
+
+    write_corrected_column(path, correction(path, 2))
+    untouched = contents(copy := selection(path, "where ANTENNA2 != 3", "as plain")[0])
+    shutil.rmtree(copy)
+    update(path, "FLAG = True where ANTENNA2 == 2")
+    flagged = contents(selection(path, "where ANTENNA2 != 3", "as plain")[0])
+    np.testing.assert_equal(flagged, untouched)
+
+
+@COPY_KEEPS_THE_EXPORT
+def test_a_copy_without_our_columns_is_read_without_the_exports_weights(path):
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 20))  # which flags nothing
+    with table(str(path), ack=False) as main:
+        names = ", ".join(name for name in main.colnames() if not name.startswith("SKYFACET"))
+    copy, rows = selection(path, "where ANTENNA2 != 3", "as plain", names)
+    np.testing.assert_array_equal(weights_read(copy), raw[rows])
+
+
 def test_weights_that_were_written_to_such_a_copy_are_not_passed_over(tmp_path):
     path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
     update(path, "TIME = 5e9")  # so that each dump has enough baselines to show a change

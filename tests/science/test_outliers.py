@@ -63,6 +63,19 @@ def test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept(excuse):
     assert not rows.any()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
+)
+@pytest.mark.parametrize(
+    ("burst", "model"),
+    [(lambda dump: abs(dump - 50) < 5, 30), (lambda dump: np.exp(-(((dump - 50) / 10) ** 2)), 0)],
+    ids=["no brighter than a wrong gain", "with no sudden edge"],
+)
+def test_any_long_burst_is_rejected(burst, model):
+    rows, dump = rejected_rows(lambda dump, uv: 50 * burst(dump), model=model)
+    assert rows[abs(dump - 50) < 5].mean() > 0.97
+
+
 @pytest.mark.parametrize("dumps", [1, 3, 8, 100])
 def test_sky_that_only_the_shortest_baselines_see_is_kept(dumps):
     rows, _ = rejected_rows(lambda dump, uv: 50 * (abs(uv) < 200), dumps)

@@ -102,11 +102,22 @@ def test_each_source_of_a_tight_group_has_its_own_flux(seed, shape, halo):
         assert own["flux"] == pytest.approx(flux, rel=0.05)
 
 
-@pytest.mark.xfail(
+NOT_FITTED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/catalogue-merges-sources.md"
 )
+
+
+@NOT_FITTED
 def test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes():
     """The first has a tail, which reaches beneath the second."""
     tailed = gaussian(96, 80, 6, 10000) + sum(gaussian(96, x, 6, 800) for x in range(84, 112, 4))
     found = np.sort(listed(tailed + gaussian(96, 102, 6, 3000)), order="x")
     assert found["flux"] == pytest.approx([15600, 3000], rel=0.1)
+
+
+@pytest.mark.parametrize("count", [12, pytest.param(13, marks=NOT_FITTED)])
+def test_each_source_of_a_large_group_has_its_own_flux(count):
+    fluxes = np.resize([8000, 2000], count)
+    places = 30 + 11 * np.arange(count)
+    model = sum(gaussian(96, x, 6, flux) for x, flux in zip(places, fluxes, strict=True))
+    assert np.sort(listed(model), order="x")["flux"] == pytest.approx(fluxes, rel=0.05)

@@ -101,9 +101,12 @@ def test_two_sources_far_outside_are_not_taken_for_noise(channels, sigmas):
     assert 0.8 < estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
 
 
-@pytest.mark.xfail(
+TOO_FEW_CHANNELS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
 )
+
+
+@TOO_FEW_CHANNELS
 @pytest.mark.parametrize(("channels", "sigmas"), [(4, 100), (16, 3)])
 def test_nor_are_they_in_fewer_channels(channels, sigmas):
     assert estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
@@ -111,6 +114,12 @@ def test_nor_are_they_in_fewer_channels(channels, sigmas):
 
 def test_hanning_smoothing_does_not_hide_the_noise():
     assert estimate_over_truth(128, 4, smoothed=True) > 0.75
+
+
+@TOO_FEW_CHANNELS
+@pytest.mark.parametrize("channels", [8, 16])
+def test_nor_does_it_in_a_few_channels(channels):
+    assert estimate_over_truth(channels, 10, smoothed=True) > 0.75
 
 
 def test_one_channel_of_one_dump_gives_no_estimate():

@@ -168,9 +168,12 @@ def test_a_command_that_was_given_up_cannot_follow(service, run, later):
     assert not service.client.status(run).paused
 
 
-@pytest.mark.xfail(
+NO_NODE_CAN_TELL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bugs/refused-delete-happens-later.md"
 )
+
+
+@NO_NODE_CAN_TELL
 def test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow(service, run):
     wire, headers = LosingWire("/pause"), service.http.headers
     with httpx.Client(transport=wire, headers=headers) as plain, pytest.raises(httpx.ReadTimeout):
@@ -178,6 +181,17 @@ def test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow(serv
     service.http.post(f"/runs/{run}/resume").raise_for_status()
     wire.deliver()
     assert not service.client.status(run).paused
+
+
+@NO_NODE_CAN_TELL
+def test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_read(service, run):
+    wire = LosingWire("/pause", KeyboardInterrupt())
+    with Client(service.url, TOKEN, transport=wire) as killed:  # so it does nothing more until then
+        with pytest.raises(KeyboardInterrupt):
+            killed.pause(run)
+        seen = service.client.status(run).paused
+        wire.deliver()
+        assert service.client.status(run).paused == seen
 
 
 @pytest.mark.parametrize("header", ["Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"])
