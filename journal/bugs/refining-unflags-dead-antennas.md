@@ -1,6 +1,6 @@
 # Refining unflagged the gains if most antennas were dead
 
-Scripts: `refining-unflags-dead-antennas`. State: partly fixed.
+Scripts: `refining-unflags-dead-antennas`. State: fixed.
 
 Found by: an independent tester of the clients' fixes.
 
@@ -9,19 +9,15 @@ The sound baselines then missed the sky by 0.66 Jy, where the noise was 0.42. It
 
 **Cause.** Each pass judged its flags anew, against the median solution. If that one was dead, no antenna was weaker.
 
-**Fix.** If most solutions are flagged already, an antenna keeps its flags unless its intervals together clearly show a signal. The unflagged solutions set the standard, if they stand out of the noise.
+**Fix.** An antenna [keeps its flags for as long as it is silent](refining-unflags-a-partial-outage.md), and only the others set the standard. So a refinement that starts from no gains also flags a dead majority, if the rest stand out of the noise.
 The script's dead samples now stay flagged, with the warning, and its sound baselines miss by 0.43 Jy.
 
 Keeping flags whenever the median was lost in the noise was tried first. It kept a few wrong flags in a self-calibration with a flare, and made its image worse than that of cleaning alone.
 
-**Test.** `tests/operations/test_refine.py::test_refining_keeps_the_flags_if_most_antennas_have_no_signal`
+With amplitudes, the plain solve could also pass a dead antenna in one interval, with a tiny gain, since the median that it was held against was of dead antennas too.
+The bandpass was then fitted to that amplified noise, and later passes took it for a signal. That median is now of the antennas that pass `min_snr`.
 
-**Cost.** If data are so faint that the plain solve flags most gains, refining no longer brings back an antenna whose power is under six sigma in all its intervals together. A lower `min_snr` avoids those flags.
+**Test.** In `tests/operations/test_refine.py`: `test_refining_keeps_the_flags_if_most_antennas_have_no_signal`, `test_a_dead_antenna_that_passes_for_a_signal_once_is_flagged_and_stays_so`
+and `test_a_refinement_from_no_gains_flags_the_dead_antennas_even_if_they_are_most`.
 
-**What is left.** With amplitudes, the plain solve can pass a dead antenna in one interval, with a tiny gain. The first refinement flags that too, but later ones unflag the whole antenna.
-The likely cause is that its bandpass has been fitted to that interval's noise. It happened to one of 15 dead antennas in the test, and the other 14 stayed flagged.
-The bandpass of an antenna with no good solution could be reset. `test_a_dead_antenna_that_the_plain_solve_passed_once_does_not_come_back` is expected to fail.
-
-A refinement that starts from no gains has no flags to keep, and still judges by the median.
-
-**Review.** An independent tester measured the cost. With 20 sound antennas and a noise of 40 Jy, refining keeps 6% of the samples and warns, where it used to keep all. At 20 and 30 Jy it still keeps all.
+**Cost.** If data are so faint that the plain solve flags most gains, refining brings back only some of them. [The other page](refining-unflags-a-partial-outage.md) has the figures. A lower `min_snr` avoids those flags.

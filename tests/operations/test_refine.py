@@ -408,26 +408,74 @@ def test_refining_keeps_the_flags_if_most_antennas_have_no_signal(alive, calibra
     assert (~after).all(axis=(0, 1)).sum() >= alive
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/refining-unflags-dead-antennas.md")
-def test_a_dead_antenna_that_the_plain_solve_passed_once_does_not_come_back() -> None:
+def test_a_dead_antenna_that_passes_for_a_signal_once_is_flagged_and_stays_so() -> None:
     before, after = flags_before_and_after_refining(9, AMPLITUDES)
     assert after[before].all()
+    assert before.all(axis=(0, 1)).sum() == 15
+
+
+def with_outage(noise, alive=10, dumps=6, louder=1.0, units=1.0):
+    """Return a cluster in which all but some antennas give only noise in the first dumps."""
+    cluster, random = cluster_of(noise=noise, gain_phase=20), np.random.default_rng(1)
+    for chunk in cluster.chunks:
+        is_early = chunk.sampling.times < cluster.simulation.contents.dumps[dumps]
+        dead = is_early & (chunk.sampling.antennas >= alive).any(axis=1)
+        shape = dead.sum(), chunk.sampling.shape[1], 2
+        chunk.visibilities[dead] = louder * noise * random.normal(size=shape) @ [1, 1j]
+        chunk.visibilities[:] *= units
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("calibration", "outage"),
+    [
+        (Calibration(), {"noise": 10}),
+        (AMPLITUDES, {"noise": 10}),
+        (Calibration(), {"noise": 10, "alive": 21, "dumps": 1}),
+        (Calibration(), {"noise": 10, "alive": 0, "dumps": 4}),
+        (Calibration(), {"noise": 0.3, "alive": 21, "louder": 10}),
+        (ABSOLUTE, {"noise": 0.5, "alive": 20, "units": 1e-2}),
+        (ABSOLUTE, {"noise": 0.5, "alive": 20, "units": 1e4}),
+    ],
+)
+def test_refining_keeps_the_flags_of_antennas_that_are_dead_for_a_part_of_the_track(
+    calibration, outage
+) -> None:
+    cluster, dead = with_outage(**outage), np.zeros((8, 24), bool)
+    dead[: outage.get("dumps", 6), outage.get("alive", 10) :] = True
+    pixels = cluster.simulation.model(*WHOLE)
+    before, after = (
+        values_of(cluster, solved(cluster, pixels, calibration, *[CHAIN] * passes))[:, 0] == 0
+        for passes in (0, 4)
+    )
+    assert after[dead].mean() > 0.95 * before[dead].mean() > 0.7
+    assert after[~dead].mean() <= before[~dead].mean() / 2
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/refining-unflags-a-partial-outage.md"
+    raises=AssertionError, reason="journal/bugs/refining-unflags-a-partial-outage.md"
 )
-def test_refining_keeps_the_flags_of_antennas_that_are_dead_for_a_part_of_the_track() -> None:
-    cluster, random = cluster_of(noise=10, gain_phase=20), np.random.default_rng(1)
-    for chunk in cluster.chunks:
-        is_early = chunk.sampling.times < cluster.simulation.contents.dumps[6]
-        dead = is_early & (chunk.sampling.antennas >= 10).any(axis=1)
-        shape = dead.sum(), chunk.sampling.shape[1], 2
-        chunk.visibilities[dead] = 10 * random.normal(size=shape) @ [1, 1j]
+def test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say() -> None:
+    cluster = with_outage(noise=3, louder=5)
     pixels = cluster.simulation.model(*WHOLE)
     before, after = (
-        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes))[:6, :, 10:]
-        == 0
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes)) == 0
         for passes in (0, 4)
     )
-    assert after.mean() > before.mean() / 2
+    assert after[:6, :, 10:].mean() > 0.95 * before[:6, :, 10:].mean()
+
+
+def test_a_refinement_from_no_gains_flags_the_dead_antennas_even_if_they_are_most() -> None:
+    cluster = cluster_of(noise=1, gain_phase=20, dead=15)
+    dead = np.isin(np.arange(24), cluster.simulation.dead_antennas)
+    assert ((values_of(cluster, refined(cluster, *[CHAIN] * 4)) == 0) == dead).all()
+
+
+def test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy() -> None:
+    cluster = cluster_of(noise=25, gain_phase=20)
+    pixels = cluster.simulation.model(*WHOLE)
+    before, after = (
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes)) == 0
+        for passes in (0, 4)
+    )
+    assert before.mean() > 0.25 and after.mean() < 0.05

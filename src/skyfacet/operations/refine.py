@@ -29,6 +29,7 @@ from skyfacet.science.calibration import (
     BRIGHT_PREFIX,
     MAX_OUTSIDE,
     OUTSIDE_PREFIX,
+    Flag,
     GainSolveSetup,
     Refinement,
     SkyCircle,
@@ -208,13 +209,22 @@ def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup)
         ones["gain"] = 1
         return ChainTable(solving.intervals, lambda _: ones, BandpassBins(()))
     table = open_gains(store, stored)
+    is_absolute = stored.amplitudes_applied and not stored.solving.calibration.normalise
+
+    def row(interval: int) -> NDArray[np.void]:
+        """Give flagged gains the usual amplitude, so that their data compare with the rest."""
+        solutions = table.row(interval)
+        if is_absolute:
+            solutions = solutions.copy()
+            solutions["gain"][solutions["flag"] != Flag.GOOD] = stored.summary.mean_amplitude
+        return solutions
+
     if not isinstance(table, ChainTable):
-        return ChainTable(
-            replace(table.intervals, bands=solving.intervals.bands), table.row, BandpassBins(())
-        )
+        intervals = replace(table.intervals, bands=solving.intervals.bands)
+        return ChainTable(intervals, row, BandpassBins(()))
     if (stored.solving.bins, table.band) != (solving.bins, solving.intervals.bands[0]):
         raise BadInputError("A chain of gains can be refined only with the channels that it has.")
-    return table
+    return ChainTable(table.intervals, row, table.bins, table.bandpass, table.directions)
 
 
 # On a gridder

@@ -36,6 +36,7 @@ from skyfacet.science.calibration.chain import (
 from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import chain_dtype, is_usable, logarithms_of
 from skyfacet.science.calibration.shrinkage import shrink, times
+from skyfacet.science.calibration.silence import find_silent
 from skyfacet.science.calibration.stefcal import WEAKEST
 
 SMOOTH_TERMS = 5
@@ -170,6 +171,8 @@ class _Step(NamedTuple):
     noise: float  # the variance of a sum `cross`, over its `power`
     explained: float
     scale: float  # of the data over the model, which has been divided out
+    sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
+    signals: Floats  # likewise, the chi squared of the data's mean along the model
 
 
 def refine_fast_terms(
@@ -307,30 +310,34 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
     linear[present] = times(np.linalg.inv(normal[present]), cross[present])
 
     used = present & trusted if (present & trusted).any() else present
-    shares = sums[used, columns.POWER_SQUARES] / power[used] ** 2  # 1 / the number of baselines
+    squares = sums[present, columns.POWER_SQUARES]
+    shares = squares / power[present] ** 2  # 1 / the number of baselines
     excess = cross[used, 0].real.sum() / (power[used].sum() or 1)
-    squares = sums[used, columns.POWER_SQUARES]
     # Chance leaves about this share of the scale's misfit, which cannot be told from noise.
-    chance = min(_MIN_UNEXPLAINED, 4 / ((1 / shares).sum() or 1))
+    chance = min(_MIN_UNEXPLAINED, 4 / ((1 / shares[used[present]]).sum() or 1))
     terms = np.zeros((6, *power.shape))
-    terms[:, used] = (
-        shares * np.abs(cross[used, 0]) ** 2,
-        sums[used, columns.SCATTER],
-        power[used] * (1 - shares),
-        power[used],
+    terms[:, present] = (
+        shares * np.abs(cross[present, 0]) ** 2,
+        sums[present, columns.SCATTER],
+        power[present] * (1 - shares),
+        power[present],
         excess**2 * squares,
         excess**2 * squares * chance + 1e-14 * squares,  # an exact model leaves rounding
     )
+    alone = _unexplained(terms)
+    terms *= used
     explained = terms[0].sum()
     noise = float(_unexplained(terms.sum(axis=(1, 2))))
     own = _unexplained(terms.sum(axis=2))
     noises = np.where(np.isfinite(own) & (own > _UNUSUAL_MISFIT * noise), own, noise)
     # Without regard to phase, the data may show that the model is truly that much too bright.
-    incoherent = terms[1].sum() / (squares.sum() or 1) + 2 * excess + 1
+    incoherent = terms[1].sum() / (squares[used[present]].sum() or 1) + 2 * excess + 1
     scale = max(1 + excess, _MIN_SCALE * math.sqrt(np.clip(incoherent, _FAINTEST_DATA**2, 1)))
     linear[present] = (linear[present] + np.eye(FAST_TERMS)[0] * (1 - scale)) / scale
     precisions = normal * (scale**2 / noises)[:, None, None, None]
-    return _Step(linear, precisions, noise, float(explained), float(scale))
+    sensitivities = power / np.maximum(np.where(np.isfinite(alone), alone, 0), noises[:, None])
+    signals = np.abs(1 + cross[..., 0] / np.where(present, power, 1)) ** 2 * sensitivities
+    return _Step(linear, precisions, noise, float(explained), float(scale), sensitivities, signals)
 
 
 def _unexplained(terms: Floats) -> Floats:
@@ -346,36 +353,27 @@ def _flags(step: _Step, log_amplitudes: Floats, earlier: NDArray[np.uint8]) -> N
     """Flag the antennas that have no data, and those that are dead or nearly so.
 
     Power is measured without regard to phase. An antenna that is too faint to judge in one interval
-    is judged by all of them together. If the `earlier` flags are on most solutions, the median one
-    may be dead. Then only an antenna with a clear signal loses them, and the unflagged solutions
-    set the standard if they stand out of the noise.
+    is judged by all of them together. Silent solutions, however many, do not set the standard, and
+    they keep their `earlier` flags.
     """
-    precision = step.precisions[..., 0, 0]
-    present = precision > 0
+    expected = step.precisions[..., 0, 0] * np.exp(-2 * log_amplitudes)
+    present, flagged = expected > 0, (earlier != Flag.GOOD) & (earlier != Flag.NO_DATA)
     flags = np.where(present, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
     if not present.any():
-        return flags
+        return np.where(flagged, earlier, flags)
+    sensitivities = step.sensitivities * np.exp(-2 * log_amplitudes)
+    silent = find_silent(step.signals, sensitivities, flagged & (earlier != Flag.WEAK))
     freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
     found = _chi_squares(step.linear + unity, step.precisions) - freedom
-    doubt = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
-    clear, standard = 2 * doubt, present
-    flagged = present & (earlier != Flag.GOOD) & (earlier != Flag.NO_DATA)
-    if 2 * flagged.sum() > present.sum():
-        signals = np.minimum(found, clear) * present  # so that one wild interval proves nothing
-        silent = signals.sum(axis=0) < clear * np.sqrt(present.sum(axis=0))
-        np.copyto(flags, earlier, where=flagged & silent)
-        trusted = present & ~flagged
-        if trusted.any() and np.median(found[trusted]) >= clear:
-            standard = trusted
-    expected = precision * np.exp(-2 * log_amplitudes)
+    doubt, standard = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom), present & ~silent
+    if not standard.any() or np.median(found[standard]) < 2 * doubt:
+        standard = present  # since chance may have chosen those
     typical = np.median(found[standard] / expected[standard])
-    if typical <= 0:  # most antennas are lost in the noise, so none is clearly weaker
-        return flags
-    weakest = WEAKEST**2 * typical * expected
-    excess = (found - weakest) * present
-    always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
-    flags[present & ((excess < -doubt) | (always & (excess < clear)))] = Flag.WEAK
-    return flags
+    if typical > 0:  # or else most antennas are lost in the noise, and none is clearly weaker
+        excess = (found - WEAKEST**2 * typical * expected) * present
+        always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
+        flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
+    return np.where(flagged & silent, earlier, flags)
 
 
 def _drowned_by_outliers(sums: Floats, flags: NDArray[np.uint8]) -> NDArray[np.bool_]:
@@ -459,6 +457,7 @@ def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray, Complex, NDArray
     clear = np.abs(peaks) > _DELAY_SIGMAS * noise
     jumps = clear & (np.abs(peaks) - nearby > noise)
     strong = jumps & (np.abs(peaks) > WEAKEST * whole.scale * power)
+    strong &= np.abs(peaks) * np.sqrt(whole.sensitivities) > _DELAY_SIGMAS * power
     if jumps.mean() > _MANY_DELAYS:  # they spoil their partners' amplitudes and curves too
         jumps = np.abs(peaks) > _SIGNIFICANT_SIGMAS * noise
     phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * power[jumps]])

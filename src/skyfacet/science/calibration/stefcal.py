@@ -107,9 +107,10 @@ def solve(
     spread = noise * np.abs(gains) * np.sqrt(_real_packed_matvec(sums.power, np.abs(gains) ** 2))
     snr = _safe_divide((gains.conj() * _packed_matvec(sums.cross, gains)).real, spread)
 
-    weakest = WEAKEST * np.median(np.abs(gains[used])) if used.any() else 0
+    faint = used & (snr < calibration.min_snr)  # these may be dead, and so set no standard
+    weakest = WEAKEST * np.median(np.abs(gains[used & ~faint])) if (used & ~faint).any() else 0
     flags[used & (np.abs(gains) <= weakest)] = Flag.WEAK
-    flags[used & (snr < calibration.min_snr)] = Flag.LOW_SNR
+    flags[faint] = Flag.LOW_SNR
     flags[used & ~((steps <= CONVERGED) & (np.abs(gains) < _LARGEST))] = (
         Flag.NOT_CONVERGED
     )  # or NaN
