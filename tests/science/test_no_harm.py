@@ -229,6 +229,15 @@ def test_a_false_peak_of_a_starting_model_does_not_vouch_for_a_far_source(monkey
     assert case.errors(run).flux < case.errors(cleaned).flux + 0.05
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/refinement-depends-on-model-scale.md"
+)
+def test_a_starting_model_that_is_far_too_bright_still_gives_an_image_at_the_noise(monkeypatch):
+    case = Case(3, BRIGHT, degrees=20)
+    run = from_model(monkeypatch, case, tuple(s._replace(flux=100 * s.flux) for s in BRIGHT))
+    assert case.errors(run).image < 1.2
+
+
 def test_a_flare_whose_every_sample_is_an_outlier_stays_in_the_calibrated_image():
     case = Case(15, (*FAINT, Source(20, 10, 0.15, dump=9)), antennas=12, dumps=80, degrees=20)
     run, cleaned = beside_cleaning(case)
