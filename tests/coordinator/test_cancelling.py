@@ -253,20 +253,34 @@ def test_any_residual_takes_the_kernel_that_its_model_needs(client, job, width):
     assert (stated > 1e-6) == is_warned == (job == "hopeless")
 
 
-def test_a_residual_is_right_though_the_baselines_that_see_its_model_are_flagged(client):
+def residual_of_an_unseen_model(client, width):
+    """Return its error and its warnings, if the baselines that see a Gaussian are flagged."""
     samples = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
     samples.uvw[::7] *= 0.02
     lengths = np.hypot(*samples.uvw.T[:2])
     weights = np.ones(samples.shape) * (lengths > 0.3 * lengths.max())[:, None]
-    push(client, "flagged", samples, np.zeros(samples.shape), weights)
+    push(client, f"flagged-{width}", samples, np.zeros(samples.shape), weights)
     y, x = np.indices((128, 128))
-    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 4**2))
+    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * width**2))
     model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
-    run = client.wait(client.invert("flagged", IMAGE, subtract=model).id)
+    run = client.wait(client.invert(f"flagged-{width}", IMAGE, subtract=model).id)
     data = samples.uvw, samples.frequencies, -samples.visibilities_of(seen, pixels[seen]), weights
     places = y[::5, ::5].ravel(), x[::5, ::5].ravel()
     true = reference.direct_invert(*data, 128, IMAGE.pixel, *places)
-    assert reference.error(client.image(run.id)[places], true) <= 1e-6 and not run.warnings
+    return reference.error(client.image(run.id)[places], true), run.warnings
+
+
+def test_a_residual_is_right_though_the_baselines_that_see_its_model_are_flagged(client):
+    error, warnings = residual_of_an_unseen_model(client, 4)
+    assert error <= 1e-6 and not warnings
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/source-outside-the-image.md"
+)
+def test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged(client):
+    error, warnings = residual_of_an_unseen_model(client, 7)
+    assert error <= 1e-6 or warnings
 
 
 def test_the_residual_of_a_solve_is_repeated_if_it_misses(client):
@@ -290,22 +304,3 @@ def test_a_branch_of_a_branch_copies_only_images_that_have_its_sub_bands(client)
         run = client.wait(client.selfcal("wide", IMAGE, parent=parent, **settings).id)
         assert bool(client.manifest(run.id, "dirty").image.sub_bands) == (terms > 1)
         parent = Parent(run=run.id, cycle=1)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/source-outside-the-image.md"
-)
-def test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged(client):
-    samples = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
-    samples.uvw[::7] *= 0.02
-    lengths = np.hypot(*samples.uvw.T[:2])
-    weights = np.ones(samples.shape) * (lengths > 0.3 * lengths.max())[:, None]
-    push(client, "unseen", samples, np.zeros(samples.shape), weights)
-    y, x = np.indices((128, 128))
-    pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * 7**2))
-    model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
-    run = client.wait(client.invert("unseen", IMAGE, subtract=model).id)
-    data = samples.uvw, samples.frequencies, -samples.visibilities_of(seen, pixels[seen]), weights
-    places = y[::5, ::5].ravel(), x[::5, ::5].ravel()
-    true = reference.direct_invert(*data, 128, IMAGE.pixel, *places)
-    assert reference.error(client.image(run.id)[places], true) <= 1e-6 or run.warnings
