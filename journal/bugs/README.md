@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 246 bugs, 224 are fixed, 21 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 252 bugs, 229 are fixed, 23 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -242,7 +242,7 @@ Of 246 bugs, 224 are fixed, 21 partly fixed and 1 open. [The known issues](../..
 | [Mending one object of Ceph from a backup lost all newer data](ceph-import-loses-newer-data.md) | fixed |
 | [Resetting an earlier version's corrected data gave `DATA` the scaled weights](clearcal-after-an-earlier-export.md) | **partly fixed** |
 | [Directions that held the whole model gave gains of NaN, unflagged](directions-that-hold-the-whole-model.md) | fixed |
-| [Sparse files that an earlier version had ingested were refused as copies](earlier-versions-split-files-refused.md) | fixed |
+| [Sparse files that an earlier version had ingested were refused as copies](earlier-versions-split-files-refused.md) | **partly fixed** |
 | [Gains could settle on a far source, and the trials in one process could not show it](far-source-still-draws-the-gains.md) | fixed |
 | [Gains of two observations were applied to one's band at the other's times](gains-for-a-band-at-other-times.md) | fixed |
 | [An MSv4's pointings were ignored if they had been interpolated to its dumps](interpolated-pointing-is-ignored.md) | fixed |
@@ -256,17 +256,16 @@ Of 246 bugs, 224 are fixed, 21 partly fixed and 1 open. [The known issues](../..
 | [In a notebook, a self-calibration's `psf` was not that of its image](python-psf-is-the-first.md) | fixed |
 | [The model file of a rectangle lacked a part of its starting model](rectangle-crops-a-listed-model.md) | fixed |
 | [Refining spoilt sound gains if the model was too bright](refinement-depends-on-model-scale.md) | **partly fixed** |
-| [Refining unflagged the gains if most antennas were dead](refining-unflags-dead-antennas.md) | **partly fixed** |
+| [Refining unflagged the gains if most antennas were dead](refining-unflags-dead-antennas.md) | fixed |
 | [A residual without gains kept an earlier export's flags and weights](residual-keeps-an-earlier-exports-flags.md) | fixed |
 | [A scrub missed objects that a run's later steps need](scrub-misses-later-plans.md) | fixed |
 | [A scrub passed a store that the nodes refuse](scrub-passes-an-old-copy.md) | fixed |
 | [A lost SeaweedFS could not be restored from a whole backup](seaweed-site-cannot-be-restored-by-copy.md) | fixed |
-| [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | fixed |
+| [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | **partly fixed** |
 | [Running WSClean made an export's flags permanent](wsclean-makes-gain-flags-permanent.md) | fixed |
-| [Refining unflags antennas that were dead for a part of the track](refining-unflags-a-partial-outage.md) | **open** |
+| [Refining unflags antennas that were dead for a part of the track](refining-unflags-a-partial-outage.md) | **partly fixed** |
 | [A mark that landed in a copy of the store made the copy current](mark-lands-in-a-copy-of-the-store.md) | fixed |
 | [Objects that root mended could not be read by the nodes](root-mends-what-nodes-cannot-read.md) | fixed |
-| [Preparing SeaweedFS a second time ended in a traceback](seaweed-prepared-twice.md) | fixed |
 | [A regrouping sealed a copy that had lost a chunk, and a predict completed without some of its own](regroup-seals-a-copy-that-has-lost-a-chunk.md) | fixed |
 | [An export compared the antennas and times of only one chunk](antennas-checked-in-one-chunk.md) | fixed |
 | [A clean whose first major cycle diverged had no model](first-cycle-diverges-and-leaves-no-model.md) | fixed |
@@ -282,3 +281,9 @@ Of 246 bugs, 224 are fixed, 21 partly fixed and 1 open. [The known issues](../..
 | [`delete --older-than` deleted the parent of a branch that it kept](older-than-takes-a-branchs-parent.md) | fixed |
 | [Preparing SeaweedFS a second time ended in a traceback](seaweed-prepare-fails-a-second-time.md) | fixed |
 | [The sky of a set from `chgcentre -shiftback` was misplaced](shiftback-set-is-misplaced.md) | fixed |
+| [With a very wide beam, the catalogue was measured in an image whose wings were cut off](catalogue-lacks-far-wings.md) | fixed |
+| [An earlier version's thinned self-calibration still gave its sample as the dirty image](earlier-runs-sample-as-dirty.md) | fixed |
+| [Tiny or huge weights spoilt gains, or failed a self-calibration](gains-of-extreme-weights.md) | fixed |
+| [A clean waited for ever for a scratch object that it could have written again](lost-psf-centre-stalls-cleaning.md) | fixed |
+| [The mean of sub-bands claimed 1e-6 where each sub-band admitted more](mean-of-sub-bands-hides-its-models-error.md) | fixed |
+| [An MSv4 whose pointing had an axis of polynomial terms was refused as damaged](msv4-polynomial-pointing.md) | fixed |

@@ -253,6 +253,17 @@ def test_any_residual_takes_the_kernel_that_its_model_needs(client, job, width):
     assert (stated > 1e-6) == is_warned == (job == "hopeless")
 
 
+def test_a_mean_of_sub_bands_admits_the_error_of_their_model(client):
+    near = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)
+    lengths = np.hypot(*near.uvw.T[:2])
+    samples = Samples(IMAGE, near.uvw[lengths > 0.3 * lengths.max()], near.frequencies)
+    push(client, "two-bands", samples, np.zeros(samples.shape), np.ones(samples.shape))
+    y, x = np.indices((128, 128))
+    model = Model.from_array(np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / 98), IMAGE.pixel)
+    id = client.wait(client.invert("two-bands", IMAGE, subtract=model, channels_out=2).id).id
+    assert client.manifest(id).accuracy >= client.manifest(id, "0000-image").accuracy > 1e-6
+
+
 def residual_of_an_unseen_model(client, width):
     """Return its error and its warnings, if the baselines that see a Gaussian are flagged."""
     samples = Samples.scattered(IMAGE, 600, band(32, 0.1), reach=0.9, w_depth=0.1)

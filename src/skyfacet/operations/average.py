@@ -66,4 +66,5 @@ class Average(PerFacet):
         if not self.precision:
             return None
         weights = [float(each.read(store).counted[0].gridded_weight) for each in self.images]
-        return max(error_of_mean(self.errors, weights).relative_to(peak), self.precision.wanted)
+        error = error_of_mean(self.errors, weights).relative_to(peak)
+        return max(error, self.precision.wanted, self.precision.of_model)

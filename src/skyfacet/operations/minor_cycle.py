@@ -42,7 +42,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
 )
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import write_document
-from skyfacet.store import Ref, Store, read
+from skyfacet.store import Ref, Store, holds, read
 
 MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before its facet is tried elsewhere."""
@@ -90,7 +90,10 @@ class MinorCycle(ResidualOperation):
         materials, layout = super().prepare(job, store), job.layout
         side = widest_box(layout.facet_size, layout.image.size)
         wanted = job.run, self.psf, side, (0, *materials.joined)
-        psf, far, highest = _store_psf_centre(store, *wanted)  # type: ignore[arg-type]
+        stored = partial(_store_psf_centre, store, *wanted)  # type: ignore[arg-type]
+        if not holds(store, stored()[0]):  # since an earlier round wrote it
+            _store_psf_centre.cache_clear()
+        psf, far, highest = stored()
         far = max(far, psf_spike_height(layout.image))
         return replace(materials, psf=psf, sidelobe=far, highest_sidelobe=highest)
 
