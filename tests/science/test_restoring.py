@@ -1,10 +1,13 @@
+import tracemalloc
+
 import numpy as np
 import pytest
 import scipy
 
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry
+from skyfacet.planning.cleaning import _BOX_PIXEL_BYTES
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
-from skyfacet.science.deconvolution.restoring import find_sources, restore
+from skyfacet.science.deconvolution.restoring import add_far_wings, find_sources, restore
 
 SIDE, WIDTH, NOISE = 64, 5.0, 1e-4
 
@@ -121,3 +124,21 @@ def test_each_source_of_a_large_group_has_its_own_flux(count):
     places = 30 + 11 * np.arange(count)
     model = sum(gaussian(96, x, 6, flux) for x, flux in zip(places, fluxes, strict=True))
     assert np.sort(listed(model), order="x")["flux"] == pytest.approx(fluxes, rel=0.05)
+
+
+@pytest.mark.parametrize("side", [640, 1024])
+def test_a_wide_beams_wings_are_added_in_the_memory_that_is_planned_for_a_box(side):
+    image, beam = ImageGeometry(2048, 1e-5), Beam(5e-3, 5e-3, 0.0)
+    model = np.zeros((2048, 2048), np.float32)
+    model[700, 1100] = 1
+    tracemalloc.start()
+    try:
+        restored = np.zeros((side, side), np.float32)
+        add_far_wings(restored, (slice(0, side),) * 2, model.__getitem__, beam, image)
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak < _BOX_PIXEL_BYTES[False] * side**2
+    y, x = np.indices(restored.shape)
+    expected = 0.5 ** ((np.hypot(y - 700, x - 1100) / 250) ** 2)
+    np.testing.assert_allclose(restored, expected, atol=1e-7)

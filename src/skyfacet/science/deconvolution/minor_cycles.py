@@ -59,11 +59,11 @@ def relative_slices(part: Region, whole: Region) -> Region:
     return y, x
 
 
-def boxes(region: Region, size: int) -> Iterator[CleaningBox]:
+def boxes(region: Region, size: int, largest: int = LARGEST_CORE) -> Iterator[CleaningBox]:
     """Cut a region of the image into nearly equal boxes for cleaning, each with its margin."""
 
     def cuts(side: slice) -> list[slice]:
-        count = math.ceil((side.stop - side.start) / LARGEST_CORE)
+        count = math.ceil((side.stop - side.start) / largest)
         edges = np.linspace(side.start, side.stop, count + 1).round().astype(int).tolist()
         return [slice(*each) for each in pairwise(edges)]
 

@@ -64,14 +64,15 @@ def add_far_wings(
     if (reach := math.ceil(_REACH * beam.major / image.pixel)) <= MARGIN:
         return
     y, x = (slice(max(0, s.start - reach), min(image.size, s.stop + reach)) for s in region)
-    for source in boxes((y, x), image.size):
+    block = math.ceil(max(restored.shape) / 2)  # so that no FFT is larger than the box
+    for source in boxes((y, x), image.size, block):
         if not (components := model(source.core)).any():
             continue
         rows, columns = (
             (side.start <= own) & (own < side.stop)
             for side, own in zip(region, np.ogrid[source.core], strict=True)
         )
-        for target in boxes(region, image.size):
+        for target in boxes(region, image.size, block):
             north, west = (
                 np.arange(to.start - of.stop + 1, to.stop - of.start)
                 for to, of in zip(target.core, source.core, strict=True)
