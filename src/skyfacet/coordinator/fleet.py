@@ -417,11 +417,14 @@ class WorkerFleet:
         nodes = {each.node for each in (suspect, *self.attention.close)}
         return {node: when for node, when in self._heard.items() if node in nodes}
 
-    async def check_on(self, worker: Worker) -> None:
+    async def check_on(self, worker: Worker, forgotten: bool = False) -> None:
         """Ping a worker now, and return once it has answered or has been given up.
 
         Do this before believing that two workers cannot reach each other, since one may be dead.
+        A `forgotten` worker is replaced, since it would answer us and yet no new peer.
         """
+        if forgotten:
+            self._retire(worker, "its peers cannot look it up")
         with suppress(WorkerLostError):
             await self._ping(worker)
 

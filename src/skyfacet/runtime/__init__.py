@@ -35,6 +35,10 @@ class TransportError(Exception):
     """A request or its reply was lost. The worker may or may not have carried the request out."""
 
 
+class ForgottenError(TransportError):
+    """The worker may be alive, but no process that has not called it yet will ever be able to."""
+
+
 class FencedError(Exception):
     """The worker has heard from a later coordinator, and did not carry the request out."""
 

@@ -26,6 +26,7 @@ from skyfacet.runtime import (
     DEFAULT_POOL,
     NODE_LABEL,
     FencedWorker,
+    ForgottenError,
     Method,
     P,
     PendingCalls,
@@ -99,7 +100,9 @@ class RayRuntime:
                 reply = remote.remote(None, *args, **kwargs).future()
             else:
                 reply = remote.remote(pickle.dumps((self._fence, args, kwargs))).future()
-        except (TransportError, RayError) as error:
+        except TransportError as error:
+            self._calls.settle(outcome, None, type(error)(str(error)))  # without its traceback
+        except RayError as error:
             self._calls.settle(outcome, None, TransportError(str(error)))
         else:
             reply.add_done_callback(partial(self._pass_on, outcome))
@@ -119,6 +122,8 @@ class RayRuntime:
                 handle = self._handles[name] = ray.get_actor(name, NAMESPACE)
             except (ValueError, RayError) as error:  # Ray does not know the name
                 raise TransportError(str(error)) from error
+            except AssertionError as error:  # if it counts the end of one coordinator twice
+                raise ForgottenError("Ray has deleted the class of this worker.") from error
         return handle
 
     def _pass_on(self, outcome: Future[Any], reply: Future[Any]) -> None:

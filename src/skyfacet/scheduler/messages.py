@@ -101,6 +101,7 @@ class DeliveryReport:
     applied: list[FacetIncarnation] = field(default_factory=list)
     broken: dict[FacetIncarnation, str] = field(default_factory=dict)  # with the reason
     unreachable: bool = False
+    forgotten: bool = False  # see `runtime.ForgottenError`
 
     @property
     def flawless(self) -> bool:
@@ -134,9 +135,9 @@ class WorkAbandonedError(Exception):
 class PeerUnreachableError(Exception):
     """Another worker does not answer this one, though it may well answer others."""
 
-    def __init__(self, peer: Worker) -> None:
+    def __init__(self, peer: Worker, forgotten: bool = False) -> None:
         super().__init__(peer)
-        self.peer = peer
+        self.peer, self.forgotten = peer, forgotten  # see `runtime.ForgottenError`
 
 
 def describe_error(error: BaseException) -> str:

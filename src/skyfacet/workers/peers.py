@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet import runtime
 from skyfacet.operations.base import ContributionMessage
-from skyfacet.runtime import Method, P, T, TransportError
+from skyfacet.runtime import ForgottenError, Method, P, T, TransportError
 from skyfacet.runtime.shared_memory import SharedMemoryReply
 from skyfacet.scheduler.messages import FacetIncarnation, PeerUnreachableError, Worker
 from skyfacet.state.images import Region
@@ -98,7 +98,7 @@ class PeerCall(Generic[T]):
                     return self._unpacked(self._reply.result())
                 if not isinstance(error, TransportError):
                     raise copy(error)  # the original would tie our caller's frame in a cycle
-                break
+                raise PeerUnreachableError(self.peer, isinstance(error, ForgottenError))
             ping = runtime.current().send(self.peer.name, FacetWorkerPeerMethods.ping)
             if not (_reply_arrives_within(ping, PING_SECONDS) and not ping.exception()):
                 break

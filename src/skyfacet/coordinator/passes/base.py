@@ -323,7 +323,7 @@ class Pass(ABC, Generic[S, O]):
         except (WorkerLostError, WorkAbandonedError):
             self.schedule.on_attempt_abandoned(attempt)
         except PeerUnreachableError as error:
-            await self._fleet.check_on(error.peer)
+            await self._fleet.check_on(error.peer, error.forgotten)
             self.schedule.on_facet_worker_unreachable(attempt, error.peer, self._now())
         except UnavailableError as error:
             self._pause_for_store(attempt.gridder.node, error)

@@ -148,8 +148,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 call = self._fleet.command(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
                 answers = await call
                 unreachable = (each for each in answers.values() if each and each.unreachable)
-                for gridder in sorted({each.offer.gridder for each in unreachable}):
-                    await self._fleet.check_on(gridder)
+                for suspect in sorted({(one.offer.gridder, one.forgotten) for one in unreachable}):
+                    await self._fleet.check_on(*suspect)
                     if host not in self._fleet.facet_workers:
                         raise WorkerLostError
                 now = self._now()
