@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 254 bugs, 231 are fixed, 23 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 254 bugs, 232 are fixed, 22 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -255,7 +255,7 @@ Of 254 bugs, 231 are fixed, 23 partly fixed and 0 open. [The known issues](../..
 | [A pushed row whose time was none of the declared dumps got another dump's gains](pushed-times-that-are-no-dump.md) | fixed |
 | [In a notebook, a self-calibration's `psf` was not that of its image](python-psf-is-the-first.md) | fixed |
 | [The model file of a rectangle lacked a part of its starting model](rectangle-crops-a-listed-model.md) | fixed |
-| [Refining spoilt sound gains if the model was too bright](refinement-depends-on-model-scale.md) | **partly fixed** |
+| [Refining spoilt sound gains if the model was too bright](refinement-depends-on-model-scale.md) | fixed |
 | [Refining unflagged the gains if most antennas were dead](refining-unflags-dead-antennas.md) | fixed |
 | [A residual without gains kept an earlier export's flags and weights](residual-keeps-an-earlier-exports-flags.md) | fixed |
 | [A scrub missed objects that a run's later steps need](scrub-misses-later-plans.md) | fixed |

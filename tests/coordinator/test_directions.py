@@ -108,7 +108,10 @@ def test_directions_are_refined_only_on_the_pixels_that_they_are_of(client, chai
     ):
         with pytest.raises(BadInputError, match="have directions: refine them"):
             client.solve("sky", other, gains=chain, refinements=REFINE)
-    client.wait(client.solve("sky", model_of(PIXELS), gains=chain, refinements=REFINE).id)
+    run = client.solve("sky", model_of(PIXELS), gains=chain, refinements=REFINE).id
+    client.wait(run)
+    assert client.status(run).gain_tables[0] == "scale-1"
+    assert client.status(run).chief_gains == "gains"
 
 
 def test_directions_are_refused_for_another_field(client, chain, tmp_path) -> None:

@@ -342,9 +342,14 @@ def test_gains_that_an_earlier_version_let_overflow_are_flagged() -> None:
 
 def solved(cluster, pixels, calibration, *refinements, **fields):
     """Run the workflow of a plain solve and some refinements, and return its last result."""
-    plain, finished = cluster.solver(calibration), []
+    plain = cluster.solver(calibration)
     solvers = plain, *(replace(plain, refinement=each) for each in refinements)
     workflow = Calibrate(data=DATA, model=cluster.model(pixels), solvers=solvers, **fields)
+    return last_result(cluster, workflow)
+
+
+def last_result(cluster, workflow):
+    finished = []
     while ahead := workflow.replay(finished).forecast:
         result, step = cluster.run(ahead[0].operation), workflow.agenda(finished).steps[-1]
         finished.append(replace(step, manifest=result.manifest, statistics=cluster.statistics))
@@ -376,14 +381,45 @@ def test_a_bright_model_of_unknown_scale_is_not_taken_for_noise(scale, error) ->
     assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < error
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/refinement-depends-on-model-scale.md"
-)
-def test_refining_another_runs_gains_against_a_far_brighter_model_keeps_them() -> None:
+def refined_again(cluster, pixels, calibration, gains, refinement=CHAIN, **fields):
+    """Run the workflow that refines another run's gains once, and return its last result."""
+    solvers, model = (cluster.solver(calibration, refinement=refinement),), cluster.model(pixels)
+    given = {"model": model, "solvers": solvers, "gains": gains, "measures_scale": True}
+    return last_result(cluster, Calibrate(data=DATA, **given, **fields))
+
+
+@pytest.mark.parametrize("scale", [0.01, 100, 1e4])
+@pytest.mark.parametrize("fields", [{}, {"residual": True}, {"outliers": 3.6}])
+def test_refining_another_runs_gains_against_a_far_brighter_model_keeps_them(scale, fields) -> None:
     cluster, phases = cluster_of(noise=0.1, gain_phase=10), Calibration()
     sound = refined(cluster, *[CHAIN] * 3, calibration=phases)
-    gains = refined(cluster, CHAIN, gains=sound, calibration=phases, scale=100)
+    pixels = scale * cluster.simulation.model(*WHOLE)
+    gains = refined_again(cluster, pixels, phases, sound, **fields)
     assert rms_error(values_of(cluster, gains), cluster.simulation.gains()) < 0.01
+
+
+@pytest.mark.parametrize("scale", [0.01, 1.3, 1000])
+@pytest.mark.parametrize("calibration", [AMPLITUDES, ABSOLUTE])
+def test_another_runs_chain_is_refined_alike_on_any_scale_of_the_model(calibration, scale) -> None:
+    (cluster, pixels), two = few_points(**ERRORS), Refinement(directions=2)
+    sound = solved(cluster, pixels, calibration, *[two] * 4)
+    right, found = (
+        values_of(cluster, refined_again(cluster, each * pixels, calibration, sound, two))
+        for each in (1, scale)
+    )
+    np.testing.assert_allclose(
+        found * (1 if calibration.normalise else scale**0.5), right, atol=5e-3
+    )
+
+
+def test_sources_outside_follow_gains_that_take_the_scale_of_another_model() -> None:
+    cluster = with_own_gains()[0]
+    sound = refined(cluster, *[Refinement(directions=1, search=True)] * 8)
+    fluxes, pixels = [], cluster.simulation.model(*WHOLE)
+    for scale in (1, 100):
+        table = cluster.gains(refined_again(cluster, scale * pixels, ABSOLUTE, sound))
+        fluxes.append([e.flux(table.band, table.frequencies) / scale for e in table.directions])
+    np.testing.assert_allclose(*fluxes, rtol=0.05)
 
 
 def flags_before_and_after_refining(alive, calibration) -> list[np.ndarray]:

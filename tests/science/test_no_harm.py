@@ -171,6 +171,13 @@ def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
     assert run.has_gains and case.errors(run).flux < 0.03
 
 
+def test_a_starting_model_that_is_far_too_bright_does_no_harm(monkeypatch):
+    case = Case(14, BRIGHT, antennas=24, degrees=30)
+    run = from_model(monkeypatch, case, tuple(e._replace(flux=1000 * e.flux) for e in BRIGHT))
+    assert run.has_gains and not run.history.warnings
+    assert case.errors(run).image < 1.2 and case.errors(run).flux < 0.005
+
+
 def branch_of(monkeypatch, case: Case, parent: Run, count: int, cycle: int = 2):
     """Go on from one cycle of a run, with so many cycles more."""
     monkeypatch.setattr(Runs, "get", lambda *_: parent)

@@ -6,6 +6,7 @@ the spectra of sources outside the image, and the sample in which those are look
 also fits the bright patches of its own part of the model. See docs/calibration.md.
 """
 
+import math
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -159,7 +160,12 @@ class ChainRefinement:
             scale = self.scale * total.scale
         power = total.typical_power * (scale / self.scale) ** 2
         refitted = {p.place: p.scaled(scale).points for shard in shards for p in shard.refitted}
-        from_outside = iter(last.outside)
+        # Gains that are not normalised put the data on the scale of the model as it was given.
+        absorbed = self.scale if self.amplitudes and not self.solving.calibration.normalise else 1
+        from_outside = (
+            replace(each, points=tuple(point.scaled(1 / absorbed) for point in each.points))
+            for each in last.outside
+        )
         directions = [
             replace(each, points=sum((refitted[place] for place in each.patches), ()))
             if each.inside
@@ -179,16 +185,19 @@ class ChainRefinement:
         dominant = DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
-        offsets = total.offsets
+        offsets, summary = total.offsets, total.summary()
         if not self.solving.calibration.normalise:
             offsets[0] = 0
+            offsets[0, 0] -= math.log(absorbed) / 2
+            summary = replace(summary, mean_amplitude=summary.mean_amplitude * absorbed**0.5)
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         antennas = total.good / len(self.solving.intervals.times) or 1
         least_shift, possible_shift = total.possible_shifts(antennas)
-        return StoredGains(self.solving, total.summary(), tiles, amplitudes, chain), {
+        return StoredGains(self.solving, summary, tiles, amplitudes, chain), {
             "scale": scale,
+            "brightness": self.scale * total.brightness,
             "change": total.change,
             "shift": total.shift,
             "least_shift": least_shift,

@@ -188,7 +188,8 @@ class _BaselineSolve:
         tiles = tuple(tile for shard in shards for tile in shard.tiles)
         amplitudes = self.solver.applies_amplitudes(self.solving.calibration, summary)
         scale = 1.0 if amplitudes and not self.solving.calibration.normalise else total.scale
-        return StoredGains(self.solving, summary, tiles, amplitudes), {"scale": scale}
+        figures = {"scale": scale, "brightness": scale}
+        return StoredGains(self.solving, summary, tiles, amplitudes), figures
 
 
 # On a gridder

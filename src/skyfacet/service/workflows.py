@@ -232,6 +232,7 @@ class WorkflowBuilder:
             outliers=new.outliers,
             residual=new.residual,
             gains=gains,
+            measures_scale=bool(gains and refiners),
         )
 
     def _image(

@@ -6,10 +6,16 @@ from dataclasses import dataclass, replace
 from skyfacet.operations import ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Input
 from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration import Refinement
 from skyfacet.workflows.base import StepHistory, Workflow
 
 MAX_FLAGGED = 0.5
 """The share of its gains that a solve may flag, if the rest are to be applied."""
+
+FAR_TOO_BRIGHT = 0.4
+"""Data with less of their model's brightness cannot be judged against it. Bad phases leave 0.5."""
+
+_MAX_SCALE_PASSES = 3
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,10 +28,12 @@ class Calibrate(Workflow):
     residual: bool = False  # in the last pass, with the gains that it begins with
     gains: Input | None = None  # for the first pass
     outliers: float = 0.0
+    measures_scale: bool = False  # first, as it must if no plain solve precedes the refinements
 
     def steps(self, history: StepHistory) -> None:
         gains, kind = self.gains, ResidualAndSolve if self.residual else Solve
-        model, outliers, scale = self.model, self.outliers, 1.0
+        model, outliers = self.model, self.outliers
+        scale = self._measure_scale(history) if self.measures_scale else 1.0
         for number, solver in enumerate(self.solvers[:-1], 1):
             scaled = replace(solver, scale=scale)
             earlier = Solve(model=model, solver=scaled, gains=gains, outliers=outliers)
@@ -41,6 +49,19 @@ class Calibrate(Workflow):
                 f"Try longer intervals or a better model: {describe_flagging(solve.statistics)}."
             )
             history.warnings.append(advice)
+
+    def _measure_scale(self, history: StepHistory) -> float:
+        """Return the corrected data's brightness over the model's, by passes that are discarded."""
+        scale, first = 1.0, self.solvers[0]
+        for number in range(1, 1 + _MAX_SCALE_PASSES):
+            solver = replace(first, scale=scale, refinement=Refinement(bandpass=False))
+            trial = Solve(model=self.model, solver=solver, gains=self.gains, outliers=self.outliers)
+            solve = history.run(f"scale-{number}", trial, self.data)
+            solve.discarded = solve.finished
+            before, scale = scale, solve.statistics["brightness"] if solve.finished else 1.0
+            if not solve.finished or scale > FAR_TOO_BRIGHT * before:
+                break
+        return scale
 
     def aliases(self, history: StepHistory) -> dict[str, str]:
         return (

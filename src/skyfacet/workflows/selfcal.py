@@ -64,6 +64,10 @@ DAMPED_STEP = 0.7
 residual to the gains and to cleaning. An error that both can remove is then removed twice, and
 with whole steps it would change its sign for ever."""
 
+MIN_BRIGHTNESS = 0.2
+"""If the data have less of the brightness of a user's model, it gives only the first gains.
+Cleaning would have more to take out of it than to put into an empty one."""
+
 NOISY = 1.2
 """A small observation is read beyond its limit while its residual is this far above the noise."""
 
@@ -251,6 +255,8 @@ class SelfCalibrator(Cleaner):
             series = self.stages[0].series if self.stages else FINAL
             if self.stages:
                 self._find_first_gains(MajorCycle(self.stages[0], -1), is_last=False)
+            if self._scale_of_bright_model:
+                self.settings = replace(settings, model=None, given_model=settings.model)
             self.make_residual(f"residual-{series}-0", data, series)
 
     def next_cycle(self) -> Iterator[MajorCycle]:
@@ -643,6 +649,8 @@ class SelfCalibrator(Cleaner):
         for number in range(2, 2 + _MAX_FIRST_REFINEMENTS * bool(solver.refinement)):
             change = solve.statistics.get("change", math.inf) if solve.finished else math.inf
             affordable = self._may_read(self._share(solve.data) + FULL_READS)
+            if number == 2 and self._scale_of_bright_model:  # which the first solve did not know
+                change = math.inf
             if change < LARGE_CHANGE or (number > 2 and not solve.finished) or not affordable:
                 break
             name = f"gains-{major_cycle.label}-{number}"
@@ -677,9 +685,8 @@ class SelfCalibrator(Cleaner):
             step=DAMPED_STEP if any("change" in each.statistics for each in solves) else 1,
         )
         in_use |= bool(self.settings.branch)
-        return replace(
-            stage.solver, refinement=refinement, model_complete=complete, amplitudes_in_use=in_use
-        )
+        solver = replace(stage.solver, refinement=refinement, scale=self._scale_of_bright_model)
+        return replace(solver, model_complete=complete, amplitudes_in_use=in_use)
 
     def _add_solve_step(
         self, major_cycle: MajorCycle, solver: Solver, name: str = "", fused: bool = False
@@ -878,6 +885,17 @@ class SelfCalibrator(Cleaner):
         latest = next((e for e in kept if e.kind == "model" or e.name == _CORRECTED_DIRTY), None)
         is_made = bool(latest and latest.kind == "model")
         return super().model if is_made or not self._has_cleaned_alone else None
+
+    @property
+    def _scale_of_bright_model(self) -> float | None:
+        """The factor that a user's model needs, if the last step has found it far too bright."""
+        last, given = self.history.outcomes[-1], self.settings.model
+        if not (last.finished and isinstance(last.operation, Solve)):
+            return None
+        keeps_flux_scale = all(each.cycle.calibration.normalise for each in self.settings.stages)
+        scale = last.statistics.get("brightness", 1.0)
+        is_bright = last.operation.model == given and scale < MIN_BRIGHTNESS
+        return scale if is_bright and keeps_flux_scale else None
 
     @property
     def _has_cleaned_alone(self) -> bool:

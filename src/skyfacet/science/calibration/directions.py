@@ -23,6 +23,9 @@ class PointSource:
     m: float
     spectrum: tuple[float, ...]  # lowest power first
 
+    def scaled(self, factor: float) -> PointSource:
+        return replace(self, spectrum=tuple(factor * each for each in self.spectrum))
+
 
 @dataclass(frozen=True)
 class Direction:

@@ -50,7 +50,7 @@ class Patch(NamedTuple):
     region: str = ""  # the name of the user's region that it lies in
 
     def scaled(self, factor: float) -> "Patch":
-        points = (replace(p, spectrum=tuple(factor * c for c in p.spectrum)) for p in self.points)
+        points = (each.scaled(factor) for each in self.points)
         return self._replace(flux=factor * self.flux, points=tuple(points))
 
 

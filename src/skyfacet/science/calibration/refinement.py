@@ -100,6 +100,8 @@ class RefinementStatistics(NamedTuple):
     delay_products: Floats  # see `_delay_products`
     model_power: float
     scaled_power: float  # each part's, times the data's scale over it
+    whole_power: float  # of the model together with any sources outside it
+    whole_scaled: float
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
@@ -113,6 +115,11 @@ class RefinementStatistics(NamedTuple):
     def scale(self) -> float:
         """The brightness of the corrected data, over that of the model."""
         return self.scaled_power / self.model_power if self.model_power else 1.0
+
+    @property
+    def brightness(self) -> float:
+        """Like `scale`, for the whole sky. It holds even if the directions are on another scale."""
+        return self.whole_scaled / self.whole_power if self.whole_power else 1.0
 
     @property
     def typical_power(self) -> float:
@@ -265,6 +272,7 @@ def refine_fast_terms(
     about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
     moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
     powers = parts[: len(steps), good, columns.POWER.start].sum(axis=1) * [True, *inside]
+    whole_power = float(parts[-1, ..., columns.POWER.start].sum())
     return solutions, RefinementStatistics(
         solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
@@ -288,6 +296,8 @@ def refine_fast_terms(
         delay_products=_delay_products(estimate.imag, combined, shifts),
         model_power=float(powers.sum()),
         scaled_power=float(powers @ [step.scale for step in steps]),
+        whole_power=whole_power,
+        whole_scaled=whole_power * whole.scale,
     )
 
 
