@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 254 bugs, 232 are fixed, 22 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 255 bugs, 233 are fixed, 22 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -289,3 +289,4 @@ Of 254 bugs, 232 are fixed, 22 partly fixed and 0 open. [The known issues](../..
 | [An MSv4 whose pointing had an axis of polynomial terms was refused as damaged](msv4-polynomial-pointing.md) | fixed |
 | [Restoring with a very wide beam took memory that no plan counted](wide-beam-kills-the-facet-worker.md) | fixed |
 | [Ray forgot how to call a sound worker, and coordinators died of it](ray-forgets-a-surviving-worker.md) | fixed |
+| [A chunk of millions of rows took memory that no plan counted](centre-of-a-long-chunk-kills-gridders.md) | fixed |

@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
-from skyfacet.data.parts import ChunkPart, chunk_index
+from skyfacet.data.parts import ChunkPart, HeldBytes, chunk_index
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, parts
 from skyfacet.planning.cleaning import for_cleaning
-from skyfacet.planning.memory import MIB
+from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.simulate import Simulation
 from tests.support.encoded_chunks import labelled, noise_chunk
@@ -144,3 +144,23 @@ def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_smaller_facets() -
     assert 64 < plan.layout.facet_count <= 500 and plan.slots >= 2
     assert plan.gridder_bytes < nodes.gridder_memory
     assert for_cleaning(plan, nodes, True, 0, (8, 4)).facet_worker_bytes < nodes.facet_memory
+
+
+def test_a_plan_leaves_room_for_the_whole_of_a_chunk_that_is_cut():
+    image, rows = ImageGeometry(128, 1e-4), 2**20
+    uvw = np.random.default_rng(0).uniform(-500, 500, (rows, 3)) * [1, 1, 0.01]
+    whole, resources = (
+        Sampling(uvw, np.array([1e9]), np.arange(rows)),
+        WorkerResources(1, 1, GIB, GIB),
+    )
+
+    def sampling(member):
+        return member.sampling(whole) if isinstance(member, ChunkPart) else whole
+
+    def plan(row_bytes: int) -> Plan:
+        options = PlanOptions(held_bytes=HeldBytes(row_bytes, 0))
+        return plan_with_parts(image, footprints_of([whole]), resources, options, sampling)
+
+    assert PROCESS_BYTES + IO_BYTES + 400 * MIB < plan(400).gridder_bytes <= GIB
+    with pytest.raises(BadInputError, match="give each gridder at least"):
+        plan(700)

@@ -1,3 +1,4 @@
+import tracemalloc
 from collections import Counter
 from dataclasses import replace
 
@@ -6,6 +7,7 @@ import pytest
 
 from skyfacet.data import ordering
 from skyfacet.data.chunks import Sampling, Tally, footprints
+from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.ms import MeasurementSet
@@ -17,7 +19,7 @@ from skyfacet.state.records import SimulationSpec
 from skyfacet.state.sources import whole_source
 from skyfacet.state.views import View, open_source
 from skyfacet.store import write
-from tests.support.encoded_chunks import encoded
+from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.measurement_sets import Setup, all_chunks, build
 
 SETUPS = [  # windows 2, 1 and 0
@@ -204,3 +206,26 @@ def test_a_chunk_that_would_now_be_refused_can_still_be_sent_again(stores, recor
         earlier.setattr(Sampling, "check_within", lambda *_: None)
         stores.ingest("a", recording, [odd])
     stores.observations.accept("a", 0, encoded(odd))
+
+
+@pytest.mark.parametrize("centre", [None, (0.1, 0.2)])
+def test_parts_of_long_chunks_are_read_in_the_memory_that_is_planned(stores, recording, centre):
+    rows = 2**19
+    chunks = [labelled(noise_chunk(seed, rows, channels=1)) for seed in range(2)]
+    member = stores.ingest("long", recording, chunks, declared=False)
+    _, source = stores.view([member], Selection(centre=centre))
+    bounds = (0.0, 0.0, -np.inf), (100.0, 100.0, np.inf)
+    tracemalloc.start()
+    try:
+        parts = [
+            source.chunk(ChunkPart(n, True, (0, rows), (0, 1), *bounds), False) for n in (0, 1)
+        ]
+        parts.append(
+            source.open_member(ChunkPart(0, True, (0, rows), (0, 1), *bounds), False).read()
+        )
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert all(each.visibilities.size for each in parts)
+    assert peak < rows * (45 + 12 + bool(centre) * 32) + 2**23
+    assert sum(source.held_bytes) == 45 + 12 + bool(centre) * 32

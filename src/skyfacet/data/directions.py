@@ -64,16 +64,25 @@ class PhaseShift:
 
         Not by a matrix product, whose last digit may differ between machines and between rows.
         """
-        u, v, w = (uvw[:, axis, None] * self._rotation[:, axis] for axis in range(3))
-        return u + v + w
+        out = np.empty(uvw.shape)
+        for first in range(0, len(uvw), _SAMPLES_IN_CACHE):
+            rows = slice(first, first + _SAMPLES_IN_CACHE)
+            u, v, w = (uvw[rows, axis, None] * self._rotation[:, axis] for axis in range(3))
+            out[rows] = u + v + w
+        return out
 
     def sampling(self, sampling: Sampling) -> Sampling:
         return replace(sampling, uvw=self.uvw(sampling.uvw))
 
-    def chunk(self, chunk: Chunk) -> Chunk:
-        """Return a chunk as it would have been observed with the new phase centre."""
+    def chunk(self, chunk: Chunk, shifted: Sampling | None = None) -> Chunk:
+        """Return a chunk as it would have been observed with the new phase centre.
+
+        `shifted` is its new `sampling`, if that is known already.
+        """
         turned = self._turn(chunk.visibilities, chunk.sampling, -1)
-        return replace(chunk, sampling=self.sampling(chunk.sampling), visibilities=turned)
+        return replace(
+            chunk, sampling=shifted or self.sampling(chunk.sampling), visibilities=turned
+        )
 
     def undo(self, visibilities: NDArray[np.complex64], old: Sampling) -> NDArray[np.complex64]:
         """Refer [row, channel] visibilities back to the old centre, given their old coordinates."""
@@ -87,12 +96,13 @@ class PhaseShift:
         Whole turns are removed in double precision. Single precision then errs by 1e-7, and its
         sines are ten times as fast.
         """
-        delays = old.uvw @ direction_cosines(*self.new, self.old) * (sign / SPEED_OF_LIGHT)
+        cosines = direction_cosines(*self.new, self.old)
         out = np.empty(old.shape, np.complex64)
         step = max(1, _SAMPLES_IN_CACHE // old.shape[1])
         with np.errstate(invalid="ignore"):  # a flagged sample need not be finite
             for rows in (slice(first, first + step) for first in range(0, len(out), step)):
-                turns = delays[rows, None] * old.frequencies
+                delays = old.uvw[rows] @ cosines * (sign / SPEED_OF_LIGHT)
+                turns = delays[:, None] * old.frequencies
                 turns -= np.rint(turns)
                 turns *= 2 * math.pi
                 angles, own = turns.astype(np.float32), out[rows]

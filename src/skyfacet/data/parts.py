@@ -6,7 +6,7 @@ of a chunk never overlap, and together they hold all of it: see `planning.parts`
 """
 
 from dataclasses import dataclass, replace
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +24,15 @@ PART = np.dtype(
     ]
 )
 """The fields of a `ChunkPart`, for a table of many."""
+
+_ROWS_AT_ONCE = 2**16
+
+
+class HeldBytes(NamedTuple):
+    """The memory of a whole chunk, which a gridder holds while it cuts parts out of it."""
+
+    row: int = 45  # as a chunk is stored
+    sample: int = 12
 
 
 @dataclass(frozen=True)
@@ -47,9 +56,12 @@ class ChunkPart:
 
     def select(self, whole: Sampling) -> tuple[NDArray[np.int64], slice]:
         """Find the part's rows and channels within its chunk."""
-        points = mirror_to_positive_v(whole.uvw[slice(*self.rows)])
-        inside = ((self.low <= points) & (points <= self.high)).all(axis=1)
-        return self.rows[0] + np.flatnonzero(inside), slice(*self.channels)
+        (start, stop), found = self.rows, []
+        for first in range(start, stop, _ROWS_AT_ONCE):
+            points = mirror_to_positive_v(whole.uvw[first : min(first + _ROWS_AT_ONCE, stop)])
+            inside = ((self.low <= points) & (points <= self.high)).all(axis=1)
+            found.append(first + np.flatnonzero(inside))
+        return np.concatenate(found), slice(*self.channels)
 
     def sampling(self, whole: Sampling) -> Sampling:
         return whole.take(*self.select(whole))

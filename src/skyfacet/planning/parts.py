@@ -48,6 +48,8 @@ _TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a 
 _CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 48, 256, 64
 _ROW_BYTES, _SAMPLE_BYTES = 500, 48
 
+_LEVEL_BYTES = 16  # of each row, in a pass that compares samples
+
 _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
 _FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
@@ -111,7 +113,7 @@ def _plan_parts(
     """Cut the chunks to suit this share of a gridder's room, and plan for the whole of it."""
     numbering = _PartNumbering()
     compared = image if options.duties.subtracting else None
-    bundles = NO_BUNDLES
+    bundles, held = NO_BUNDLES, 0
     if options.duties.refining:
         pages = batches(pages)
         for table in islice(pages, 1):  # which is the whole of any table that has bundles
@@ -122,17 +124,20 @@ def _plan_parts(
         return trim_outlier_rows(image, found, lambda i: sampling(member(i)), own_weights)
 
     def judge_for(batch: NDArray[np.void]) -> TooLarge:
-        spare = _resources_left(
-            options.duties, resources, float(batch["span"].max()), share_of_room
-        )
+        left = replace(resources, gridder_memory=resources.gridder_memory - int(held / SLACK))
+        spare = _resources_left(options.duties, left, float(batch["span"].max()), share_of_room)
         return lambda found: too_large(found, image, spare)
 
     def members() -> Iterator[NDArray[np.void]]:
         """Yield every chunk's footprint or its leading part's, and then those of the others."""
+        nonlocal held
         others = []
         for batch in batches(pages):
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
+            # Holding one chunk leaves less room for the others, so more of them may be cut.
+            while (needed := _held_bytes(found[judge_for(found)(found)], options)) > held:
+                held = needed
             split = SplitChunks.cut(found, sampling, judge_for(found), first, compared)
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
@@ -141,8 +146,15 @@ def _plan_parts(
             yield found[: len(batch)]
         yield from others
 
-    plan = make_plan(image, members(), resources, options, bundles)
+    plan = make_plan(image, members(), resources, options, bundles, lambda: held)
     return numbering.joined().named_in(plan)
+
+
+def _held_bytes(cut: NDArray[np.void], options: PlanOptions) -> int:
+    """Return the memory in which a gridder holds the largest of these chunks, to cut its parts."""
+    row, sample = options.held_bytes
+    row += _LEVEL_BYTES * options.duties.subtracting
+    return int((cut["rows"] * (row + sample * cut["channels"].astype(float))).max(initial=0))
 
 
 def _resources_left(

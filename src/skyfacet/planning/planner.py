@@ -71,6 +71,7 @@ def make_plan(
     resources: WorkerResources,
     options: PlanOptions = PlanOptions(),  # noqa: B008 (frozen)
     bundles: NDArray[np.uint32] = NO_BUNDLES,
+    held_bytes: Callable[[], int] = lambda: 0,
 ) -> Plan:
     """Plan an invert or a predict: choose its layout, and cut the chunks into work units.
 
@@ -80,6 +81,7 @@ def make_plan(
         resources: The workers, and the memory of each.
         options: The accuracy, and what else the pass must do.
         bundles: Those of the first footprints, each of which goes whole into one unit.
+        held_bytes: Gives the memory of the largest chunk that was cut, once all pages are read.
 
     Raises:
         BadInputError: If it cannot fit in that memory. The message says how much would do.
@@ -91,6 +93,7 @@ def make_plan(
     groups = ChunkGroups.merge(image, pages, narrowing, len(bundles))
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
+    options = replace(options, source_bytes=options.source_bytes + held_bytes())
     fit = partial(_nearest_fit, image, groups, bundles, options)
     plan = fit(resources)
     if _memory_overrun(plan, resources) <= 1:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import Self
 
+from skyfacet.data.parts import HeldBytes
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import (
     MAX_BANDPASS_BINS,
@@ -135,6 +136,7 @@ class PlanOptions:
     duties: ExtraPassWork = field(default_factory=ExtraPassWork)
     supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise
     source_bytes: int = 0  # of each gridder's memory, for making chunks that are not stored
+    held_bytes: HeldBytes = field(default_factory=HeldBytes)
 
     @property
     def kernel_accuracy(self) -> float:

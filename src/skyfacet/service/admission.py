@@ -237,7 +237,7 @@ def _plan(
     options = PlanOptions(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
-    options = replace(options, source_bytes=source.working_bytes)
+    options = replace(options, source_bytes=source.working_bytes, held_bytes=source.held_bytes)
 
     def plan_for(nodes: list[Node]) -> tuple[Plan, WorkerResources]:
         resources = cluster or _resources(nodes)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling
 from skyfacet.data.contents import Contents
-from skyfacet.data.parts import ChunkOrPart, ChunkPart
+from skyfacet.data.parts import ChunkOrPart, ChunkPart, HeldBytes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state.chunk_format import (
     decode_coordinates,
@@ -31,6 +31,8 @@ if TYPE_CHECKING:
 
 MAX_ROWS_TO_SUM = 2 * 10**10
 """The most rows in a streamed simulation with flags or uneven weights, each 40 ns to add up."""
+
+_MAX_COPIED_ROWS = 2**18  # a copy of more would save nothing, and double a chunk's memory
 
 
 class OpenChunk(ABC):
@@ -64,6 +66,11 @@ class ChunkSource(ABC):
     def working_bytes(self) -> int:
         """The memory that this reader needs for itself, which a gridder's plan must allow."""
         return 0
+
+    @property
+    def held_bytes(self) -> HeldBytes:
+        """The memory of a chunk while parts are cut from it, which a plan must allow too."""
+        return HeldBytes()
 
     @abstractmethod
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
@@ -112,8 +119,9 @@ class _PartReader:
     """
 
     def __init__(self, open_chunk: Callable[[int], OpenChunk]) -> None:
-        self._open = lru_cache(1)(open_chunk)
-        self._read = lru_cache(1)(lambda index, wanted: self._open(index).read(wanted))
+        self._open_chunk = open_chunk
+        self._opened: dict[int, OpenChunk] = {}
+        self._samples: dict[bool, Chunk] = {}  # by whether the visibilities were wanted
         self._lock = threading.Lock()
 
     def sampling(self, part: ChunkPart) -> Sampling:
@@ -123,6 +131,20 @@ class _PartReader:
     def chunk(self, part: ChunkPart, visibilities: bool, compared: bool) -> Chunk:
         with self._lock:
             return part.cut(self._read(part.chunk, visibilities), compared and visibilities)
+
+    def _open(self, index: int) -> OpenChunk:
+        if index not in self._opened:
+            self._samples.clear()  # first, which `lru_cache` would do last
+            self._opened.clear()
+            self._opened[index] = self._open_chunk(index)
+        return self._opened[index]
+
+    def _read(self, index: int, visibilities: bool) -> Chunk:
+        opened = self._open(index)
+        if visibilities not in self._samples:
+            self._samples.clear()
+            self._samples[visibilities] = opened.read(visibilities)
+        return self._samples[visibilities]
 
 
 @dataclass(frozen=True)
@@ -234,6 +256,8 @@ def _with_shared_frequencies(sampling: Sampling) -> Sampling:
     """
     arrays = {name: each for name, each in vars(sampling).items() if isinstance(each, np.ndarray)}
     frequencies = _frequencies(arrays.pop("frequencies").tobytes())
+    if len(sampling.uvw) > _MAX_COPIED_ROWS:
+        return replace(sampling, frequencies=frequencies)
     copies: dict[str, Any] = {name: each.copy() for name, each in arrays.items()}
     return replace(sampling, frequencies=frequencies, **copies)
 

@@ -22,6 +22,7 @@ from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling, Tally, footprints, 
 from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
+from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing
 from skyfacet.science.calibration import Span
@@ -81,6 +82,15 @@ class View(ChunkSource):
     @property
     def working_bytes(self) -> int:
         return sum(source.working_bytes for source in self._sources)
+
+    @property
+    def held_bytes(self) -> HeldBytes:
+        (row, sample), selection = super().held_bytes, self.observation.selection
+        if selection.has_conditions:  # masks of rows, and a copy of the weights
+            row, sample = row + 3, sample + 4
+        if selection.centre:  # new baselines and visibilities
+            row, sample = row + 24, sample + 8
+        return HeldBytes(row, sample)
 
     @classmethod
     def choose(
@@ -276,7 +286,9 @@ class _OpenShiftedChunk(OpenChunk):
 
     def read(self, visibilities: bool = True) -> Chunk:
         chunk = self.stored.read(visibilities)
-        return self.shift.chunk(chunk) if visibilities else replace(chunk, sampling=self.sampling)
+        if visibilities:
+            return self.shift.chunk(chunk, self.sampling)
+        return replace(chunk, sampling=self.sampling)
 
     def max_bytes(self, visibilities: bool = True) -> int:
         rows, channels = self.sampling.shape
