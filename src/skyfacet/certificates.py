@@ -79,6 +79,14 @@ class Authority:
         assert isinstance(key, ec.EllipticCurvePrivateKey)
         return cls(key)
 
+    def is_trusted_by(self, keys: Keys) -> bool:
+        """Whether this is the authority whose certificate is among these keys."""
+        try:
+            trusted = x509.load_pem_x509_certificate(keys.ca.read_bytes())
+        except ValueError:
+            return False
+        return trusted.public_key() == self._key.public_key()
+
     def issue(self, folder: Path, hosts: Iterable[str], lifetime: timedelta | None = None) -> Keys:
         """Make a new key and its certificate, for use by both clients and servers.
 

@@ -1,6 +1,7 @@
 """Which servers a site's file gives each machine."""
 
 import re
+import shutil
 
 import pytest
 from cryptography import x509
@@ -71,6 +72,21 @@ def test_making_keys_again_renews_the_certificate_and_replaces_only_what_was_del
     tls.key.chmod(0o644)
     with pytest.raises(BadInputError, match="Every user can read"):
         status(file)
+
+
+def test_an_authority_that_was_replaced_cannot_come_back_with_a_renewal(tmp_path):
+    init(tmp_path)
+    keys(file := tmp_path / "site.toml")
+    leaked, folder = (tmp_path / "authority.key").rename(tmp_path / "leaked"), tmp_path / "keys"
+    shutil.rmtree(folder)
+    keys(file)
+    before = {path: path.read_bytes() for path in folder.iterdir()}
+    with pytest.raises(BadInputError, match="is not the key of"):
+        keys(file, leaked)
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
+    (folder / "ca.pem").write_bytes(b"")
+    with pytest.raises(BadInputError, match="is not the key of"):
+        keys(file, leaked)
 
 
 def test_the_keys_of_cephs_administrator_are_replaced_only_with_all_the_others(tmp_path):

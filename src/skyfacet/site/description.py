@@ -134,6 +134,12 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"{authority} is missing: bring it back, or remove {self.tls.ca} to make a new "
                 "authority, and follow SECURITY.md as if the old one had leaked."
             )
+        issuer = Authority.load_or_create(authority)
+        if self.tls.ca.exists() and not issuer.is_trusted_by(self.tls):
+            raise BadInputError(
+                f"{authority} is not the key of {self.tls.ca}, and may be one that was replaced: "
+                "bring the right one back, or replace all the keys as SECURITY.md says."
+            )
         admin = ceph_keys.admin_keyring(self.tls)
         if not self.tls.ca.exists():  # all is new, and whoever had the old folder had this too
             admin.unlink(missing_ok=True)
@@ -145,7 +151,6 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.store:
             self.store.make_keys(self.tls)
         hosts = {*self.members, *self.apis, *(self.store.hosts() if self.store else ())}
-        issuer = Authority.load_or_create(authority)
         issuer.issue(self.tls.folder, {*hosts, "127.0.0.1"}, timedelta(days=days))
         secrets_file.complete(self.tls)
 
