@@ -26,7 +26,7 @@ from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.observations import Observations
 from skyfacet.state.regrouping import Regrouper, SampleChecksum, require_same_samples, table_pages
-from skyfacet.state.runs import keys_after_end
+from skyfacet.state.runs import Runs, keys_after_end
 from skyfacet.state.sources import whole_source
 from tests.support.encoded_chunks import encoded, labelled, noise_chunk
 from tests.support.pushes import SHAPES, every_sample, pushed_chunks
@@ -293,3 +293,31 @@ def test_a_copy_is_kept_after_a_cancellation_only_if_its_source_is_lost(tmp_path
         Deletion(service.catalog, service.store).sweep_run(run)
         kept = [each.name for each in observations.all() if each.state == "sealed"]
         assert kept == ["copy"] * source_is_lost + ["obs"] and len(observations.all()) == len(kept)
+
+
+@pytest.mark.parametrize(
+    ("harmed", "is_kept"), [((), True), (("copy",), False), (("copy", "obs"), True)]
+)
+def test_a_restored_copy_that_lacks_chunks_is_kept_only_if_its_source_does_too(
+    tmp_path, harmed, is_kept
+):
+    """A backup of the store may list the chunks before the run has ended, and the table after."""
+    with running_service(tmp_path) as service:
+        service.add_node()
+        service.simulate()
+        store, observations = service.store, Observations(service.catalog, service.store)
+        run = service.client.regroup("obs", "copy").id
+        copy, source = observations.get("copy"), observations.get("obs")
+        keys = sorted({chunk.key for chunk in next(observations.stored_chunks("obs"))})
+        for key in keys["copy" in harmed :]:
+            store.put(key.replace(source.id, copy.id), store.get(key))
+        if "obs" in harmed:
+            store.delete(keys[0])
+        rows = chunk_table.read_page(store, chunk_table.ChunkTable(store, source.table).page(0), 0)
+        service.client.cancel(run)
+        with pytest.raises(ConflictError):
+            observations.seal_with("copy", copy.id, [lambda: rows], keys_after_end(run))
+        failed = replace(Runs(service.catalog, store).get(run), state="failed")
+        Deletion(service.catalog, store)._discard_unfinished_copy(failed)
+        states = {each.name: each.state for each in observations.all()}
+        assert states.get("copy") == ("sealed" if is_kept else None)

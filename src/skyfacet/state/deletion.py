@@ -99,21 +99,21 @@ class Deletion:
             name, id = (run.step.operation[each] for each in ("copy_name", "copy_id"))
             observations = Observations(self._catalog, self._store)
             with suppress(ConflictError, NotFoundError, DamagedError):
-                observations.recover_copy(name, id, partial(self._needs_whole_copy, run))
+                observations.recover_copy(name, id, partial(self._needs_copy, run))
             with suppress(ConflictError, NotFoundError):
                 observations.abandon(name, id)
             self.empty_if_deleted(chunk_objects.folder(id))  # gridders may have written since
 
-    def _needs_whole_copy(self, run: Run) -> bool:
+    def _needs_copy(self, run: Run, is_whole: bool) -> bool:
         """Return whether to seal a copy that an ended regrouping had finished but not sealed.
 
         A restored catalog may have forgotten the seal, and the source may have been deleted since.
-        So it is discarded only if the run was cancelled, and its source is still there.
+        So it is discarded only if it is cancelled or lacks chunks, and its source is still there.
         """
         source, observations = run.observation, Observations(self._catalog, self._store)
         with suppress(ConflictError, NotFoundError, DamagedError):
             harm = observations.find_damage(source.name, read_all=False, id=source.id)
-            return run.state != "cancelled" or any(harm)
+            return (is_whole and run.state != "cancelled") or any(harm)
         return True
 
     def empty_if_deleted(self, place: str) -> None:

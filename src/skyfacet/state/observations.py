@@ -481,17 +481,22 @@ class Observations:
             raise ConflictError(f"{name} was abandoned while it was being made: begin again.")
         self._clear_rows(observation_id)
 
-    def recover_copy(self, name: str, observation_id: str, is_wanted: Callable[[], bool]) -> None:
+    def recover_copy(
+        self, name: str, observation_id: str, is_wanted: Callable[[bool], bool]
+    ) -> None:
         """Seal an open copy whose chunk table is in the store, as a restored catalog may not know.
 
-        Its run writes the list of pages last, once it has proved that the copy lacks nothing.
+        Its run writes the list of pages last, once it has proved that the copy lacks nothing. But
+        a backup may have the list without all the chunks, so `is_wanted` is told if they are there.
         """
         if self.versioned(name, observation_id)[0].state != "open":
             return
-        if (table := table_recovery.find_unnamed_list(self._store, observation_id)) and is_wanted():
+        if table := table_recovery.find_unnamed_list(self._store, observation_id):
             pages = enumerate(ChunkTable(self._store, table).pages())
             readers = [partial(chunk_table.read_page, self._store, ref, n) for n, ref in pages]
-            self.seal_with(name, observation_id, readers)
+            keys = (object_keys(observation_id, rows()["location"]) for rows in readers)
+            if is_wanted(not any(find_missing(self._store, each) for each in keys)):
+                self.seal_with(name, observation_id, readers)
 
     def abandon(self, name: str, observation_id: str | None = None, by: User = CLUSTER) -> None:
         """Discard an unfinished ingest, and free its name.
