@@ -16,6 +16,7 @@ from skyfacet.site import etcd_backup, seaweed
 from skyfacet.site.disks import Disk
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import User, Users
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
 from tests.support.commands import Shell
@@ -77,6 +78,32 @@ def test_a_restore_tells_the_runs_whatever_has_become_of_the_store(tmp_path):
         restore_and_start(cluster, file)
         [warning] = Runs(open_catalog(cluster.url), store).get("run").warnings
         assert "restored from a backup" in warning
+
+
+@pytest.fixture
+def restored_admins(tmp_path):
+    """The admins after a restore from before the removal of the only one, Eve."""
+    with EtcdCluster(tmp_path, 1) as cluster:
+        users, [server] = Users(open_catalog(cluster.url)), cluster.servers
+        users.add(User("ann"))
+        users.add(User("eve", admin=True))
+        etcd_backup.back_up(cluster.members, file := tmp_path / "backup")
+        users.remove("eve")
+        server.kill()
+        admins = etcd_backup.restore(file, server.directory, 0, cluster.members)
+        Disk.of_etcd(server.directory).take_voucher()
+        return admins
+
+
+def test_a_restore_names_the_admins_that_it_brings_back(restored_admins):
+    assert restored_admins == ["eve"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-brings-back-admins.md"
+)
+def test_a_removed_admin_stays_removed_after_a_restore(restored_admins):
+    assert "eve" not in restored_admins
 
 
 @pytest.mark.parametrize("lateness", [0, 4])

@@ -151,8 +151,13 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
     found = _open(site)
     if host not in found.members:
         raise BadInputError(f"{host} is not one of the members in {site}.")
-    etcd_backup.restore(file, directory.absolute() / "etcd", found.members.index(host), found.etcd)
+    place = directory.absolute() / "etcd", found.members.index(host)
+    admins = etcd_backup.restore(file, *place, found.etcd)
     print("Restored. Start `serve` on every machine, without --bootstrap or --trust-disk.")
+    print(
+        f"Users, their rights and their tokens are as in the backup, whose admins are: "
+        f"{', '.join(admins) or 'none'}. Repeat any later removal, as docs/runbook.md says."
+    )
 
 
 @commands.command()

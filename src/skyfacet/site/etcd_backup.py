@@ -23,6 +23,7 @@ from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import Users
 from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0
@@ -61,10 +62,13 @@ def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = 
             back_up([member], file)
 
 
-def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) -> None:
+def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) -> list[str]:
     """Make member `index` the only one of a new cluster, which holds the snapshot.
 
     The others join it when they are started. What was in `directory` is kept beside it.
+
+    Returns:
+        The names of the snapshot's admins, some of whom may have lost that right since.
     """
     me = members[index]
     if running := [member.host for member in members if member.testimony()]:
@@ -77,7 +81,9 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
         identity = me.identity([me.peer_url])
         _etcdctl("snapshot", "restore", file, f"--data-dir={draft}", token, *identity)
         with _alone(draft, me.keys) as member:
-            _note_restore(member)
+            catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
+            _note_restore(catalog)
+            admins = [user.name for user in Users(catalog).all() if user.admin]
         if directory.exists():
             directory.rename(f"{directory}-before-restore-{time.time_ns()}")
         draft.rename(directory)
@@ -88,14 +94,14 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     disk.adopt(count)
     disk.note({other: count for other in range(len(members)) if other != index})
     disk.leave_voucher()
+    return admins
 
 
-def _note_restore(member: Member) -> None:
+def _note_restore(catalog: EtcdCatalog) -> None:
     """Remove the leader, so that no fence from before the restore is valid, and tell the runs.
 
     The store's marks cannot show them a restore in which the store goes back too.
     """
-    catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
     delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES), *catalog.versions(ROSTERS)])
     Runs(catalog, MemoryStore()).warn_of_restore()
 
