@@ -35,7 +35,7 @@ class Ceph:
         try:
             for server in self.monitors:
                 server.start("--bootstrap")
-            wait_until(self._has_quorum)
+            wait_until(self.has_quorum)
             for server in self.servers.values():
                 if not server.process:
                     server.start()
@@ -67,7 +67,7 @@ class Ceph:
     def wait_until_whole(self) -> None:
         wait_until(lambda: not self.site.problems(self.keys))
 
-    def _has_quorum(self) -> bool:
+    def has_quorum(self) -> bool:
         try:
             return bool(self.admin)
         except OSError:

@@ -87,9 +87,12 @@ def status(site: Path) -> None:
     found = _open(site)
     members = found.etcd
     voting = [member for member in members if member.has_quorum()]
+    agreeing = [member for member in voting if member.counts_on(members)]
     for member in members:
-        if member in voting:
+        if member in agreeing:
             print(f"{member.host}: votes")
+        elif member in voting:
+            print(f"{member.host}: votes, but its cluster's members are not those in {site}")
         elif member.testimony():
             print(f"{member.host}: is starting, catching up or without a quorum; see its log")
         else:
@@ -97,7 +100,7 @@ def status(site: Path) -> None:
     problems = found.store.problems(found.tls) if found.store else []
     for problem in problems:
         print(problem)
-    sys.exit(voting != members or bool(problems))
+    sys.exit(agreeing != members or bool(problems))
 
 
 @commands.command()

@@ -215,9 +215,13 @@ class MonitorLauncher:
                 "waits for them. If they are lost for good, see `--trust-disk` in docs/runbook.md."
             )
 
+    @property
+    def _here(self) -> str:
+        return f"{socket.gethostbyname(self._host)}:{self._site.port}"
+
     def _correct_address(self, admin: Connection) -> bool:
         """Put this machine's address in the map, and return whether it had another there."""
-        here = f"{socket.gethostbyname(self._host)}:{self._site.port}"
+        here = self._here
         for known in admin.monitor_command("mon dump")["mons"]:
             if known["name"] == self._name and known["public_addrs"]["addrvec"][0]["addr"] != here:
                 admin.monitor_command("mon set-addrs", name=self._name, addrs=f"[v2:{here}]")
@@ -241,7 +245,9 @@ class MonitorLauncher:
             ceph_rekeying.take_keyring(self._disk.folder, ceph_keys.monitor_keyring(self._keys))
         except ValueError as error:
             sys.exit(f"This monitor cannot replace its secrets, so it does not start: {error}.")
-        with _daemon("ceph-mon", self._name, "--mon-data=data", "--keyring=data/keyring") as daemon:
+        # A monitor that is not in the map yet would otherwise join it on Ceph's usual ports.
+        options = "--mon-data=data", "--keyring=data/keyring", f"--public-addrv=[v2:{self._here}]"
+        with _daemon("ceph-mon", self._name, *options) as daemon:
             while daemon.poll() is None and self.witness.is_proved:
                 if not self.witness.is_relied_on or self._disk.predecessors():
                     self._note_if_voting()

@@ -152,6 +152,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             admin = self.connect(keys, 5)
             admin.close_when_unused()
             cluster, hosts = admin.monitor_command("osd dump"), osd_hosts(admin)
+            voters = {each["name"] for each in admin.monitor_command("mon dump")["mons"]}
         except OSError:
             return ["Ceph's monitors have no quorum"]
         buckets = set(map(bucket_name, self.osds))
@@ -163,7 +164,10 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         with ThreadPoolExecutor(len(self.monitors), "status") as threads:
             votes = threads.map(lambda host: _votes(admin, host), self.monitors)
             reports = request_reports(admin, serving)
-        found = []
+        found = [
+            f"Ceph still counts on the monitor {name}, which the site's file does not name"
+            for name in sorted(voters - set(map(bucket_name, self.monitors)))
+        ]
         if (voting := sum(votes)) < len(self.monitors):
             found.append(f"Only {voting} of Ceph's monitors vote")
         if (up := len({hosts[number] for number in reports})) < len(self.osds):

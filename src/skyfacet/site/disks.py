@@ -53,6 +53,7 @@ class Record(msgspec.Struct, frozen=True):
     is_at_rest: bool = False  # an OSD's: it has acknowledged nothing since this was written
     epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
     witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
+    founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
 
     def heard_by_key(self, keys: Sequence[int]) -> dict[int, int]:
         """Return `heard` by the peers' keys. Earlier versions kept it by their places in `keys`."""
@@ -145,6 +146,9 @@ class Disk:
         with self._lock:
             self._save()
             self._save(heard=_with_counts(self.record.heard_by_key(keys), heard, keys))
+
+    def note_founders(self, founders: int) -> None:
+        self._save(founders=founders)
 
     def forget_places(self, voters: int) -> None:
         """Drop the counts that an earlier version kept by place, whose list may have changed."""

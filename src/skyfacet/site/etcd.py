@@ -98,6 +98,12 @@ class Member:
             found["peerURLs"][0]: found for found in self.call("cluster/member/list")["members"]
         }
 
+    def counts_on(self, members: Sequence["Member"]) -> bool:
+        """Whether it answers, and its cluster has just these members."""
+        with suppress(httpx.HTTPError):
+            return self.membership().keys() == {member.peer_url for member in members}
+        return False
+
     def testimony(self) -> Testimony | None:
         """What its launcher says, or None if that does not answer."""
         return ask((self.host, self.witness_port), self._tls)

@@ -45,6 +45,12 @@ class Testimony(msgspec.Struct, frozen=True):
     heard: dict[int, int]  # by each voter's place in its own list, for earlier versions
     position: Position | None = None  # None if no quorum should wait for this voter
     heard_from: dict[int, int] | None = None  # by `key_of`, which no change of the list affects
+    founders: int | None = None  # see `Record`. None for an empty disk, or from earlier versions
+
+    def rules_out(self, founders: int) -> bool:
+        """Whether it has a cluster already, which is not the one that these voters are founding."""
+        has_disk = any(each is not None for each in (self.count, self.position, self.founders))
+        return has_disk and self.founders != founders
 
     def count_of(self, index: int, address: Address) -> int:
         """Return the highest count that it has heard from a voter."""
@@ -124,12 +130,17 @@ class Witness:
         threading.Thread(target=self._keep_count, daemon=True).start()
 
     def may_found(self) -> bool:
-        """Wait until it is known whether this voter is new, and so may help to found a cluster."""
+        """Wait until it is known whether this voter and its cluster are both new."""
+        founders = zlib.crc32(str(sorted(self._keys)).encode())
         while not self._disk.has_data():
             answers = self._ask_all()
             if self._heard_of_me(answers) != UNCOUNTED:
                 break
+            if any(each.rules_out(founders) for each in answers.values()):
+                self.say("Another machine has a cluster already, so this one founds none.")
+                break
             if self._is_complete(answers):
+                self._disk.note_founders(founders)
                 return True
             self.say(f"To found a cluster, it waits for `serve` on {self._silent(answers)}.")
             time.sleep(RETRY_SECONDS)
@@ -261,6 +272,7 @@ class Witness:
             heard = record.heard
             by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
             count = record.count if is_proved else None
-            testimony = Testimony(count, by_place, self._position, heard)
+            founders = record.founders if is_proved or self._disk.has_data() else None
+            testimony = Testimony(count, by_place, self._position, heard, founders)
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
