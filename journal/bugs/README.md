@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 255 bugs, 233 are fixed, 22 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 260 bugs, 237 are fixed, 23 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -290,3 +290,8 @@ Of 255 bugs, 233 are fixed, 22 partly fixed and 0 open. [The known issues](../..
 | [Restoring with a very wide beam took memory that no plan counted](wide-beam-kills-the-facet-worker.md) | fixed |
 | [Ray forgot how to call a sound worker, and coordinators died of it](ray-forgets-a-surviving-worker.md) | fixed |
 | [A chunk of millions of rows took memory that no plan counted](centre-of-a-long-chunk-kills-gridders.md) | fixed |
+| [`site keys` took an authority's key that had been replaced](keys-takes-a-replaced-authority.md) | fixed |
+| [Objects vanished when all three monitors were rolled back together](monitors-rolled-back-together.md) | fixed |
+| [Members that were added with `--bootstrap` founded a second, empty catalog](new-members-found-a-second-catalog.md) | fixed |
+| [A restore brought back removed admins](restore-brings-back-admins.md) | **partly fixed** |
+| [After a restore, a regrouped copy was sealed without some of its chunks](restored-copy-lacks-chunks.md) | fixed |

@@ -17,4 +17,4 @@ Found by: an independent tester of the operator's tools.
 On real daemons, all six disks of the first script were then left alone, and all 160 groups were clean once the newer monitor was back. The script itself then aborted, in a connection that it had kept across the rollback.
 In the second, the disks were left alone and `prepare` refused, which that script does not expect.
 
-`test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor` began with a removed OSD of which its pretended monitor had no count, as no real one would. It now has that count. Its assertions are the same.
+`test_a_new_osd_that_loses_power_at_once_does_not_blame_the_monitors` began with a removed OSD of which its pretended monitor had no count, as no real one would. It now has that count. Its assertions are the same.

@@ -40,7 +40,7 @@ The count is kept under two keys in turn, since a request that was under way is 
 `tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_after_a_power_cut`,
 `tests/site/test_ceph_disks.py::test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback`,
 `tests/site/test_ceph_disks.py::test_an_osd_whose_logs_cannot_be_read_withdraws_those_of_its_last_start`,
-`tests/site/test_ceph_disks.py::test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor`,
+`tests/site/test_ceph_disks.py::test_a_new_osd_that_loses_power_at_once_does_not_blame_the_monitors`,
 `tests/site/test_ceph_disks.py::test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback`,
 `tests/site/test_ceph_disks.py::test_after_a_power_cut_the_osds_wait_for_a_lost_one_until_it_is_given_up` and
 `tests/site/test_ceph_disks.py::test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back`.

@@ -243,6 +243,35 @@ def test_osds_that_wait_for_each_other_start_together_and_before_a_lagging_one()
     assert [starting_together(each, awaited) for each in awaited] == [{0, 1}, {0, 1}, set()]
 
 
+def test_osds_do_not_serve_under_three_monitors_that_were_rolled_back_together(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        osd = ceph.osds[0]
+        with ExitStack() as snapshots:
+            for monitor in ceph.monitors:
+                monitor.stop()
+            for monitor in ceph.monitors:
+                snapshots.enter_context(monitor.snapshot_restored())
+                monitor.start()
+            let_count(osd)
+            osd.stop()
+        for monitor in ceph.monitors:
+            monitor.start()
+        wait_until(lambda: "monitors" not in str(ceph.site.problems(ceph.keys)))
+        osd.start()
+        wait_until(lambda: osd.process.poll() is not None)
+        assert osd.has_logged("The monitor's disk is older") and not disk_of(osd).record.condemned
+
+
+def test_one_late_count_does_not_make_several_monitors_look_rolled_back(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "data").mkdir()
+    (tmp_path / "data/fsid").write_text("an-osd")
+    Disk.of_ceph(tmp_path).count_up(witnessed=100)
+    keys = {"skyfacet/count/an-osd": "100", "skyfacet/count/an-osd/again": "90"}
+    site, admin = CephSite(list("abc"), list("abc"), 2), Mock(monitor_command=lambda *_, **__: keys)
+    assert not OsdLauncher(site, "a", admin)._monitor_has_forgotten()
+
+
 def test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back(tmp_path):
     with Ceph(tmp_path) as ceph:
         [monitor], osd = ceph.monitors, ceph.osds[0]
@@ -313,7 +342,11 @@ def test_an_osd_gives_its_disk_up_only_to_monitors_that_remember_it(
             launcher._verdict(trust_disk)
 
 
-def test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_counted", [False, True])
+@pytest.mark.parametrize("monitors", ["a", "abc"])
+def test_a_new_osd_that_loses_power_at_once_does_not_blame_the_monitors(
+    tmp_path, monkeypatch, monitors, has_counted
+):
     keys = {"skyfacet/count/removed": "100"}
 
     def monitor_command(prefix, key="", val=""):
@@ -337,13 +370,14 @@ def test_a_new_osd_that_loses_power_at_once_does_not_blame_a_lone_monitor(tmp_pa
     monkeypatch.setattr("skyfacet.site.ceph._make_osd", make_osd)
     for name in ("_fetch_key", "_take_place", "Admission", "signal"):
         monkeypatch.setattr(f"skyfacet.site.ceph.{name}", Mock())
-    site, admin = CephSite(["a"], ["a", "b", "c"], 2), Mock(monitor_command=monitor_command)
+    site, admin = CephSite(list(monitors), list("abc"), 2), Mock(monitor_command=monitor_command)
     make_osd(admin, tmp_path / "data", site, "removed")
     Disk.of_ceph(tmp_path).count_up(witnessed=100)
     launcher = OsdLauncher(site, "a", admin)
     launcher.prove_or_replace_disk(trust_disk=False)
-    with pytest.raises(SystemExit):
-        launcher.run()
+    if has_counted:
+        with pytest.raises(SystemExit):
+            launcher.run()
     assert not OsdLauncher(site, "a", admin)._monitor_has_forgotten()
 
 

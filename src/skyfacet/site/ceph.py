@@ -376,11 +376,15 @@ class OsdLauncher:
         return int(self._admin.monitor_command("config-key dump", key=key).get(key, UNCOUNTED))
 
     def _monitor_has_forgotten(self) -> bool:
-        """Whether a lone monitor, which has no other witness, lacks a count that it confirmed."""
-        if len(self._site.monitors) > 1:
-            return False
+        """Whether the monitors lack a count that they confirmed, as if all were rolled back.
+
+        It is kept under two keys, since a request that was under way can change either one. Sent
+        again to a lone monitor, that can hide a rollback. Passed on late by one of several, it can
+        feign one.
+        """
         counts = self._admin.monitor_command("config-key dump", key=_COUNTS + self._read("fsid"))
-        return min(map(int, counts.values()), default=UNCOUNTED) < self._witnessed
+        choose = min if len(self._site.monitors) == 1 else max
+        return choose(map(int, counts.values()), default=UNCOUNTED) < self._witnessed
 
     def _is_known(self, identity: str) -> bool:
         osds = self._admin.monitor_command("osd dump")["osds"]
@@ -408,12 +412,9 @@ class OsdLauncher:
     def _count(self, **changes: object) -> None:
         count, key = self._disk.count_up(**changes), _COUNTS + self._read("fsid")
         self._admin.monitor_command("config-key set", key=key, val=str(count))
-        if len(self._site.monitors) == 1:
-            # A request that is under way is sent again to a monitor that has been rolled back, and
-            # covers that up. So there are two keys, and one always shows it.
-            if self._monitor_has_forgotten():
-                return
-            self._admin.monitor_command("config-key set", key=f"{key}/again", val=str(count))
+        if self._monitor_has_forgotten():
+            return
+        self._admin.monitor_command("config-key set", key=f"{key}/again", val=str(count))
         self._witnessed = count
 
     def _keep_count(self, admission: Admission, ended: threading.Event) -> None:

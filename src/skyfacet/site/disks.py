@@ -126,7 +126,8 @@ class Disk:
                 self._record_path.touch(0o600)
                 sync(self._anchor)
             changes = {"files": self._files(), "count": count, "condemned": False}
-            self._write(msgspec.structs.replace(self.record, **changes))
+            # What the monitors had confirmed was of the disk that this one replaces.
+            self._write(msgspec.structs.replace(self.record, witnessed=UNCOUNTED, **changes))
             for path in (self._record_path, self.folder, *self.folder.parents[:2]):
                 sync(path)
 
