@@ -61,6 +61,29 @@ def test_the_death_of_a_child_or_of_the_fork_server_costs_one_call():
         assert call(child, os.getpid)
 
 
+def test_a_frozen_fork_server_is_replaced(monkeypatch):
+    server = ForkServer()
+    with server.fork() as child:
+        frozen = psutil.Process(call(child, os.getppid))
+    frozen.suspend()
+    with monkeypatch.context() as patch:
+        patch.setattr(server, "_birth_seconds", 0.2)
+        with server.fork() as child, pytest.raises(ChildDiedError):
+            call(child, partial(len, bytes(10**7)))
+    await_end([frozen])
+    with server.fork() as child:
+        assert call(child, os.getpid)
+
+
+def test_a_frozen_child_meets_its_deadline_though_the_work_is_too_large_to_send():
+    with SERVER.fork() as child:
+        process = psutil.Process(call(child, os.getpid))
+        process.suspend()
+        with pytest.raises(DeadlineError):
+            call(child, partial(len, bytes(10**7)), seconds=0.2)
+    await_end([process])
+
+
 def test_a_caller_that_is_killed_leaves_nothing_running():
     script = (
         "import functools, os, time; from skyfacet.killable import ForkServer;"

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 260 bugs, 237 are fixed, 23 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 276 bugs, 252 are fixed, 24 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -211,7 +211,7 @@ Of 260 bugs, 237 are fixed, 23 partly fixed and 0 open. [The known issues](../..
 | [A chain's directions were subtracted in the wrong place, and from the wrong Stokes parameter](directions-at-another-centre.md) | fixed |
 | [Gains were written to the wrong antennas of a set that numbers them otherwise](export-to-renumbered-antennas.md) | fixed |
 | [A disk that was mounted after `serve` had started was marked as old for good](late-mount-condemns-current-disks.md) | fixed |
-| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | fixed |
+| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | **partly fixed** |
 | [After the list of members changed, current disks of etcd were called old](moved-member-condemns-another.md) | fixed |
 | [A notebook wrote a prediction when it was asked for a residual](notebook-residual-writes-the-model.md) | fixed |
 | [A model that was turned by `PC01_01` was predicted as if north were up](old-pc-keywords-ignored.md) | fixed |
@@ -295,3 +295,19 @@ Of 260 bugs, 237 are fixed, 23 partly fixed and 0 open. [The known issues](../..
 | [Members that were added with `--bootstrap` founded a second, empty catalog](new-members-found-a-second-catalog.md) | fixed |
 | [A restore brought back removed admins](restore-brings-back-admins.md) | **partly fixed** |
 | [After a restore, a regrouped copy was sealed without some of its chunks](restored-copy-lacks-chunks.md) | fixed |
+| [An H5parm flagged solved dumps whose times wandered](deleted-observations-h5parm-flags-solved-dumps.md) | fixed |
+| [Two drains left no node that could lead](drained-successor-leaves-no-leader.md) | fixed |
+| [An export spoilt a copy that shared its files by hard links](export-breaks-a-hard-linked-copy.md) | fixed |
+| [An export to DP3's copy of a set flagged dumps that had gains](export-to-a-dp3-copy-flags-solved-dumps.md) | fixed |
+| [A client that a forked process inherited returned others' answers](forked-client-mixes-answers.md) | fixed |
+| [Four odd inputs were taken at their word](four-inputs-that-should-be-refused.md) | fixed |
+| [One frozen fork server stopped every clean](frozen-fork-server-hangs-cleaning.md) | fixed |
+| [Writing an H5parm to a full disk crashed](h5parm-on-a-full-disk-crashes.md) | fixed |
+| [Repeating a job on a file did not send what the store had lost](job-on-a-file-waits-for-lost-chunks.md) | fixed |
+| [A model that had lost its last sub-bands was predicted without them](last-sub-bands-missing-unnoticed.md) | fixed |
+| [Unusual rows of a source list were read otherwise than by DP3](list-rows-differ-from-dp3.md) | fixed |
+| [A regrouping sealed a copy that had lost its list of windows and dumps](regroup-seals-a-copy-without-its-contents.md) | fixed |
+| [An old run exported to edited data that had taken its observation's name](reingested-edit-passes-for-the-runs-data.md) | fixed |
+| [A resumed push was sealed without its first chunks](resumed-push-seals-lost-chunks.md) | fixed |
+| [A solve gave its residual as any product that it did not have](solve-gives-its-residual-as-any-product.md) | fixed |
+| [`verify` passed a predict whose plan was lost](verify-passes-a-predict-without-its-plan.md) | fixed |

@@ -12,4 +12,4 @@ Found by: the independent audit of the promises.
 
 **Test.** `tests/formats/test_ms_corrected.py::test_the_labels_of_every_chunk_are_compared_before_gains_are_written`.
 
-**Cost.** An export with gains reads the set's small columns once more.
+**Cost.** An export with gains reads the set's small columns once more, by chunks. An independent tester timed an export of 8.5e6 visibilities at 10.8 to 11.5 s, against 6.1 to 7.8 s before, on a busy machine (`export-is-slower-since-labels-are-compared`).

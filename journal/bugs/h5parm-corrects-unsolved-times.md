@@ -10,7 +10,7 @@ Found by: an independent tester of the clients and connectors.
 **Cause.** The time axis had only the solved intervals, and a reader takes the nearest. [Channels](unsolved-window-corrected.md) had flagged entries, and dumps had none.
 
 **Fix.** Each run of the observations' dumps that lies in no interval gets flagged entries on the time axis. If an observation has been deleted, and the run selected
-times, there are flagged entries a millisecond outside the solved times. Data with too many times to list already have intervals throughout.
+times, there are flagged entries just outside the solved times. Data with too many times to list already have intervals throughout.
 
 **Test.** `tests/test_other_programs.py::test_our_h5parm_flags_the_dumps_that_were_not_solved_on`,
 `tests/formats/test_h5parm.py::test_dumps_that_were_left_out_of_each_observation_get_no_gains`

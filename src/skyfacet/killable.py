@@ -24,9 +24,10 @@ import tempfile
 import threading
 import time
 import traceback
+import weakref
 from collections.abc import Callable
 from contextlib import suppress
-from multiprocessing.connection import Connection
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, Self, TypeVar
 
@@ -36,6 +37,9 @@ T = TypeVar("T")
 
 POLL_SECONDS = 0.1
 """How often a caller that waits for a result is asked whether it still wants it."""
+
+BIRTH_SECONDS = 30.0
+"""A fork server that makes no child for so long is replaced. The next is allowed twice as long."""
 
 _PR_SET_PDEATHSIG = 1
 _MAX_TIME_STEP = 1.0  # seconds; a longer gap between two polls means that the node was paused
@@ -53,11 +57,61 @@ class ChildDiedError(Exception):
     """The child process crashed, or something else killed it."""
 
 
+class _Allowance:
+    """The time that a caller will still wait. Time in which it is paused is not counted."""
+
+    def __init__(self, seconds: float, wanted: Callable[[], bool]) -> None:
+        self._seconds, self._wanted, self._last = seconds, wanted, time.monotonic()
+
+    def wait_for(self, connection: socket.socket, event: int) -> None:
+        while not _is_ready(connection, event, POLL_SECONDS):
+            now = time.monotonic()
+            self._seconds -= min(now - self._last, _MAX_TIME_STEP)
+            self._last = now
+            if not self._wanted():
+                raise StoppedError
+            if self._seconds <= 0:
+                raise DeadlineError
+
+
+def _is_ready(connection: socket.socket, event: int, seconds: float) -> bool:
+    poller = select.poll()
+    poller.register(connection, event)
+    return bool(poller.poll(1000 * seconds))
+
+
+def _send(connection: socket.socket, message: bytes, allowance: _Allowance | None = None) -> None:
+    for part in (len(message).to_bytes(8), message):
+        rest = memoryview(part)
+        while rest:
+            if allowance:
+                allowance.wait_for(connection, select.POLLOUT)
+            rest = rest[connection.send(rest) :]
+
+
+def _receive(connection: socket.socket, allowance: _Allowance | None = None) -> bytearray:
+    def read(size: int) -> bytearray:
+        rest = memoryview(data := bytearray(size))
+        while rest:
+            if allowance:
+                allowance.wait_for(connection, select.POLLIN)
+            if not (count := connection.recv_into(rest)):
+                raise EOFError
+            rest = rest[count:]
+        return data
+
+    return read(int.from_bytes(read(8)))
+
+
 class Child:
     """A child process that runs function calls one after another. Closing it kills it."""
 
-    def __init__(self, connection: Connection) -> None:
-        self._connection = connection
+    def __init__(self, connection: socket.socket, seconds: float, give_up: Callable[[], None]):
+        """Call `give_up` unless the child is born within so many seconds of its first call."""
+        self._connection, self._birth, self._give_up = connection, seconds, give_up
+        self._is_born = False
+        connection.setblocking(False)
+        weakref.finalize(self, connection.close)
 
     def call(self, work: Callable[[], T], seconds: float, wanted: Callable[[], bool]) -> T:
         """Return what `work` returns in the child, or raise what it raises.
@@ -71,9 +125,10 @@ class Child:
             StoppedError, DeadlineError, ChildDiedError: The child is then closed.
         """
         try:
-            self._connection.send_bytes(pickle.dumps(work, pickle.HIGHEST_PROTOCOL))
-            self._await_answer(seconds, wanted)
-            result, error = pickle.loads(self._connection.recv_bytes())
+            self._await_birth(wanted)
+            allowance = _Allowance(seconds, wanted)
+            _send(self._connection, pickle.dumps(work, pickle.HIGHEST_PROTOCOL), allowance)
+            result, error = pickle.loads(_receive(self._connection, allowance))
         except (EOFError, OSError):
             self.close()
             raise ChildDiedError("The process that did the work ended unexpectedly.") from None
@@ -86,11 +141,10 @@ class Child:
 
     @property
     def usable(self) -> bool:
-        """Whether the child process is alive and its connection is open.
-
-        Between calls, only its death makes its socket readable.
-        """
-        return not (self._connection.closed or self._connection.poll())
+        """Whether the child process is alive and its connection is open."""
+        return self._connection.fileno() >= 0 and not _is_ready(
+            self._connection, select.POLLRDHUP, 0
+        )
 
     def close(self) -> None:
         self._connection.close()
@@ -101,21 +155,22 @@ class Child:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _await_answer(self, seconds: float, wanted: Callable[[], bool]) -> None:
-        last = time.monotonic()
-        while not self._connection.poll(POLL_SECONDS):
-            now = time.monotonic()
-            seconds, last = seconds - min(now - last, _MAX_TIME_STEP), now
-            if not wanted():
-                raise StoppedError
-            if seconds <= 0:
-                raise DeadlineError
+    def _await_birth(self, wanted: Callable[[], bool]) -> None:
+        if self._connection.fileno() < 0:
+            raise EOFError
+        if not self._is_born:
+            try:
+                _receive(self._connection, _Allowance(self._birth, wanted))
+            except DeadlineError:
+                self._give_up()
+                raise ChildDiedError("The process that should do the work did not start.") from None
+            self._is_born = True
 
 
 class ForkServer:
     """A server that forks child processes with their libraries already imported.
 
-    It starts when first needed, and again if it dies. Threads may share one.
+    It starts when first needed, and again if it dies or stops answering. Threads may share one.
     """
 
     def __init__(self, *modules: str) -> None:
@@ -123,6 +178,7 @@ class ForkServer:
         self._modules = modules
         self._lock = threading.Lock()
         self._server: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._birth_seconds = BIRTH_SECONDS
 
     def start(self) -> None:
         """Begin importing now, without waiting, so that the first child is ready sooner."""
@@ -136,20 +192,38 @@ class ForkServer:
         try:
             ours, theirs = socket.socketpair()
             with self._lock, ours, theirs:
-                socket.send_fds(self._control_socket(), [b"%d" % memory], [theirs.fileno()])
-                ours.setblocking(True)
-                return Child(Connection(ours.detach()))
+                try:
+                    socket.send_fds(self._control_socket(), [b"%d" % memory], [theirs.fileno()])
+                except TimeoutError:  # its queue is full
+                    self._end_server()
+                    raise
+                give_up = partial(self._give_up, self._server)
+                return Child(socket.socket(fileno=ours.detach()), self._birth_seconds, give_up)
         except OSError as error:
             raise UnavailableError(f"Cannot start a process ({error}): try again.") from error
 
+    def _give_up(self, server: object) -> None:
+        with self._lock:
+            if self._server is server:
+                self._end_server()
+                self._birth_seconds *= 2  # in case its imports are only slow
+
+    def _end_server(self) -> None:
+        if self._server:
+            self._server[0].kill()
+            self._server[1].close()
+            with suppress(subprocess.TimeoutExpired):
+                self._server[0].wait(1)
+        self._server = None
+
     def _control_socket(self) -> socket.socket:
         if self._server is None or self._server[0].poll() is not None:
-            if self._server:
-                self._server[1].close()
+            self._end_server()
             ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
             with theirs:
                 command = [sys.executable, "-P", "-m", __name__, *self._modules]
                 process = subprocess.Popen(command, stdin=theirs.fileno(), process_group=0)
+            ours.settimeout(self._birth_seconds)
             self._server = process, ours
         return self._server[1]
 
@@ -190,19 +264,21 @@ def _serve_forks(control: socket.socket) -> None:
                 for other, (_, other_lifeline) in children.items():
                     os.close(other)
                     os.close(other_lifeline)
-                _run_child(Connection(peer), int(memory), server)
+                _run_child(socket.socket(fileno=peer), int(memory), server)
             os.close(held_by_child)
             children[peer] = pid, lifeline
             poller.register(peer, select.POLLRDHUP)
             poller.register(lifeline, select.POLLIN)
 
 
-def _run_child(connection: Connection, memory: int, server: int) -> NoReturn:
+def _run_child(connection: socket.socket, memory: int, server: int) -> NoReturn:
     try:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         _limit_memory(memory)
+        connection.setblocking(True)
+        _send(connection, b"")
         while os.getppid() == server:
-            connection.send_bytes(_run_pickled_call(connection.recv_bytes()))
+            _send(connection, _run_pickled_call(_receive(connection)))
     except (EOFError, ConnectionError):
         pass
     except BaseException:
@@ -221,7 +297,7 @@ def _limit_memory(memory: int) -> None:
             resource.setrlimit(resource.RLIMIT_AS, (mapped + memory, mapped + memory))
 
 
-def _run_pickled_call(request: bytes) -> bytes:
+def _run_pickled_call(request: bytearray) -> bytes:
     """Run a pickled call, and return the pickled pair of its result and its exception."""
     outcome: tuple[Any, Exception | None]
     try:

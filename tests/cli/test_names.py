@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from astropy.io import fits
 
+from skyfacet.api.schemas import RunObservation
 from skyfacet.cli import files
 from skyfacet.client import Client, ingest
 from skyfacet.client.primary_beam import beam_named
@@ -129,6 +130,21 @@ def test_a_run_keeps_its_observation_when_the_name_is_used_again(service, dish_w
     client.delete_observation(client.observation("obs"))
     again = client.simulate("faint", "obs", options=SIZES | {"dish": 13.5})
     assert client.pinned(read).observation("obs") == again
+
+
+def test_edited_files_are_not_taken_for_those_that_a_run_read(service, tmp_path, monkeypatch):
+    monkeypatch.setattr("skyfacet.formats.survey.PROBE_SAMPLES", 1)  # as if the file were large
+    client, path = service.client, tmp_path / "a.ms"
+    write_simulation(Simulation("demo", 1, antennas=10, channels=4, dumps=6, size=64), path)
+    read = [RunObservation.model_validate(first := client.ingest(path, "obs"))]
+    client.delete_observation(first)
+    assert client.ingest(path, "obs") == client.pinned(read).observation("obs")
+    client.delete_observation(client.observation("obs"))
+    with edit(path) as main:
+        main.putcell("DATA", 1, main.getcell("DATA", 1) + 1)
+    assert client.ingest(path, "obs").fingerprint == first.fingerprint
+    with pytest.raises(NotFoundError, match="other data now have its name"):
+        client.pinned(read).observation("obs")
 
 
 def test_observations_with_different_dishes_have_no_one_beam(service):

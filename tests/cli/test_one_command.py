@@ -2,6 +2,7 @@
 
 import json
 import re
+from pathlib import Path
 
 import numpy as np
 from astropy.io import fits
@@ -54,6 +55,20 @@ def test_a_file_is_ingested_once_and_again_only_when_its_data_change(tmp_path):
         twice = fits.getdata(tmp_path / "twice.fits")[0, 0]
         assert reference.error(twice, 2 * np.asarray(expected_image())) <= 1e-6
         assert observations() == 2
+
+
+def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):
+    write_simulation(SIMULATION, tmp_path / "obs.ms")
+    shell, stored = Shell(tmp_path / "home", tmp_path), tmp_path / "home/store/observations"
+    with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+        shell.run("suggest obs.ms")
+    for number, lost in enumerate(["*/chunks/**/*", "**/*"]):
+        for each in filter(Path.is_file, list(stored.glob(lost))):
+            each.unlink()
+        with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
+            shell.run(f"invert obs.ms {IMAGE} -o {number}.fits")
+        image = fits.getdata(tmp_path / f"{number}.fits")[0, 0]
+        assert reference.error(image, expected_image()) <= 1e-6
 
 
 def test_one_new_flag_in_a_large_file_makes_it_another_version(tmp_path, monkeypatch):

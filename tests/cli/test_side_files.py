@@ -36,7 +36,7 @@ def image(path, run, product):
         ("invert obs --subtract old -o sky.fits --psf old-0000-model.fits", "old-0000-model.fits"),
         ("invert obs --mask sky-0001-image.fits --niter 9 -o sky.fits", "sky-0001-image.fits"),
         ("invert obs --subtract a-MFS-image.fits --channels-out 2 -o a", "a-MFS-image.fits"),
-        ("invert obs.ms -o obs.ms/table.dat", "obs.ms/table.dat"),
+        ("invert obs.ms -o obs.ms/table.f0", "obs.ms/table.f0"),
         ("invert obs --settings job.toml -o job.toml", "job.toml"),
         ("selfcal obs --model sky-sources.txt -o sky.fits", "sky-sources.txt"),
         ("selfcal obs --regions sky-gains.reg -o sky.fits", "sky-gains.reg"),
@@ -52,6 +52,17 @@ def test_an_output_that_is_an_input_is_refused_first(tmp_path, monkeypatch, line
         (tmp_path / precious).write_text(marks.signed("# DS9\nfk5\n", "run"))
     with pytest.raises(BadInputError, match="which this command reads"):
         app(line.split(), standalone_mode=False)
+
+
+def test_a_file_of_a_table_is_never_replaced(tmp_path):
+    (tmp_path / "table.dat").touch()
+    with pytest.raises(BadInputError, match="holds visibilities"):
+        check_destination(tmp_path / "table.dat", replace=True)
+
+
+def test_a_negative_age_deletes_nothing():
+    with pytest.raises(BadInputError, match="Everything is older"):
+        app(["delete", "--older-than=-1d"], standalone_mode=False)
 
 
 def test_uvfits_is_never_replaced(tmp_path):

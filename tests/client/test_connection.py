@@ -1,4 +1,5 @@
 import json
+import os
 import socket
 import threading
 from contextlib import nullcontext
@@ -11,7 +12,10 @@ from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, connection, new_id
 from skyfacet.client.client import RunEndedError
 from skyfacet.errors import BadInputError, DamagedError, UnauthorisedError, UnavailableError
+from skyfacet.store.directory import DirectoryStore
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
+
+MISREADING = "journal/bugs/misreading-api-calls-sound-data-damaged.md"
 
 
 class Wire(httpx.HTTPTransport):
@@ -38,6 +42,23 @@ def test_dead_and_paused_nodes_are_passed_over(service):
             assert client.runs() == []
         with Client(url_of(dead), TOKEN, patience=0.2) as client, pytest.raises(UnavailableError):
             client.runs()
+
+
+@pytest.mark.filterwarnings("ignore")  # of forking beside threads
+def test_a_forked_process_does_not_use_its_parents_socket(service):
+    def port():
+        answer = client.connection.request("GET", "/health")
+        return answer.extensions["network_stream"].get_extra_info("client_addr")[1]
+
+    with Client(service.url, TOKEN) as client:
+        own = port()
+        if (child := os.fork()) == 0:
+            try:
+                os._exit(port() == own)
+            finally:
+                os._exit(2)
+        assert os.waitpid(child, 0)[1] == 0
+        assert client.runs() == []
 
 
 def test_a_wrong_token_is_not_retried(service):
@@ -232,3 +253,32 @@ def test_damage_is_believed_only_when_a_second_node_finds_it(service, misreading
     with Client(f"{service.url},{other}", TOKEN, transport=Wire(misread)) as client, outcome:
         client.runs()
     assert asked == ["127.0.0.1", "localhost"]
+
+
+def test_a_run_is_condemned_only_when_a_second_node_finds_damage(service):
+    def misread(request, response):
+        if request.url.path.endswith("/verify"):
+            problems = ["It is damaged."] * (request.url.host == "127.0.0.1")
+            return httpx.Response(200, json={"problems": problems})
+        return response
+
+    service.client.simulate("faint", "obs", options=SMALL)
+    service.add_node()
+    run = service.client.invert("obs", SIMULATION.image).id
+    urls = f"{service.url},{service.url.replace('127.0.0.1', 'localhost')}"
+    with Client(urls, TOKEN, transport=Wire(misread)) as client:
+        assert client.verify(run) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason=MISREADING)
+def test_a_node_that_alone_misreads_does_not_answer_that_the_store_is_damaged(service, monkeypatch):
+    service.client.simulate("faint", "obs", options=SMALL)
+    service.add_node("other", url=service.url.replace("127.0.0.1", "localhost"))
+    get, here = DirectoryStore.get, iter(range(2))
+
+    def misread(store, key, *span):
+        data = get(store, key, *span)
+        return memoryview(bytes(len(data))) if "/chunks/" in key and next(here, 2) < 2 else data
+
+    monkeypatch.setattr(DirectoryStore, "get", misread)
+    assert service.http.get("/observations/obs/chunks/0").status_code != 500

@@ -282,6 +282,12 @@ def test_a_missing_sub_band_is_refused(path):
         model_named(prefix)
 
 
+def test_a_series_without_its_last_sub_band_is_refused(path):
+    prefix = by_wsclean(path, [1e9, 1.1e9], [1e8] * 2, "wsclean -channels-out 3 obs.ms")
+    with pytest.raises(BadInputError, match=r"0002-model\.fits is missing"):
+        model_named(prefix)
+
+
 def test_each_channel_of_a_descending_window_gets_its_own_sub_band(path):
     counts, channels = np.array([1, 2, 1, 2, 2, 1]), 1e9 + 1e7 * np.arange(9)
     middles = [each.mean() for each in np.split(channels, counts.cumsum()[:-1])]

@@ -1,5 +1,6 @@
 """Which antennas and channels an H5parm's gains reach."""
 
+import errno
 from dataclasses import replace
 from types import SimpleNamespace
 
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 
 from skyfacet.client.corrected import Destination, _corrections, with_gains
-from skyfacet.client.results import fetch_gain_table
+from skyfacet.client.results import _times_beside, fetch_gain_table
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import Selection
@@ -55,6 +56,40 @@ def test_dumps_that_were_left_out_of_each_observation_get_no_gains(tmp_path, sec
     file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
     gains = file.gains(dumps, CHANNELS[0], np.ones(16, int), "X")
     np.testing.assert_allclose(gains[:, 0], [0, 2, 2, 2, 2, 0, 0, 0] * 2)
+
+
+def test_gains_that_do_not_fit_are_refused_before_hdf5_begins(tmp_path, monkeypatch):
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("os.posix_fallocate", full)
+    table = GainTable(GainSolveSetup.of(Calibration(), [CONTENTS], Selection()).intervals, row)
+    with pytest.raises(BadInputError, match="No space"):
+        write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run")
+    assert not list(tmp_path.iterdir())
+
+
+def test_times_that_a_copy_has_rounded_still_have_their_gains():
+    dumps = 5e9 + 10.0 * np.arange(4)
+    contents = replace(CONTENTS, times=(dumps[0], dumps[-1]), dumps=tuple(dumps.tolist()))
+    solving = GainSolveSetup.of(Calibration(seconds=0), [contents], Selection(dumps=(1, 3)))
+    labels = dumps + np.array([0, -2e-5, 2e-5, 0]), np.array([[0, 1]] * 4)
+    sampling = Sampling(np.ones((4, 3)), CHANNELS[0], np.arange(4), 0, 0, *labels)
+    found = _corrections(GainTable(solving.intervals, row), sampling)[:, 0]
+    assert (found != 0).tolist() == [False, True, True, False]
+
+
+@pytest.mark.parametrize("step", [10, 0.1])
+def test_solved_dumps_of_a_deleted_observation_keep_their_gains_though_times_wander(tmp_path, step):
+    dumps = 5e9 + step * np.arange(8)
+    contents = replace(CONTENTS, times=(dumps[0], dumps[-1]), dumps=tuple(dumps.tolist()))
+    solving = GainSolveSetup.of(Calibration(seconds=0), [contents], Selection(dumps=(1, 5)))
+    beside = _times_beside(solving.intervals.times, False)
+    write_h5parm(tmp_path / "g.h5", GainTable(solving.intervals, row), CENTRE, CHANNELS, "", beside)
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    for wander in (-0.01, 0.01):
+        gains = file.gains(dumps + wander, CHANNELS[0], np.ones(8, int), "X")
+        np.testing.assert_allclose(gains[:, 0], [0, 2, 2, 2, 2, 0, 0, 0])
 
 
 @pytest.mark.parametrize("chain", [False, True])

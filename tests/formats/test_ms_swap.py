@@ -63,6 +63,15 @@ def held_open(path, last="main.putkeyword('NOTE', 'flagged by hand')"):
             other.communicate(b"\n")
 
 
+def test_a_set_whose_lock_file_is_also_a_copys_is_refused(tmp_path):
+    write_simulation(Simulation("demo", 1, antennas=8, dumps=3, channels=4), tmp_path / "a.ms")
+    shutil.copytree(tmp_path / "a.ms", path := tmp_path / "b.ms", copy_function=os.link)
+    before = files(path)
+    with pytest.raises(BadInputError, match="hard links"):
+        write_corrected_column(path, correction(path, 2))
+    assert files(path) == before
+
+
 @pytest.mark.parametrize("storage", ["storagemanager=dysco", "scalarflags=true"])
 def test_a_compressed_set_is_corrected_and_keeps_its_originals(tmp_path, storage):
     write_simulation(Simulation("demo", 1, antennas=8, dumps=3, channels=4), tmp_path / "raw.ms")

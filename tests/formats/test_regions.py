@@ -45,3 +45,8 @@ def test_shapes_become_circles_in_direction_cosines(tmp_path) -> None:
 def test_what_names_no_direction_is_refused(tmp_path, text) -> None:
     with pytest.raises(BadInputError):
         read(tmp_path, text)
+
+
+def test_an_excluded_region_is_refused(tmp_path) -> None:
+    with pytest.raises(BadInputError, match="excluded"):
+        read(tmp_path, "fk5\ncircle(150,-30,1)\n-circle(150,-30,0.1)\n")

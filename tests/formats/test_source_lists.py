@@ -218,3 +218,19 @@ def test_the_older_form_of_a_spectrum_is_read(tmp_path):
 def test_a_list_is_refused_if_any_of_it_would_be_ignored(tmp_path, heads, cells, message):
     with pytest.raises(BadInputError, match=message):
         read_columns(tmp_path, heads, cells)
+
+
+def test_unusual_rows_mean_what_they_mean_to_dp3(tmp_path):
+    (tmp_path / "list.txt").write_text(
+        "Format = Name, Type, Patch, Ra, Dec, I, V, SpectralIndex, LogarithmicSI, "
+        "ReferenceFrequency='1e9'\n"
+        ", POINT, group, 00:02:00, -68.00.00, 5\n"
+        "a, POINT, group, 00:02:00, -68.00.00, 0, 1, [,0.8], false\n"
+    )
+    [source] = read_source_list(tmp_path / "list.txt")
+    assert (source.name, source.terms, source.terms_of) == ("a", (0, 0.8), "I")
+
+
+def test_a_comment_that_may_be_another_format_is_refused(tmp_path):
+    with pytest.raises(BadInputError, match="second format"):
+        sources_of(tmp_path, "# (Name, Type, Dec, Ra, I) = format", "a, POINT, 1deg, 2deg, 1")

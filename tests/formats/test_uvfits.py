@@ -134,6 +134,14 @@ def test_an_image_and_a_file_that_is_cut_short_are_refused(tmp_path):
         open_chunked_file(path)
 
 
+def test_a_rotated_uv_plane_is_refused(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    [key] = (key for key, value in fits.getheader(path).items() if value == "DEC")
+    fits.setval(path, key.replace("CTYPE", "CROTA"), value=30.0)
+    with pytest.raises(BadInputError, match="rotated"):
+        open_chunked_file(path)
+
+
 @pytest.mark.parametrize("rows", [0, 1])
 def test_a_table_of_flags_is_refused_unless_it_is_empty(tmp_path, rows):
     write_by_hand(path := tmp_path / "a.uvfits")

@@ -5,9 +5,12 @@ from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.routes import drains as routes
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import advance_drain, all_drains, request_drain
-from skyfacet.state.records import Drain, Leader, encode
+from skyfacet.state.nodes import report
+from skyfacet.state.records import Drain, Leader, Node, encode
 from skyfacet.state.runs import Runs
 from tests.support.service import SIMULATION
+
+WORKER = Node("w", "127.0.0.1", 1, 2, 2**32, 2**32, None, seen=0.0, may_lead=False)
 
 
 def lead(service, node: str) -> int:
@@ -43,6 +46,14 @@ def test_a_late_word_does_not_count_for_a_new_drain_or_from_an_old_leader(servic
     _, new = all_drains(service.catalog)["a"]
     lead(service, "b")
     assert not advance_drain(service.catalog, "a", Drain(vacated=True), new, fence)
+
+
+def test_the_only_successor_of_a_leader_that_is_being_drained_is_not_drained(service):
+    service.add_node("a"), service.add_node("b"), report(service.catalog, WORKER)
+    lead(service, "a")
+    service.client.drain("a")
+    with pytest.raises(ConflictError, match="no node may lead"):
+        service.client.drain("b")
 
 
 def test_the_last_node_is_drained_only_by_force(service):

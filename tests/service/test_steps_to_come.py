@@ -14,3 +14,4 @@ def test_a_later_refinement_is_not_taken_for_the_step_under_way(service):
     run = Runs(service.catalog, service.store).get(status.id)
     assert run.step.name == "gains-1"
     assert run.resolve_product("gains-2") == "gains-2"
+    assert run.resolve_product("psf") == "psf"  # which it lacks, so that it is not found

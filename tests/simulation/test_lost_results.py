@@ -80,6 +80,19 @@ def test_a_regrouping_makes_again_what_it_has_lost(part: str, shuffle: bool) -> 
     play(a_regrouping_loses, 2, part, shuffle)
 
 
+def a_copy_loses_its_contents(desk: Desk) -> None:
+    desk.cluster.catalog.on_effect.clear(), (store := desk.cluster.store).on_effect.clear()
+    old, id = set(store.contents.objects), regroup(desk, False)
+    [key] = (each for each in set(store.contents.objects) - old if each.endswith("/contents"))
+    del store.contents.objects[key], store.synced.objects[key]
+    assert ended(desk, id).state == "complete"
+    assert desk.judge.runs.verify(desk.judge.runs.get(id)) == []
+
+
+def test_a_regrouping_writes_its_copys_contents_again_if_they_are_lost() -> None:
+    play(a_copy_loses_its_contents, 2)
+
+
 def the_leader_misses_results(desk: Desk) -> None:
     map_pass.exists = lambda *_: False
     id = desk.submit("predict", "run")

@@ -86,6 +86,20 @@ def assert_holds(source: ChunkSource, count: int) -> None:
         np.testing.assert_equal(asdict(source.chunk(index)), asdict(noise_chunk(index)))
 
 
+@pytest.mark.parametrize("page_rows", [2, 50])
+def test_chunks_that_the_store_has_lost_are_not_sealed(observations, store, monkeypatch, page_rows):
+    monkeypatch.setattr(chunk_table, "PAGE_ROWS", page_rows)
+    observation = begin(observations, 0, 1)
+    before = set(store.keys(chunks := f"{folder(observation.id)}chunks/"))
+    send_together(observations, 2, 3)
+    store.delete(*set(store.keys(chunks)) - before)
+    for index in (2, 3):
+        with pytest.raises(ConflictError, match=f"has lost chunk {index} "):
+            observations.seal("obs", 4)
+        send_together(observations, index)
+    assert_holds(open_source(store, observations.seal("obs", 4)), 4)
+
+
 def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, monkeypatch):
     monkeypatch.setattr(chunk_table, "PAGE_ROWS", 50)
     catalog = open_catalog(catalog_url)

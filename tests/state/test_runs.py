@@ -200,6 +200,15 @@ def test_a_sweep_keeps_results_and_verify_names_damage(runs: Runs, tmp_path: Pat
         runs.predicted_chunk(fenced.run, int(PLAN.unit(1)[0]))
 
 
+def test_verify_names_a_lost_plan(runs: Runs) -> None:
+    fenced = started(runs)
+    accepted = fenced.run.observation.accepted
+    fenced.name_receipts({0: receipt(runs, 0, "a", accepted), 1: receipt(runs, 1, "a")}, 1.0)
+    complete_step(fenced, fenced.write_manifest(Manifest(accepted, (accepted,))), {})
+    runs.store.delete(key := fenced.run.step.plan.key)
+    assert [key in problem for problem in runs.verify(fenced.run)] == [True]
+
+
 def test_a_damaged_index_is_named_and_its_chunks_are_not_swept(runs: Runs, tmp_path: Path) -> None:
     fenced = started(runs)
     accepted = fenced.run.observation.accepted

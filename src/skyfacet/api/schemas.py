@@ -309,6 +309,7 @@ class ObservationInfo(ResponseBody):
     streamed: bool
     created: float | None = None
     senders: int = 0
+    digest: str = Field(default="", description="Of all the chunks that were sent, once sealed.")
 
 
 class NewModel(RequestBody):
@@ -601,6 +602,7 @@ class RunObservation(ResponseBody):
     id: str
     owner: str
     fingerprint: str
+    digest: str = ""
     pointing: Pointing = Field(description="The observation's own, whatever the run selected.")
     dish: float | None = Field(
         default=None, description="In metres; 0 if it is not known, and null if it was not noted."

@@ -19,11 +19,12 @@ from skyfacet.errors import (
     AlreadyIngestedError,
     BadInputError,
     ConflictError,
+    DamagedError,
     NotFoundError,
 )
 
 if TYPE_CHECKING:
-    from skyfacet.api.schemas import ObservationInfo
+    from skyfacet.api.schemas import ObservationInfo, RunStatus
     from skyfacet.formats.sorting import ChunkedFile
 
 Column = Annotated[
@@ -32,6 +33,9 @@ Column = Annotated[
 Field = Annotated[str | None, typer.Option(help="The file's field, by number or name, if several.")]
 
 _FILE_SUFFIXES = (".ms", ".mms", ".uvfits", ".zarr")
+
+_reused: dict[str, Sequence[ChunkedFile]] = {}
+"""The files behind each observation that this command has taken without comparing its chunks."""
 
 
 def open_recordings(
@@ -138,6 +142,32 @@ def _has_the_samples(client: Client, name: str, files: Sequence[ChunkedFile]) ->
     return True
 
 
+def _reuse(client: Client, name: str, files: Sequence[ChunkedFile]) -> str:
+    _reused[name] = files
+    try:
+        for stokes in files[0].stokes:
+            client.contents(stokes_name(name, stokes))
+    except DamagedError:
+        _mend(client, name)
+    _remark(f"Using the observation {name}, which was ingested earlier.")
+    return name
+
+
+def mend_inputs(client: Client, run: RunStatus) -> None:
+    """Send files again if a run has found their observation lost or damaged in the store."""
+    said = " ".join([run.error or "", *run.warnings])
+    for name in list(_reused):
+        own = (each for each in run.observations if each.name in stokes_sibling_names(name))
+        if any(each.id in said for each in own):
+            _mend(client, name)
+
+
+def _mend(client: Client, name: str) -> None:
+    with suppress(AlreadyIngestedError):
+        client.ingest(_reused.pop(name), name)
+        _remark(f"Sent again what the store had lost of the observation {name}.")
+
+
 def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
     """Ingest the files unless they were ingested as they are now, and return their name.
 
@@ -159,8 +189,7 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
             if not own or (own.owner, own.fingerprint) != ours or own.state != "sealed":
                 continue
             if name == f"{stem}-{digest[:10]}" or _has_the_samples(client, name, files):
-                _remark(f"Using the observation {name}, which was ingested earlier.")
-                return name
+                return _reuse(client, name, files)
         refusals = dict[str, ConflictError]()
         while True:
             name = f"{stem}-{digest[:10]}"
@@ -170,8 +199,10 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
                 continue
             wanted = [found[stokes_name(name, each)] for each in files[0].stokes]
             if all(each and each.state == "sealed" for each in wanted):
-                _remark(f"Using the observation {name}, which was ingested earlier.")
-                return name
+                with suppress(DamagedError):  # beyond mending
+                    return _reuse(client, name, files)
+                digest = checksum(digest.encode())
+                continue
             if name in refusals:
                 raise refusals[name]
             try:

@@ -65,6 +65,8 @@ def delete(
     """Delete runs with their results, observations or models, for good."""
     if bool(runs or observation or model) == bool(older_than):
         raise BadInputError("Either name what to delete, or give --older-than.")
+    if older_than and quantities.age(older_than) < 0:
+        raise BadInputError(f"Everything is older than {older_than}: give an age such as 30d.")
     with connect() as client:
         if older_than:
             before = _earliest_clock(client) - quantities.age(older_than)

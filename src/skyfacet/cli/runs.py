@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from skyfacet.cli import cleaning, gains, outputs, side_files
+from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
@@ -199,6 +199,8 @@ def follow(client: Client, run: str, ensure_workers: Callable[[], None]) -> None
 
         def watch(seen: RunStatus | None) -> None:
             show(seen)
+            if seen:
+                files.mend_inputs(client, seen)
             if seen and not seen.ended:
                 ensure_workers()
 

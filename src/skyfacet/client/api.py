@@ -76,7 +76,7 @@ class Api:
         """Return a client for which these names mean the observations that a run read.
 
         Data that have since taken such a name are not found, unless their owner ingested them
-        again from the same source. The client shares this one's connection.
+        again, unchanged. The client shares this one's connection.
         """
         pinned = copy(self)
         pinned._ids = {}
@@ -85,7 +85,7 @@ class Api:
             with suppress(NotFoundError):
                 now = ObservationInfo(**self._get(_observation(each.name)))
                 is_same = (now.owner, now.fingerprint) == (each.owner, each.fingerprint)
-                if is_same and now.senders < 2:
+                if is_same and now.digest == each.digest and now.senders < 2:
                     pinned._ids[each.name] = now.id
         return pinned
 
@@ -269,7 +269,9 @@ class Api:
         """
         seconds = 60 + self.status(run).stored_bytes / _SLOWEST_VERIFYING
         path = f"{_run_path(run)}/verify" + "?rows=true" * rows
-        answer = self._request("POST", path, RetryPolicy(seconds, 2 * seconds))
+        answer = self._request("POST", path, manner := RetryPolicy(seconds, 2 * seconds))
+        if VerificationResult(**answer.json()).problems and self.connection.doubt(answer):
+            answer = self._request("POST", path, manner)  # one node may misread a sound store
         return VerificationResult(**answer.json()).problems
 
     def last_pass(self, run: str, observation: str) -> "LastPass":

@@ -20,6 +20,7 @@ from dataclasses import dataclass
 from statistics import median
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
+from weakref import WeakSet
 
 import httpx
 import tenacity
@@ -102,7 +103,7 @@ class ServiceFaultError(NoAnswerError):
 class Connection:
     """An HTTP connection to a cluster that retries on other nodes.
 
-    Safe to share between threads.
+    Safe to share between threads, and to inherit in a forked process.
     """
 
     def __init__(
@@ -123,6 +124,11 @@ class Connection:
         """The path and identity of each command that was given up. The next request fences it."""
         self._recent = {method: deque([0.5], maxlen=8) for method in ("GET", "PUT")}  # seconds
         self._turns = itertools.count(random.randrange(2**16))
+        _CONNECTIONS.add(self)
+
+    def part_from_parent(self) -> None:
+        """Drop what a fork has inherited. On a shared socket, either may get the other's answer."""
+        self._clients, self._lock, self._unanswered = {}, threading.Lock(), set()
 
     def close(self) -> None:
         if self._unanswered:  # as after Ctrl-C. The user's next process would not know of them.
@@ -140,6 +146,14 @@ class Connection:
         given = self._choose(spread=False)[0].urls
         secure = all(url.startswith("https://") for url in given)
         self._learnt = [url for url in urls if url.startswith("https://") or not secure]
+
+    def doubt(self, answer: httpx.Response) -> bool:
+        """Avoid the node that gave this answer, and return whether there is another to ask."""
+        urls = {*self._choose(spread=False).address.urls, *self._learnt}
+        own = {url for url in urls if str(answer.url).startswith(f"{url}/")}
+        for url in own:
+            self._note_failure(url)
+        return own != urls
 
     def request(
         self,
@@ -330,6 +344,17 @@ class Connection:
         if isinstance(error, UnavailableError) and not isinstance(error, NoAnswerError):
             return error.retry_after + tenacity.wait_random_exponential(0.1, max=2)(state)
         return tenacity.wait_random_exponential(0.02, max=1)(state)
+
+
+_CONNECTIONS = WeakSet[Connection]()
+
+
+def _part_from_parent() -> None:
+    for connection in _CONNECTIONS:
+        connection.part_from_parent()
+
+
+os.register_at_fork(after_in_child=_part_from_parent)
 
 
 def escape(name: str) -> str:

@@ -2,6 +2,7 @@
 
 import glob
 import math
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -163,10 +164,22 @@ def sub_band_files(name: str) -> list[str]:
     """
     pattern = name if glob.has_magic(name) else f"{name}-[0-9][0-9][0-9][0-9]-model.fits"
     files = sorted(each for each in glob.glob(pattern) if "-MFS-" not in Path(each).name)  # noqa: PTH207
-    for number in range(len(files)) if pattern != name else ():
+    for number in range(_series_length(files)) if files and pattern != name else ():
         if not Path(missing := f"{name}-{number:04}-model.fits").exists():
             raise BadInputError(f"{missing} is missing: restore it, or name the rest by a pattern.")
     return files
+
+
+def _series_length(files: Sequence[str]) -> int:
+    """Count the sub-bands that WSClean wrote, by its command if the first file records that."""
+    from skyfacet.formats.fits import FitsModel
+
+    try:
+        command = FitsModel(files[0], sub_band=True).wsclean_command
+    except BadInputError:  # which is reported when the model is read
+        command = ""
+    asked = re.findall(r"-channels-?out\s*(\d+)", command)
+    return max([len(files), *map(int, asked[-1:])])
 
 
 def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress | None) -> str:

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import asdict
 from functools import partial
-from itertools import product
+from itertools import pairwise, product
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -35,7 +35,7 @@ if TYPE_CHECKING:
 
 _BYTES_AT_ONCE = 2**28
 _TRANSFERS_AT_ONCE = 4
-_BESIDE = 1e-3  # seconds: less than a dump, and more than the rounding of a time
+_BESIDE = 0.2  # seconds: within a usual dump, and far more than the times of real sets wander
 _PATCH_COST = 8  # of a pixel in a patch, against one in a whole tile
 
 
@@ -228,7 +228,9 @@ def export_h5parm(api: Api, run: str, product: str | None, path: Path) -> list[P
 def _times_beside(intervals: Sequence[Span], between: bool) -> list[float]:
     """Stand in for dumps that were left out before and after the intervals, or `between` them."""
     spans = intervals if between else [(intervals[0][0], intervals[-1][1])]
-    return [time for first, last in spans for time in (first - _BESIDE, last + _BESIDE)]
+    gaps = (later[0] - one[1] for one, later in pairwise(intervals))
+    beside = min([_BESIDE, *(max(gap / 2, 1e-3) for gap in gaps)])
+    return [time for first, last in spans for time in (first - beside, last + beside)]
 
 
 def fetch_sources(api: Api, run: str) -> "QTable":

@@ -5,6 +5,7 @@ and in frequency, and a solution of weight 0 is flagged.
 """
 
 import math
+import os
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -85,7 +86,8 @@ def write_h5parm(
     solved = solved[_nearest(channels, frequencies)]
     axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
-    with atomic_output(path, replace=True) as draft, h5py.File(draft, "w") as file:
+    room = 20 * math.prod(shape) + 2 * sum(each.nbytes for each in axes.values()) + 2**20
+    with atomic_output(path, replace=True) as draft, _created(draft, room) as file:
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
@@ -109,6 +111,13 @@ def write_h5parm(
             for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
                 solutions[f"{kind}000/val"][own] = values
                 solutions[f"{kind}000/weight"][own] = good
+
+
+def _created(path: Path, room: int) -> h5py.File:
+    """Make sure of the room first, since HDF5 crashes if it cannot write as it closes a file."""
+    with path.open("wb") as trial:
+        os.posix_fallocate(trial.fileno(), 0, room)
+    return h5py.File(path, "w")
 
 
 def named_directions(table: GainTable, centre: Direction) -> dict[str, Direction]:

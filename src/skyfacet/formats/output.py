@@ -87,7 +87,7 @@ def check_destination(path: str | Path, replace: bool) -> None:
         raise BadInputError(f"Cannot write {path}: choose a folder that exists and is writable.")
     if path.exists() and not (replace and path.is_file()):
         raise BadInputError(f"{path} already exists: remove it or choose another name.")
-    if is_uvfits(path):
+    if is_uvfits(path) or (path.name.startswith("table.") and path.with_name("table.dat").exists()):
         raise BadInputError(f"{path} holds visibilities, which would be lost: choose another name.")
 
 

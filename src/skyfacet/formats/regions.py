@@ -34,6 +34,8 @@ def read_regions(
     frame = SkyCoord(*centre, unit="rad", frame=system.lower()).skyoffset_frame()
     circles: dict[str, SkyCircle] = {}
     for number, region in enumerate(found, 1):
+        if not region.meta.get("include", True):
+            raise BadInputError(f"Region {number} of {path} is an excluded one: remove it.")
         points, radius = _outline(region, path)
         towards, l, m = points.transform_to(frame).cartesian.xyz.value.reshape(3, -1)
         if towards.min() <= 0:

@@ -24,6 +24,10 @@ _COLUMNS = {
     *("majoraxis", "minoraxis", "orientation", "orientationisabsolute"),
     *("rotationmeasure", "polarizedfraction", "polarizationangle", "ishapelet", "dummy", ""),
 }
+_EARLIER_COLUMNS = (
+    "name type ra dec i {} spectralindex logarithmicsi referencefrequency majoraxis minoraxis "
+    "orientation"
+)
 _ARCSECOND = math.pi / 648_000
 _LONGEST_LINE = 2**16
 
@@ -79,12 +83,17 @@ def read_source_list(path: Path) -> list[ListedSource]:
     with path.open(errors="replace") as file:
         for number, line in enumerate(map(str.strip, file), 1):
             if match := _FORMAT.fullmatch(line):
-                columns = _columns(match[1] or match[2] or "", path)
+                earlier, columns = columns, _columns(match[1] or match[2] or "", path)
+                if match[2] and earlier and earlier != columns:
+                    raise BadInputError(
+                        f"Line {number} of {path} may be a comment or a second format: remove "
+                        "it, or begin it with Format =."
+                    )
             elif line and not line.startswith("#"):
                 fields = list(map(_bare, _fields(line)))
                 given = {name: cell for (name, _), cell in zip(columns, fields, strict=False)}
                 cells = {name: given.get(name) or value for name, value in columns}
-                if not given.get("name") and not given.get("type") and cells.get("patch"):
+                if cells.get("patch") and not given.get("name" if "name" in cells else "type"):
                     continue
                 try:
                     if any(fields[len(columns) :]):
@@ -125,15 +134,16 @@ def _column_of_terms(cells: Mapping[str, str]) -> tuple[Stokes, str]:
     if given[1:]:
         raise ValueError("it has the spectra of two Stokes parameters")
     # An earlier version gave a model of Q, U or V that one column, an I of 0, and I's terms.
-    others = [each for each in STOKES[1:] if each.lower() in cells]
-    if len(others) == 1 and (cells.get("i"), cells.get("logarithmicsi")) == ("0", "false"):
-        return others[0], texts[given[0]]
+    if cells.get("i") == "0" and re.fullmatch(r"s0c\d+", cells.get("name", "")):
+        for stokes in STOKES[1:]:
+            if " ".join(cells) == _EARLIER_COLUMNS.format(stokes.lower()):
+                return stokes, texts["I"]
     return given[0], texts[given[0]]
 
 
 def _spectral_terms(cells: Mapping[str, str], text: str) -> tuple[float, ...]:
     """Read a source's spectral terms, from the list in a text or from a column for each."""
-    listed = tuple(map(_finite, text.strip("[] ").replace(",", " ").split()))
+    listed = tuple(_finite(each or "0") for each in re.split(r"\s*,\s*|\s+", text.strip("[] ")))
     matches = filter(None, map(_NUMBERED_TERM.fullmatch, cells))
     numbered = {int(match[1]): _finite(cells[match[0]] or "0") for match in matches}
     if not any(numbered.values()):

@@ -167,6 +167,8 @@ class UvFits(VisibilityReader):
         only = str(header.get("OBJECT", "")).strip()
         names = {n: sources[n]["SOURCE"].strip() if sources else only for n, _ in found}
         self._source = choose_field(self.path, names, wanted_field)
+        if any(header.get(f"CROTA{self._axes.get(name)}") for name in ("RA", "DEC")):
+            raise BadInputError(f"The uv plane of {self.path} is rotated: undo that with UVSRT.")
         if (source := sources.get(self._source)) is None:
             degrees = [header[f"CRVAL{self._axes[name]}"] for name in ("RA", "DEC")]
             equinox = header.get("EQUINOX", header.get("EPOCH", 2000))

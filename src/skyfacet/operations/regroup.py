@@ -65,6 +65,7 @@ class _Regrouping(Rewrite):
         require_same_samples(accepted, samples_read, written)
         pages = table_pages(gathered.store, [each.index for each in units])
         observations = Observations(gathered.materials.catalog, gathered.store)
+        observations.mend_contents_of_copy(self.copy_name, self.copy_id, gathered.job.observation)
         observations.seal_with(
             self.copy_name, self.copy_id, pages, keys_after_end(gathered.job.run)
         )

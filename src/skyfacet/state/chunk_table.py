@@ -139,6 +139,11 @@ def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
     return np.array([_checked_location(row, page, index) for index, row in rows])
 
 
+def all_locations(store: Store, page: Ref) -> NDArray[np.void]:
+    """Like `locations_in_page`, but read the whole page, so that one checksum covers them all."""
+    return np.frombuffer(read(store, whole_page(page))[page.size :], _CHECKED_LOCATION)["location"]
+
+
 def read_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
     """Read and check both halves of page `number`, as records of type `ROW`."""
     rows = np.empty(rows_in(page), ROW)

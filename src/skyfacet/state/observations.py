@@ -57,6 +57,7 @@ from skyfacet.store import (
     Ref,
     Store,
     checksum,
+    damage_to,
     delete_many,
     find_damage,
     find_missing,
@@ -249,6 +250,14 @@ class Observations:
                 wanted = replace(wanted, contents=stored)
         wanted = replace(wanted, made_by=run, copy_of=source.copy_of or source.id)
         self._create(replace(wanted, chunk_bytes=copy_bytes(source)))
+
+    def mend_contents_of_copy(self, name: str, id: str, source: Observation) -> None:
+        """Write again what `reserve_copy` stored, if that has been lost or damaged since."""
+        ref = self.versioned(name, id)[0].contents
+        if ref and damage_to(self._store, ref):
+            for data in encodings(whole_source(self._store, source).contents):
+                mend(self._store, ref, data)
+            read(self._store, ref)
 
     def add_streamed(self, name: str, owner: str, recipe: SimulationSpec) -> Observation:
         """Create a sealed, simulated observation whose chunks are generated on demand."""
@@ -461,6 +470,8 @@ class Observations:
             for number, read_rows in enumerate(pages):
                 if entry := named.get(key := _stored_key(id, number)):
                     stored.append(decode(StoredPage, entry.value))
+                    if damage_to(self._store, chunk_table.whole_page(stored[-1].ref)):
+                        write_page(self._store, id, number, read_rows())
                     continue
                 ref = write_page(self._store, id, number, rows := read_rows())
                 stored.append(StoredPage(ref, tally_of(rows["summary"]), _size_of(rows), True))
@@ -794,6 +805,7 @@ class Observations:
                 f"Every visibility of {name} is flagged or has no weight: check the flags and "
                 f"weights, and run `skyfacet abandon {name}` before you ingest it again."
             )
+        digest = self._digest_if_stored(observation, version)
         self._add_spares(observation.id)
         pages, size = [], 0
         for page in self._pages(observation, version):
@@ -804,8 +816,39 @@ class Observations:
                 pages.append(write_page(self._store, observation.id, page.number, page.rows))
         table = chunk_table.write_table(self._store, observation.id, pages)
         observation = replace(observation, chunk_bytes=size, created=cluster_time(self._catalog))
-        sealed = replace(observation, state="sealed", table=table, accepted=accepted)
+        sealed = replace(observation, state="sealed", table=table, accepted=accepted, digest=digest)
         self._catalog.commit(expect, {_key(name): encode(sealed)})
+
+    def _digest_if_stored(self, observation: Observation, version: int) -> str:
+        """Digest the chunks' checksums, or raise if one is gone, as after a catalog's restore.
+
+        There may be millions of objects, so only those that a listing omits are asked for.
+        """
+        keys = self._store.keys(f"{folder(observation.id)}chunks/")
+        listed = np.sort(np.fromiter(map(hash, keys), np.int64))
+        digest = ""
+        for page in self._pages(observation, version):
+            locations = self._locations(observation, page)
+            digest = checksum(digest.encode(), locations["checksum"].tobytes())
+            _, firsts, objects = np.unique(locations["object_digest"], True, True)
+            wanted = [hash(StoredChunk.at(observation.id, each).key) for each in locations[firsts]]
+            is_absent = listed.searchsorted(wanted) == listed.searchsorted(wanted, "right")
+            for place in np.flatnonzero(is_absent[objects]).tolist():
+                if StoredChunk.at(observation.id, locations[place]).damage(self._store):
+                    self._require_open(observation, version)
+                    raise ConflictError(
+                        f"The store has lost chunk {page.indices[place]} of {observation.name}, "
+                        "and perhaps later ones: send them again, or abandon it and start afresh."
+                    )
+        return digest
+
+    def _locations(self, observation: Observation, page: _Page) -> NDArray[np.void]:
+        if not isinstance(page.rows, Ref):
+            return page.rows["location"]
+        with suppress(DamagedError):
+            return chunk_table.all_locations(self._store, page.rows)
+        table_recovery.mend_page(self._store, observation.id, page.rows, page.number)
+        return chunk_table.all_locations(self._store, page.rows)
 
     def _add_spares(self, observation_id: str) -> None:
         """Copy the pages that an earlier version stored, or a scrub would miss their spares."""

@@ -166,6 +166,7 @@ class Observation:
     senders: int = 0  # that must each declare their files, if it comes from files: see `senders`
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
     copy_of: str | None = None  # and the id of the observation that its samples first came in
+    digest: str = ""  # of every chunk that was sent to it; set by sealing
 
     @property
     def originals(self) -> tuple["Observation", ...]:
@@ -371,12 +372,12 @@ class Run:
     def resolve_product(self, name: str) -> str:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
-        In a predict or a solve, any name but that of one of its steps, past or to come, means the
-        latest.
+        In a predict or a solve, the general names mean the latest step, unless a step has one.
         """
         if self.kind in ("predict", "solve"):
             is_step = any(each.name == name for each in self.all_steps)
-            return name if is_step else self.step.name
+            general = ("image", "gains", "residual") if self.kind == "solve" else ("image",)
+            return self.step.name if name in general and not is_step else name
         step, colon, plane = name.partition(":")
         return self.agenda.aliases.get(step, step) + colon + plane
 

@@ -45,7 +45,7 @@ from skyfacet.state.records import (
 )
 from skyfacet.state.regrouping import sorted_chunks
 from skyfacet.state.views import open_source
-from skyfacet.store import Ref, Store, checksum, delete_many, find_damage, read, write
+from skyfacet.store import Ref, Store, checksum, damage_to, delete_many, find_damage, read, write
 
 T = TypeVar("T")
 
@@ -516,8 +516,16 @@ class Runs:
         for step in now.steps:
             if step.name in now.agenda.expired and found.get(step.name):
                 found[step.name] = list(self._verify(now, step))
-        problems = (problem for each in found.values() for problem in each)
-        return list(dict.fromkeys(problems))
+        problems = [problem for each in found.values() for problem in each]
+        return list(dict.fromkeys([*problems, *self._verify_own_objects(now)]))
+
+    def _verify_own_objects(self, run: Run) -> Iterator[str]:
+        """Read the plans, the workflow and whatever else a complete run's record names itself."""
+        if run.state == "complete":
+            own = (ref for ref in refs_in(run) if ref.key.startswith(folder(run.id)))
+            found = {ref: damage_to(self.store, ref) for ref in dict.fromkeys(own)}
+            named = set(refs_in(self.get(run.id))) if any(found.values()) else set()
+            yield from (problem for ref, problem in found.items() if problem and ref in named)
 
     def _verify(self, run: Run, step: Step) -> Iterator[str]:
         try:

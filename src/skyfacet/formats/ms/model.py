@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling, has_coordinates
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import SAME_TIME, Direction
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
@@ -47,7 +47,6 @@ _PIECE_SAMPLES = 2**17
 _COLUMN = "MODEL_DATA"
 _COLUMN_NAME = re.compile(r"(?!SKYFACET_)[A-Za-z]\w{0,63}", re.ASCII)
 _SAME_DIRECTION = 1e-11  # radians
-_SAME_TIME = 1e-3  # seconds
 
 Predicted = tuple[Sampling, NDArray[np.complex64]]
 
@@ -233,7 +232,7 @@ class TargetMeasurementSet:
         # The snapshots of a drift scan agree in all of the above.
         if sampling.times is not None:
             times = select(self._main, sampling.rows).getcol("TIME")
-            if (np.abs(times - sampling.times) > _SAME_TIME).any():
+            if (np.abs(times - sampling.times) > SAME_TIME).any():
                 raise self._mismatch_error("has other times than")
         if centre := self._origin.centre:
             offsets = np.subtract(centre, self.frame.direction)

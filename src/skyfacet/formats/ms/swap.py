@@ -146,6 +146,12 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
             f"{folder} keeps all its columns in one file, which cannot be changed safely: "
             "write to a copy that has casacore's usual storage."
         )
+    with suppress(FileNotFoundError):
+        if (folder / _LOCK).stat().st_nlink > 1:  # which may alone have the true number of rows
+            raise BadInputError(
+                f"{folder} shares its files with a copy by hard links, and writing could spoil "
+                "that copy: write to one that `cp -a` has made."
+            )
     for manager in managers:
         kind, own = manager["TYPE"], set(manager["COLUMNS"])
         if kind in _RENAMING_MANAGERS or not (replaced := sorted(own & set(columns))):

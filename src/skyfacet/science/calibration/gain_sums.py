@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
-from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT
+from skyfacet.data.sky import HALF_POWER, SAME_TIME, SPEED_OF_LIGHT
 from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals
 
 TERM = np.dtype([("cross", "<c16"), ("power", "<f8"), ("interval", "<u4"), ("baseline", "<u4")])
@@ -76,7 +76,7 @@ class IntervalLocator:
 
     def times(self, sampling: Sampling) -> NDArray[np.intp]:
         assert sampling.times is not None, "admission refuses data that have no times"
-        return find_spans(self._times, sampling.times)
+        return find_times(self._times, sampling.times)
 
     def bands(self, sampling: Sampling) -> Iterator[tuple[int, slice]]:
         """Yield each solution band that a chunk has channels in, with the slice of
@@ -91,6 +91,14 @@ def find_spans(spans: NDArray[np.float64], values: NDArray[np.float64]) -> NDArr
     """Return which of the [(first, last), span] holds each value, or -1 if none does."""
     found = spans[0].searchsorted(values, side="right") - 1
     return np.where(values <= spans[1].take(found), found, -1)
+
+
+def find_times(spans: NDArray[np.float64], times: NDArray[np.float64]) -> NDArray[np.intp]:
+    """Like `find_spans`, but allow for times that another program has rounded in copying."""
+    found = find_spans(spans, times)
+    if len(outside := np.flatnonzero(found < 0)):
+        found[outside] = find_spans(np.add(spans, [[-SAME_TIME], [SAME_TIME]]), times[outside])
+    return found
 
 
 def weight_scale_for(mean_weight: float) -> float:

@@ -21,7 +21,7 @@ from skyfacet.science.calibration.chain import (
     spectra_of,
 )
 from skyfacet.science.calibration.directions import Direction
-from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans
+from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans, find_times
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain is
@@ -142,7 +142,7 @@ class GainTable:
         """
         frequencies, intervals = np.asarray(frequencies, float), self.intervals
         out = np.zeros((len(times), len(frequencies), len(intervals.antennas)), np.complex64)
-        places = find_spans(np.transpose(intervals.times), np.asarray(times, float))
+        places = find_times(np.transpose(intervals.times), np.asarray(times, float))
         bands = find_spans(np.transpose(intervals.bands), frequencies)
         for band in np.unique(bands[bands >= 0]).tolist():
             channels = np.flatnonzero(bands == band)

@@ -93,7 +93,8 @@ def _drain(context: Context, name: str, force: bool) -> DrainInfo:
 
 def _reasons_not_to_drain(context: Context, roll: ClusterSnapshot, name: str) -> Iterator[str]:
     drained = {name, *roll.drains}
-    if roll.leads(name) and not possible_next_leaders(roll.live, drained):
+    may_lead = roll.leads(name) or any(each.name == name and each.may_lead for each in roll.live)
+    if roll.leader and may_lead and not possible_next_leaders(roll.live, drained):
         yield "no node may lead"
     rest = [node for node in roll.live if node.can_work and node.name not in drained]
     if not rest:
