@@ -20,6 +20,7 @@ from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
+from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
@@ -29,6 +30,7 @@ from skyfacet.formats.ms import (
 )
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.science.weighting import Weighting
 
 _CHUNKS_TRIED = 64
 _TRANSFERS_AT_ONCE = 4
@@ -95,12 +97,14 @@ def with_outliers_marked(
 
     No pass records its outliers, so they are found again, by the same code. A sample is judged by
     its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
+    None is marked beyond the run's uv limits, where the model was not fitted to the data.
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
     rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes}
     subtraction = Subtraction(last.image, table, last.outliers, **rule)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
+    weighting = TypeAdapter(Weighting).validate_python(run.provenance.settings.get("weighting", {}))
     selector = ChunkSelector(selection, api.contents(name))
     own = api.observation(name).pointing.direction
     shift, parts = PhaseShift(own, selection.centre or own), defaultdict[int, list[ChunkPart]](list)
@@ -123,6 +127,7 @@ def with_outliers_marked(
                 subtracted = sky[place] if last.has_model else None
                 left = subtraction.residuals(piece, subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
+            selected &= _within_limits(weighting, imaged.sampling)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 
 
@@ -165,6 +170,14 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
         if not found or any(file.identity in own for file in source_files(api, name).values()):
             raise refusal
     return list(found.values())
+
+
+def _within_limits(weighting: Weighting, sampling: Sampling) -> NDArray[np.bool_]:
+    """Return which samples lie within a weighting's limits on baselines, as [row, channel]."""
+    metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)
+    lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
+    (least, most), (shortest, longest) = weighting.uv_range, weighting.uvw_range
+    return (least <= lengths) & (lengths <= most) & (shortest <= metres) & (metres <= longest)
 
 
 def _stored_chunks(api: Api, name: str, chunks: range) -> Iterator[Chunk]:
