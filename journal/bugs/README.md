@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 276 bugs, 252 are fixed, 24 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 278 bugs, 254 are fixed, 24 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -311,3 +311,5 @@ Of 276 bugs, 252 are fixed, 24 partly fixed and 0 open. [The known issues](../..
 | [A resumed push was sealed without its first chunks](resumed-push-seals-lost-chunks.md) | fixed |
 | [A solve gave its residual as any product that it did not have](solve-gives-its-residual-as-any-product.md) | fixed |
 | [`verify` passed a predict whose plan was lost](verify-passes-a-predict-without-its-plan.md) | fixed |
+| [An export flagged sky beyond its run's uv limits](outliers-flagged-beyond-uv-limits.md) | fixed |
+| [An image of LSRK data said that its frequencies were topocentric](spectral-frame-called-topocentric.md) | fixed |

@@ -454,9 +454,9 @@ def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole)
     paths = whole, averaged(whole, "b.ms", "TRUE", 0, 1)
     store, declarations = MemoryStore(), []
     for sender, path in enumerate(paths):
-        _, earlier = encodings(MeasurementSet(path).description_among(2))
-        assert b"interval" not in earlier
-        assert encodings(decode(FileSetDescription, earlier))[1] == earlier
+        *_, earlier = encodings(MeasurementSet(path).description_among(2))
+        assert b"interval" not in earlier and b"spectral_frame" not in earlier
+        assert encodings(decode(FileSetDescription, earlier))[-1] == earlier
         declarations.append(senders._Declaration(sender, "", write(store, str(sender), earlier)))
     found = senders.UnmergedDeclarations(senders.DeclaredFiles(), declarations).replay(store)
     assert len(found.whole.files) == 2

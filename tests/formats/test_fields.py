@@ -188,6 +188,39 @@ def test_files_with_other_pointings_or_dishes_make_a_mixed_observation(path):
     assert file("a").merged(file("b", dish=7.0))[0].pointing.mixed_dishes
 
 
+def spectral_frame_of(pointing):
+    return image_header(ImageGeometry(32, 1e-4), pointing, "float32", UNLABELLED).get("SPECSYS")
+
+
+def state_frames(path, codes):
+    with edit(path, "SPECTRAL_WINDOW") as windows:
+        windows.putcol("MEAS_FREQ_REF", np.resize(codes, windows.nrows()))
+    return open_chunked_file(path)
+
+
+@pytest.mark.parametrize(
+    ("code", "name"), [(1, "LSRK"), (3, "BARYCENT"), (5, "TOPOCENT"), (0, "TOPOCENT")]
+)
+def test_an_image_names_the_frame_of_its_frequencies(path, code, name):
+    earlier, source = state_frames(path, 5), state_frames(path, code)
+    assert spectral_frame_of(source.pointing) == name
+    assert source.fingerprint == earlier.fingerprint
+
+
+def test_uvfits_keeps_the_frame_of_its_frequencies(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    fits.setval(path, "SPECSYS", value="BARYCENT")
+    assert spectral_frame_of(open_chunked_file(path).pointing) == "BARYCENT"
+
+
+def test_frequencies_in_several_frames_are_said_to_be_in_none(path):
+    first, second = (
+        FileSetDescription(each.pointing, each.contents, (SourceFile(name, name, 1),))
+        for name, each in zip("ab", [state_frames(path, 1), state_frames(path, 5)], strict=True)
+    )
+    assert spectral_frame_of(first.merged(second)[0].pointing) is None
+
+
 @pytest.mark.parametrize(("small", "dish", "mixed"), [(9, 12, False), (3, 7, True)])
 def test_only_dishes_with_data_count(path, small, dish, mixed):
     with edit(path, "ANTENNA") as antennas:

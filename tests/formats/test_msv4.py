@@ -190,8 +190,10 @@ def test_a_converted_set_is_read_as_its_original(tmp_path, monkeypatch):
 def unusual(tmp_path_factory):
     """Sets in B1950 whose UVW state each frame, and two that give two antennas one name."""
     folder, frames = tmp_path_factory.mktemp("unusual"), ("B1950", "J2000", "ITRF")
-    for frame in frames:
+    for frame, spectral_frame in zip(frames, (1, 3, 4), strict=True):
         build_polarised(path := folder / f"{frame}.ms")
+        with edit(path, "SPECTRAL_WINDOW") as windows:
+            windows.putcol("MEAS_FREQ_REF", np.full(windows.nrows(), spectral_frame))
         with edit(path, "FIELD") as fields:
             for name in ("PHASE_DIR", "DELAY_DIR", "REFERENCE_DIR"):
                 fields.putcolkeyword(name, "MEASINFO", {"type": "direction", "Ref": "B1950"})

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
 from skyfacet.data.coverage import Coverage, joined, shared_frequency
-from skyfacet.data.sky import SAME_POINTING, Pointing, separation
+from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
 from skyfacet.errors import BadInputError
 
 _SAME_DIRECTION = 1e-12  # radians: a millionth of the smallest pixel that is likely
@@ -75,6 +75,7 @@ class FileSetDescription:
             start=contents.times[0],
             mixed_pointings=first.mixed_pointings or second.mixed_pointings or apart,
             mixed_dishes=first.mixed_dishes or second.mixed_dishes or unlike,
+            spectral_frame=shared_spectral_frame([first.spectral_frame, second.spectral_frame]),
         )
         coverage = joined(self.coverage + renumbered.coverage)
         return FileSetDescription(pointing, contents, self.files + other.files, coverage), numbers

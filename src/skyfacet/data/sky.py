@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import Literal
 
@@ -31,6 +31,9 @@ _SAME_CENTRE = 5e-8  # pixels, which turns a phase by up to 2e-7
 
 SAME_POINTING = 1e-6
 """Antennas whose directions differ by fewer radians than this have the same primary beam."""
+
+TOPOCENTRIC = "TOPOCENT"
+"""The frame of frequencies as the telescope received them, which is taken if none is stated."""
 
 Direction = tuple[float, float]
 """A right ascension and a declination, in radians."""
@@ -144,6 +147,8 @@ class Pointing:
     """Where the antennas pointed, if that is not the phase centre of the data as they were read."""
     mixed_pointings: bool = dataclasses.field(default=False, repr=False)
     mixed_dishes: bool = dataclasses.field(default=False, repr=False)
+    spectral_frame: str = dataclasses.field(default=TOPOCENTRIC, repr=False)
+    """That of the frequencies, as FITS names it, or "" if they differ. No fingerprint has it."""
 
     def __post_init__(self) -> None:
         figures = self.right_ascension, self.declination, self.frequency, self.bandwidth
@@ -161,8 +166,12 @@ class Pointing:
 
     @property
     def peculiarities(self) -> dict[str, object]:
-        """The fields that the repr leaves out, where they do not have their defaults."""
-        hidden = (each for each in dataclasses.fields(self) if not each.repr)
+        """The fields that a fingerprint adds to the repr, where they do not have their defaults."""
+        hidden = (
+            each
+            for each in dataclasses.fields(self)
+            if not each.repr and each.name != "spectral_frame"
+        )
         return {f.name: value for f in hidden if (value := getattr(self, f.name)) != f.default}
 
     @property
@@ -172,6 +181,12 @@ class Pointing:
     def at(self, centre: Direction | None) -> "Pointing":
         """Return this pointing with its phase centre moved, unless `centre` is None."""
         return replace(self, right_ascension=centre[0], declination=centre[1]) if centre else self
+
+
+def shared_spectral_frame(frames: Iterable[str]) -> str:
+    """Return the frame that all these frequencies have, or "" if they differ."""
+    first, *others = set(frames)
+    return "" if others else first
 
 
 def stokes_in(text: str) -> tuple[Stokes, ...]:

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
-from skyfacet.data.sky import Stokes
+from skyfacet.data.sky import TOPOCENTRIC, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.transform import _native
 
@@ -59,6 +59,7 @@ class SpectralSetup:
 
     window: Window
     correlations: tuple[str, ...]
+    frame: str = TOPOCENTRIC  # of the frequencies, as FITS names it
 
     @property
     def cell_shape(self) -> tuple[int, int]:

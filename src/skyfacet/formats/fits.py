@@ -56,6 +56,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         ("STOKES", 1.0, _stokes_code(pointing), 1.0, ""),
     ]
     start = _MJD_ZERO + timedelta(seconds=pointing.start)
+    spectral_frame = _printable(pointing.spectral_frame)
     keywords: dict[str, str | float] = {
         "BTYPE": "Intensity",
         "ORIGIN": "Skyfacet",
@@ -66,7 +67,7 @@ def sky_keywords(geometry: ImageGeometry, pointing: Pointing) -> dict[str, str |
         "RADESYS": pointing.frame,
         **({"EQUINOX": 2000.0} if pointing.frame == "FK5" else {}),
         "LONPOLE": 180.0,
-        "SPECSYS": "TOPOCENT",
+        **({"SPECSYS": spectral_frame} if spectral_frame else {}),
     }
     for number, axis in enumerate(axes, start=1):
         for name, value in zip(("CTYPE", "CRPIX", "CRVAL", "CDELT", "CUNIT"), axis, strict=True):

@@ -1,4 +1,4 @@
-"""Phase centres and baselines in B1950 coordinates, converted to J2000."""
+"""Phase centres and baselines in B1950 coordinates, converted to J2000, and frequencies' frames."""
 
 import math
 from functools import lru_cache
@@ -8,13 +8,25 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.directions import direction_cosines
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import TOPOCENTRIC, Direction
 
 _EPOCHS = {"B1950": "B1950", "FK4": "B1950", "B1950_VLA": "B1979.9"}
 """The date at which each of these frames' positions hold, since the frame itself slowly turns."""
 
 _MODERN = "J2000", "FK5", "ICRS"
 _STEP = 1e-3  # radians
+
+_SPECTRAL_FRAMES = {  # FITS's name, and then casacore's code and xradio's name
+    "LSRK": (1, "LSRK"),
+    "LSRD": (2, "LSRD"),
+    "BARYCENT": (3, "BARY"),
+    "GEOCENTR": (4, "GCRS"),
+    "GALACTOC": (6, "GALACTO"),
+    "LOCALGRP": (7, "LGROUP"),
+    "CMBDIPOL": (8, "CMB"),
+    "HELIOCEN": (),
+    "SOURCE": (),  # casacore's code is 0, but that is also what a writer leaves who sets none
+}
 
 
 class J2000(NamedTuple):
@@ -38,6 +50,13 @@ def uvw_axes(direction: Direction, frame: str, stated: str) -> J2000:
     """
     converted = to_j2000(direction, frame)
     return J2000(converted.direction) if stated.upper() in _MODERN else converted
+
+
+def spectral_frame(stated: int | str) -> str:
+    """Return the name in FITS of the frame that a file of any format gives its frequencies."""
+    key = stated.strip().upper() if isinstance(stated, str) else stated
+    known = (name for name, others in _SPECTRAL_FRAMES.items() if key in (name, *others))
+    return next(known, TOPOCENTRIC)
 
 
 def is_supported(frame: str) -> bool:

@@ -9,7 +9,14 @@ import xxhash
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, band_centre_and_width, dishes_differ
-from skyfacet.data.sky import SAME_POINTING, Direction, Pointing, Stokes, separation
+from skyfacet.data.sky import (
+    SAME_POINTING,
+    Direction,
+    Pointing,
+    Stokes,
+    separation,
+    shared_spectral_frame,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
@@ -103,6 +110,7 @@ class FileSurvey:
             beam_centre=None if aim == centre else aim,
             mixed_pointings=aim is None,
             mixed_dishes=dishes_differ(diameters),
+            spectral_frame=shared_spectral_frame(each.frame for each in archive.setups.values()),
         )
         return pointing, contents
 

@@ -193,11 +193,12 @@ class UvFits(VisibilityReader):
         self._bands = [_Band(id, index) for id in ids for index in range(self._cell_shape[0])]
         codes = np.rint(self._axis_values(header, "STOKES")).astype(int).tolist()
         hands = tuple(_CORRELATIONS.get(code, str(code)) for code in codes)
+        spectral_frame = frames.spectral_frame(str(header.get("SPECSYS")))
         self.setups, self.row_counts = {}, {}
         for number, band in enumerate(self._bands):
             frequencies, width = self._channels(hdus, band, source)
             window = Window(number, tuple(frequencies.tolist()), (width,) * len(frequencies))
-            self.setups[number] = SpectralSetup(window, hands)
+            self.setups[number] = SpectralSetup(window, hands, spectral_frame)
             self.row_counts[number] = found[self._source, band.frequency_id]
 
     def _read_antennas(self, hdus: fits.HDUList) -> tuple[tuple[str, ...], tuple[float, ...]]:

@@ -457,9 +457,13 @@ def encode(record: object) -> bytes:
 
 
 def encodings(described: object) -> list[bytes]:
-    """Encode a description of data as it is stored now, and as it was before dumps had lengths."""
-    data = encode(described)
-    return [data, re.sub(rb',"interval":[^,}]+', b"", data)]
+    """Encode a description of data as it is stored now, as it was before frequencies had frames,
+    and as it was before dumps had lengths.
+    """
+    forms = [encode(described)]
+    for later in (rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+'):
+        forms.append(re.sub(later, b"", forms[-1]))
+    return list(dict.fromkeys(forms))
 
 
 def decode(kind: type[T], data: Bytes) -> T:

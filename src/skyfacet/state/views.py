@@ -24,7 +24,7 @@ from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing
+from skyfacet.data.sky import DIRECTION_ROUNDING, Pointing, shared_spectral_frame
 from skyfacet.science.calibration import Span
 from skyfacet.science.calibration.thinning import choose_thinned_chunks
 from skyfacet.state.records import Observation, derived_id, encode
@@ -356,4 +356,7 @@ def _combined_pointing(pointings: list[Pointing]) -> Pointing:
         (each.frequency, each.bandwidth) for each in pointings
     )
     start = min(each.start for each in pointings)
-    return replace(pointings[0], frequency=frequency, bandwidth=bandwidth, start=start)
+    frame = shared_spectral_frame(each.spectral_frame for each in pointings)
+    return replace(
+        pointings[0], frequency=frequency, bandwidth=bandwidth, start=start, spectral_frame=frame
+    )

@@ -11,7 +11,7 @@ from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
-from skyfacet.formats.frames import J2000, to_j2000, uvw_axes
+from skyfacet.formats.frames import J2000, spectral_frame, to_j2000, uvw_axes
 from skyfacet.formats.ms.pointings import recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
@@ -34,9 +34,11 @@ def read_setup(main: Table, description: int) -> SpectralSetup:
         frequencies = windows.getcell("CHAN_FREQ", number)
         has_widths = windows.iscelldefined("CHAN_WIDTH", number)
         widths = windows.getcell("CHAN_WIDTH", number) if has_widths else 0.0
+        has_frame = "MEAS_FREQ_REF" in windows.colnames()
+        frame = spectral_frame(windows.getcell("MEAS_FREQ_REF", number) if has_frame else "")
     widths = np.resize(np.abs(widths), len(frequencies))
     window = Window(number, tuple(frequencies.tolist()), tuple(widths.tolist()))
-    return SpectralSetup(window, tuple(CORRELATIONS.get(code, str(code)) for code in types))
+    return SpectralSetup(window, tuple(CORRELATIONS.get(code, str(code)) for code in types), frame)
 
 
 def identity(main: Table) -> str:

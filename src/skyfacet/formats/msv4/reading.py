@@ -24,7 +24,7 @@ from skyfacet.formats.archive import (
     split,
 )
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.frames import uvw_axes
+from skyfacet.formats.frames import spectral_frame, uvw_axes
 from skyfacet.formats.msv4.partitions import (
     Partition,
     chunk_bytes,
@@ -172,7 +172,9 @@ class ProcessingSet(VisibilityReader):
             partition = self._partitions[key]
             partition.check_shapes()
             window = partition.window(numbers[partition.window_name()][0])
-            setups[key] = SpectralSetup(window, tuple(partition.values("polarization").tolist()))
+            hands = tuple(partition.values("polarization").tolist())
+            frame = spectral_frame(str(partition.attributes("frequency").get("observer")))
+            setups[key] = SpectralSetup(window, hands, frame)
         windows = {setup.window for setup in setups.values()}
         if len({window.number for window in windows}) < len(windows):
             raise BadInputError(
