@@ -152,3 +152,9 @@ The review left two things to do:
 - A fourth bug, a unit's sums for the bandpass and the spectra added twice, passed. That test's one refinement changes neither, so it needs a second case.
 - By reading, an export finds outliers again on whole chunks, as the old judge did. If the plan cut a chunk, `FLAG` can therefore mark other samples
   than the run rejected. docs/formats.md says so.
+
+## A late deletion that named another model
+
+At b46a35e, `test_a_thousand_faults_break_no_promise[nothing-1]` failed every time, because a user's new model had been deleted. The test was wrong.
+A request to delete the old model had waited at a paused node, and looked up which model it meant only when that node woke. A real request carries its id.
+The simulated user now fixes the names when it sends them. At that commit the same seed then has the same trace until that deletion, and no violation. No limit, seed or fault was changed.

@@ -114,9 +114,11 @@ class User:
                     each.add_done_callback(self._report_failure)
         self._check_observation()
         self._scrub()
-        self._ask(lambda api: api.deletion.delete_observation(self._observation, id, CLUSTER))
-        self._ask(lambda api: api.deletion.delete_model(self._model, CLUSTER))
-        self._ask(lambda api: api.deletion.delete_model(self._spectral_model, CLUSTER))
+        # A request that waits at a paused node must still name what it named when it was sent.
+        name, flat, spectral = self._observation, self._model, self._spectral_model
+        self._ask(lambda api: api.deletion.delete_observation(name, id, CLUSTER))
+        self._ask(lambda api: api.deletion.delete_model(flat, CLUSTER))
+        self._ask(lambda api: api.deletion.delete_model(spectral, CLUSTER))
 
     def _report_failure(self, future) -> None:
         self._cluster.world.after(0, future.result)
