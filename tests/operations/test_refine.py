@@ -1,6 +1,7 @@
 """Refining a chain of gains against a known sky, judged by the errors that were put in."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -11,7 +12,16 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.killable import StoppedError
 from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
-from skyfacet.science.calibration import Calibration, Flag, Refinement, SkyCircle, antenna_sums
+from skyfacet.science.calibration import (
+    Calibration,
+    Flag,
+    Refinement,
+    SkyCircle,
+    SolutionIntervals,
+    antenna_sums,
+)
+from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
 from skyfacet.state.gains import open_gains
 from skyfacet.state.records import SimulationSpec
 from skyfacet.workers.facet import WorkerFacet
@@ -420,6 +430,53 @@ def test_sources_outside_follow_gains_that_take_the_scale_of_another_model() -> 
         table = cluster.gains(refined_again(cluster, scale * pixels, ABSOLUTE, sound))
         fluxes.append([e.flux(table.band, table.frequencies) / scale for e in table.directions])
     np.testing.assert_allclose(*fluxes, rtol=0.05)
+
+
+def misfit_of(cluster, gains) -> float:
+    """Return the power that the true model leaves in the data, by the table's own products."""
+    simulation, table, total = cluster.simulation, cluster.gains(gains), 0.0
+    for chunk in cluster.chunks:
+        own, rows = chunk.sampling, np.arange(chunk.sampling.shape[0])
+        pixels, pixel = simulation.model(*WHOLE), simulation.image.pixel
+        sky = reference.predict(own.uvw, own.frequencies, pixels, pixel)
+        values = table.evaluate(own.times, own.frequencies)
+        first, second = (values[rows, :, antennas] for antennas in own.antennas.T)
+        total += (chunk.weights * abs(chunk.visibilities - first * second.conj() * sky) ** 2).sum()
+    return total
+
+
+@pytest.mark.parametrize("passes", [0, 3])
+@pytest.mark.parametrize(("old", "new"), [(1, 8), (1, 3), (3, 2), (2, 3)])
+@pytest.mark.parametrize("residual", [False, True])
+def test_gains_are_refined_in_intervals_that_join_several_of_theirs(passes, old, new, residual):
+    cluster = cluster_of(noise=0.1, gain_phase=25, gain_seconds=1, channels=8, dead=1)
+    pixels, dump = cluster.simulation.model(*WHOLE), np.diff(cluster.simulation.contents.dumps)[0]
+    before, after = (Calibration(seconds=float(each * dump)) for each in (old, new))
+    best = solved(cluster, pixels, after, *[CHAIN] * 3)
+    claimed = best.read(cluster.store).gains.summary.misfit_after
+    given = solved(cluster, pixels, before, *[CHAIN] * passes)
+    gains = refined_again(cluster, pixels, after, given, residual=residual)
+    assert misfit_of(cluster, gains) < 1.05 * misfit_of(cluster, best)
+    assert gains.read(cluster.store).gains.summary.misfit_after == pytest.approx(claimed, rel=0.3)
+    assert ((values_of(cluster, gains) == 0) == (values_of(cluster, best) == 0)).all()
+    if residual:  # which is of the gains as they were given
+        right = cluster.pixels(cluster.run(Residual(model=cluster.model(pixels), gains=given)))
+        np.testing.assert_allclose(cluster.pixels(gains), right, atol=1e-5)
+
+
+def test_a_mean_of_gains_ignores_common_phases_flagged_gains_and_intervals_that_only_touch():
+    def spans(seconds, count):  # as for data with too many dumps to list
+        return tuple(pairwise(5e9 + seconds * np.arange(count + 1)))
+
+    rows = np.zeros((4, 3), chain_dtype(0))
+    rows["gain"] = np.exp(1j * np.add.outer([0, 3, 1, 2], [0, 2, 4])) * [[1], [4], [9], [9]]
+    rows["gain"][0, 2], rows["flag"][0, 2], rows["flag"][2:, 1] = 1, Flag.WEAK, Flag.LOW_SNR
+    intervals = SolutionIntervals(spans(0.3, 4), ((1e9, 2e9),), tuple("abc"))
+    table = ChainTable(intervals, rows.__getitem__, BandpassBins(()))
+    assert table.constant_within(intervals.times) is table.constant_within(spans(0.1, 12)) is table
+    first, second = map(table.constant_within(spans(0.6, 2)).row, (0, 1))
+    np.testing.assert_allclose(first["gain"], np.exp([0, 2j, 4j]) * [2, 2, 4], rtol=1e-5)
+    assert not first["flag"].any() and second["flag"].tolist() == [0, Flag.LOW_SNR, 0]
 
 
 def flags_before_and_after_refining(alive, calibration) -> list[np.ndarray]:

@@ -134,7 +134,9 @@ class ChainRefinement:
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
         self._had_amplitudes = bool(old and old.amplitudes_applied)
-        self.table = _as_chain(store, old, solving)
+        self.given = _as_chain(store, old, solving)
+        self.table = self.given.constant_within(solving.intervals.times)
+        """The gains that the step starts from, by which its sums must therefore be corrected."""
         self.bins = BandpassBins(solving.bins)
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
         names = {each.name for each in self.table.directions}
@@ -253,7 +255,12 @@ class _UnitSums:
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
         """Add a chunk to the sums, and return its residuals against the model as it was given."""
-        return self._subtract(stored, model, self._refinement.scale)
+        refinement = self._refinement
+        found = self._subtract(stored, model, refinement.scale)
+        if refinement.table is refinement.given:
+            return found
+        del found  # an image is corrected by the gains as they were given
+        return replace(self._subtraction, gains=refinement.given).residuals(stored, model)
 
     def add(self, stored: Chunk, model: Visibilities) -> None:
         model *= self._refinement.scale  # first, so that outliers stand out
@@ -361,7 +368,7 @@ class _FacetSums:
     def _refine_block(self, block: range) -> tuple[NDArray[np.void], RefinementStatistics]:
         table, first = self._table, block.start - self._blocks[0].start
         times = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
-        places = find_spans(np.transpose(table.intervals.times), times[:, 0])
+        places = find_spans(np.transpose(table.intervals.times), times.mean(axis=1))
         old = np.stack([table.row(place) for place in places.clip(0).tolist()])
         inside, sums = [each.inside for each in table.directions], self._fast[first:][: len(block)]
         freedoms = self._refinement.amplitudes, self._refinement.imaging

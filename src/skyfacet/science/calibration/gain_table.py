@@ -1,6 +1,7 @@
 """A table of gains, and the correction of data by it: V / (g_p conj(g_q))."""
 
-from collections.abc import Callable, Iterator, Sequence
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
@@ -31,6 +32,9 @@ _SOLUTIONS_AT_ONCE = 2**18
 BLOCK_SAMPLES = 2**17
 BLOCK_ROWS = 2**13
 _FREQUENCIES_WITHOUT_BANDPASS = 17
+_MAX_ROWS_IN_MEAN = 64  # the mean only starts a fit, and every gridder has to read them
+_MEANS_KEPT = 2**14  # solutions
+_EDGE_SECONDS = 1e-5  # ten times the rounding of a time
 _MAX_LOG_AMPLITUDE = 20.0  # a baseline has two gains, each of two terms, and exp(89) overflows
 
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
@@ -72,6 +76,32 @@ def is_usable(logarithms: NDArray) -> NDArray[np.bool_]:
     """Return which [..., term] coefficients give gains that single precision can correct by."""
     sizes = np.abs(logarithms.real).sum(axis=-1)
     return np.isfinite(logarithms).all(axis=-1) & (sizes < _MAX_LOG_AMPLITUDE)
+
+
+def _mean_solutions(rows: Iterable[NDArray[np.void]], directions: int) -> NDArray[np.void]:
+    """Average each antenna's unflagged solutions over some intervals, in the form of a chain.
+
+    An interval's common phase is arbitrary, so each is turned to agree with those before it.
+    An antenna that is flagged in all of them stays so.
+    """
+    first = next(rows := iter(rows))
+    mean, flags = logarithms_of(first, directions), first["flag"]
+    totals, phasors = np.zeros(mean.shape, complex), np.zeros(len(first), complex)
+    counts = np.zeros(len(first))
+    for row in itertools.chain([first], rows):
+        good, own = row["flag"] == Flag.GOOD, logarithms_of(row, directions)
+        turned = good * np.exp(1j * own[:, 0, 0].imag)
+        phasors += turned * np.exp(1j * np.angle(np.vdot(turned, phasors)))
+        totals[good] += own[good]
+        counts, flags = counts + good, np.maximum(flags, row["flag"])
+    totals[:, 0, 0].imag, good = counts * np.angle(phasors), counts > 0
+    mean[good] = totals[good] / counts[good, None, None]
+    solutions = np.zeros(len(first), chain_dtype(directions))
+    solutions["gain"], solutions["slopes"] = np.exp(mean[:, 0, 0]), mean[:, 0, 1:]
+    solutions["flag"] = np.where(good, Flag.GOOD, flags)
+    if directions:
+        solutions["directions"] = mean[:, 1:]
+    return solutions
 
 
 def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
@@ -259,6 +289,29 @@ class ChainTable(GainTable):
             own["snr"], own["flag"] = row["snr"], row["flag"]
         bands = tuple((each, each) for each in frequencies.tolist())
         return replace(intervals, bands=bands), table.reshape(-1, len(intervals.antennas))
+
+    def constant_within(self, times: tuple[Span, ...]) -> "ChainTable":
+        """Return a table with one solution in each of these spans, which is this one if it has.
+
+        A span that meets several intervals gets their mean.
+        """
+        (starts, ends), (lows, highs) = np.transpose(self.intervals.times), np.transpose(times)
+        if (starts[1:] == ends[:-1]).any():  # intervals that only share an edge do not meet
+            margins = ((highs - lows) / 2).clip(max=_EDGE_SECONDS)
+            lows, highs = lows + margins, highs - margins
+        firsts, stops = ends.searchsorted(lows), starts.searchsorted(highs, side="right")
+        met = firsts < stops
+        if ((starts[firsts[met]] <= lows[met]) & (highs[met] <= ends[firsts[met]])).all():
+            return self
+
+        @lru_cache(max(_MEANS_KEPT // len(self.intervals.antennas), 1))
+        def row(interval: int) -> NDArray[np.void]:
+            places = range(firsts[interval], stops[interval]) or range(1)
+            some = places[:: -(-len(places) // _MAX_ROWS_IN_MEAN)]
+            return _mean_solutions(map(self.row, some), len(self.directions))
+
+        intervals = replace(self.intervals, times=times)
+        return ChainTable(intervals, row, self.bins, self.bandpass, self.directions)
 
     def _gains(
         self, solutions: NDArray[np.void], frequencies: Floats, direction: int | None
