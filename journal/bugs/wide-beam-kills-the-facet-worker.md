@@ -12,4 +12,4 @@ Found by: an independent tester of the core.
 
 **Test.** `tests/science/test_restoring.py::test_a_wide_beams_wings_are_added_in_the_memory_that_is_planned_for_a_box`
 
-**Cost.** With a beam of over 85 pixels, the model is read in more and smaller pieces. The script's run was no slower.
+**Cost.** With a beam of over 85 pixels, the model is read in more and smaller pieces. The script's run was no slower. With six sub-bands and a very wide beam, an independent tester of the fixes timed the step `image` at 52 s, against 13 s at 107ac8a, on a busy machine (`wide-beam-restores-slowly-with-sub-bands`).
