@@ -24,7 +24,7 @@ The image's error changed by over 2% in five. It fell in four, and in seed 1116 
 Those were the first pass of `client.solve(..., gains=RUN)`, and the early passes of `selfcal --model`. Every solve now reports the data's `brightness` over its model, and no pass is kept that was far from it.
 
 - Refining another run's gains begins with a pass that only measures it, and repeats that while the model is far too bright. It is a refinement, since a plain solve would not see through delays that the given gains correct.
-  Gains that are not normalised then take up the factor, and the sources outside the image follow them.
+  Gains that are not normalised then take up the factor, and the sources outside the image follow them, though [at first not for a faint model](refining-on-a-fainter-scale-oversubtracts.md).
 - Self-calibration refines its first gains on that scale if it is under a fifth, and then cleans from an empty model. The given one still vouches for the gains.
   With a model 1,000 times too bright, the image's error fell from 3.4 to 0.96 times the noise, and the worst flux error from 1.7% to 0.15%.
 

@@ -422,14 +422,42 @@ def test_another_runs_chain_is_refined_alike_on_any_scale_of_the_model(calibrati
     )
 
 
-def test_sources_outside_follow_gains_that_take_the_scale_of_another_model() -> None:
+def fluxes_of(cluster, gains) -> np.ndarray:
+    table = cluster.gains(gains)
+    return np.array([e.flux(table.band, cluster.simulation.frequencies) for e in table.directions])
+
+
+@pytest.mark.parametrize("calibration", [ABSOLUTE, AMPLITUDES])
+def test_sources_outside_follow_gains_that_take_the_scale_of_another_model(calibration) -> None:
     cluster = with_own_gains()[0]
     sound = refined(cluster, *[Refinement(directions=1, search=True)] * 8)
-    fluxes, pixels = [], cluster.simulation.model(*WHOLE)
-    for scale in (1, 100):
-        table = cluster.gains(refined_again(cluster, scale * pixels, ABSOLUTE, sound))
-        fluxes.append([e.flux(table.band, table.frequencies) / scale for e in table.directions])
-    np.testing.assert_allclose(*fluxes, rtol=0.05)
+    pixels = cluster.simulation.model(*WHOLE)
+    right = fluxes_of(cluster, refined_again(cluster, pixels, calibration, sound))
+    for scale in (0.01, 0.5, 3, 100):
+        found = fluxes_of(cluster, refined_again(cluster, scale * pixels, calibration, sound))
+        np.testing.assert_allclose(found / (calibration.normalise or scale), right, rtol=0.01)
+
+
+@pytest.mark.parametrize("calibration", [Calibration(), AMPLITUDES])
+def test_directions_return_to_the_datas_scale_when_their_gains_are_normalised(calibration) -> None:
+    cluster, everything = with_own_gains()[0], Refinement(directions=1, search=True)
+    pixels = 3 * cluster.simulation.model(*WHOLE)
+    sound = solved(cluster, pixels, ABSOLUTE, *[everything] * 8)
+    gains = refined_again(cluster, pixels, calibration, sound)
+    np.testing.assert_allclose(fluxes_of(cluster, gains), fluxes_of(cluster, sound) / 3, rtol=0.02)
+    assert cluster.statistics["scale"] == pytest.approx(1 / 3, rel=0.02)
+
+
+@pytest.mark.parametrize(("old", "new"), [(ABSOLUTE, AMPLITUDES), (AMPLITUDES, ABSOLUTE)])
+def test_sources_outside_follow_gains_that_take_or_give_back_a_spectrum(old, new) -> None:
+    cluster, passes = with_own_gains()[0], [Refinement(directions=1, search=True)] * 8
+    for chunk in cluster.chunks:
+        ratios = chunk.sampling.frequencies / cluster.simulation.preset.frequency
+        chunk.visibilities[:] *= ratios**-0.7
+    pixels = cluster.simulation.model(*WHOLE)
+    given, right = (solved(cluster, pixels, each, *passes) for each in (old, new))
+    found = fluxes_of(cluster, refined_again(cluster, pixels, new, given))
+    np.testing.assert_allclose(found[:2], fluxes_of(cluster, right)[:2], rtol=0.05)
 
 
 def misfit_of(cluster, gains) -> float:

@@ -56,6 +56,7 @@ from skyfacet.science.calibration.patches import (
 )
 from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
+    following_gains,
     refine_bandpass,
     refine_fast_terms,
     refine_spectrum,
@@ -97,8 +98,9 @@ class _RefinedShard(NamedTuple):
     statistics: list[RefinementStatistics]
     refitted: list[Patch]  # of the directions that there were
     offered: list[Patch]  # for new ones
-    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these two come from the last facet
+    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these three come from the last facet
     outside: tuple[Direction, ...] = ()
+    bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
 
 
 class ChainRefinement:
@@ -112,6 +114,7 @@ class ChainRefinement:
         amplitudes: Whether amplitudes may change.
         imaging: Whether the pass also images its residuals.
         scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
+        only_measures: As for `Solver`.
     """
 
     def __init__(
@@ -125,6 +128,7 @@ class ChainRefinement:
         amplitudes: bool,
         imaging: bool,
         scale: float | None = None,
+        only_measures: bool = False,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -133,7 +137,10 @@ class ChainRefinement:
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
+        self.only_measures = only_measures
         self._had_amplitudes = bool(old and old.amplitudes_applied)
+        self._was_absolute = bool(old and _is_absolute(old))
+        self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
         self.given = _as_chain(store, old, solving)
         self.table = self.given.constant_within(solving.intervals.times)
         """The gains that the step starts from, by which its sums must therefore be corrected."""
@@ -158,16 +165,21 @@ class ChainRefinement:
         total = RefinementStatistics.total(each for shard in shards for each in shard.statistics)
         good, last = total.good or 1, shards[-1]
         amplitudes, scale = self.amplitudes or self._had_amplitudes, 1.0
+        # The data as the new gains correct them are `unit` times as bright as with the old ones.
+        if self.solving.calibration.normalise:
+            unit = self._old_amplitude**2
+        else:  # which puts them on the scale of the model as it was given
+            unit = 1 / self.scale if self.amplitudes else 1.0
         if self._finds_scale and (self.solving.calibration.normalise or not self.amplitudes):
-            scale = self.scale * total.scale
+            scale = self.scale * total.scale * unit
         power = total.typical_power * (scale / self.scale) ** 2
         refitted = {p.place: p.scaled(scale).points for shard in shards for p in shard.refitted}
-        # Gains that are not normalised put the data on the scale of the model as it was given.
-        absorbed = self.scale if self.amplitudes and not self.solving.calibration.normalise else 1
-        from_outside = (
-            replace(each, points=tuple(point.scaled(1 / absorbed) for point in each.points))
-            for each in last.outside
-        )
+        offsets, summary = total.offsets, total.summary()
+        if not self.solving.calibration.normalise:
+            offsets[0] = 0
+            offsets[0, 0] += math.log(unit) / 2
+            summary = replace(summary, mean_amplitude=summary.mean_amplitude / unit**0.5)
+        from_outside = iter(self._outside_sources(last, total, offsets[0]))
         directions = [
             replace(each, points=sum((refitted[place] for place in each.patches), ()))
             if each.inside
@@ -182,16 +194,11 @@ class ChainRefinement:
         ]
         directions = [directions[column - 1] for column in columns]
         offered = [patch.scaled(scale) for shard in shards for patch in shard.offered]
-        faintest = MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
+        faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
         dominant = DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
-        offsets, summary = total.offsets, total.summary()
-        if not self.solving.calibration.normalise:
-            offsets[0] = 0
-            offsets[0, 0] -= math.log(absorbed) / 2
-            summary = replace(summary, mean_amplitude=summary.mean_amplitude * absorbed**0.5)
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
@@ -212,6 +219,24 @@ class ChainRefinement:
             "outside_sources": sum(not each.inside for each in directions),
         }
 
+    def _outside_sources(
+        self, last: _RefinedShard, total: RefinementStatistics, offsets: Floats
+    ) -> Sequence[Direction]:
+        """Return the sources outside the image, which the old gains measured, as the new ones will.
+
+        Unless both are normalised, they differ in the flux scale and the spectrum that they leave.
+        """
+        if self.solving.calibration.normalise and not self._was_absolute:
+            return last.outside
+        fast = total.amplitude_changes / (total.kept or 1) - offsets
+        slow = last.bandpass_change * (not total.spoils_bandpass)
+        return [following_gains(e, self.table.band, fast, self.bins, slow) for e in last.outside]
+
+
+def _is_absolute(stored: StoredGains) -> bool:
+    """Return whether some gains put the data on their model's flux scale."""
+    return stored.amplitudes_applied and not stored.solving.calibration.normalise
+
 
 def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) -> ChainTable:
     """Open any table of one band as a chain. No table at all is a chain of ones."""
@@ -220,12 +245,11 @@ def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup)
         ones["gain"] = 1
         return ChainTable(solving.intervals, lambda _: ones, BandpassBins(()))
     table = open_gains(store, stored)
-    is_absolute = stored.amplitudes_applied and not stored.solving.calibration.normalise
 
     def row(interval: int) -> NDArray[np.void]:
         """Give flagged gains the usual amplitude, so that their data compare with the rest."""
         solutions = table.row(interval)
-        if is_absolute:
+        if _is_absolute(stored):
             solutions = solutions.copy()
             solutions["gain"][solutions["flag"] != Flag.GOOD] = stored.summary.mean_amplitude
         return solutions
@@ -274,6 +298,8 @@ class _UnitSums:
         if scale != 1:
             residuals = rows.residuals + (1 - scale) * rows.model
             rows = rows._replace(residuals=residuals, model=scale * rows.model)
+        if self._refinement.only_measures:  # what the directions add is on the data's scale already
+            rows = rows._replace(corrected=rows.corrected._replace(added=None))
         self._sums.add(rows)
         if self._refinement.searches:
             job, solving = self._refinement.job, self._refinement.solving
@@ -355,7 +381,9 @@ class _FacetSums:
         with self._turn_to_fit():
             bandpasses, sources = self._bandpasses(), self._outside_sources()
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
-        return shard._replace(bandpasses=tuple(written), outside=sources)
+        changes = (bandpasses[-1] - bandpasses[0]).real
+        change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
+        return shard._replace(bandpasses=tuple(written), outside=sources, bandpass_change=change)
 
     @contextmanager
     def _turn_to_fit(self) -> Iterator[None]:

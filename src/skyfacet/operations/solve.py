@@ -60,6 +60,8 @@ class Solver:
     scale: float | None = None
     """The factor that puts the model on the data's scale, as the pass before found for the same
     model. A refinement then works with that product. None is for a model that is still changing."""
+    only_measures: bool = False
+    """Whether a refinement serves only to find that factor, so that its gains are not kept."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read(store, self.solving))
@@ -78,9 +80,9 @@ class Solver:
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
-        sky = model.image(store)
+        sky, scaling = model.image(store), (self.scale, self.only_measures)
         return ChainRefinement(
-            job, store, self.refinement, solving, old, sky, amplitudes, imaging, self.scale
+            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *scaling
         )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:

@@ -52,7 +52,7 @@ class Calibrate(Workflow):
 
     def _measure_scale(self, history: StepHistory) -> float:
         """Return the corrected data's brightness over the model's, by passes that are discarded."""
-        scale, first = 1.0, self.solvers[0]
+        scale, first = 1.0, replace(self.solvers[0], only_measures=True)
         for number in range(1, 1 + _MAX_SCALE_PASSES):
             solver = replace(first, scale=scale, refinement=Refinement(bandpass=False))
             trial = Solve(model=self.model, solver=solver, gains=self.gains, outliers=self.outliers)

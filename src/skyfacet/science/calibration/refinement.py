@@ -81,6 +81,8 @@ class RefinementStatistics(NamedTuple):
     solutions: float  # that have data
     good: float
     amplitudes: Floats  # [1 + direction, term], the real parts of the coefficients
+    amplitude_changes: Floats  # [term], in those of G that were unflagged and still are
+    kept: float  # the number of those
     precisions: Floats  # [1 + direction], of the mean amplitude of each part of the sky
     phase_squares: float
     amplitude_squares: float
@@ -277,6 +279,8 @@ def refine_fast_terms(
         solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
         good=float(good.sum()),
         amplitudes=fitted.real.sum(axis=(1, 2)),
+        amplitude_changes=(fitted[0] - before)[good & trusted].real.sum(axis=0),
+        kept=float((good & trusted).sum()),
         precisions=np.array([each[..., 0, 0].sum() / 2 for each in precisions]),
         phase_squares=float((fitted[0, ..., 0].imag ** 2).sum()),
         amplitude_squares=float((fitted[0, ..., 0].real ** 2).sum()),
@@ -696,6 +700,26 @@ def _smooth_part(
     powers = np.vander(band_position(band, bins.middles), SMOOTH_TERMS)
     counts, totals = present.sum(axis=0), (amplitudes * present).sum(axis=0)
     return powers @ lstsq(powers.T * counts @ powers, totals @ powers, rcond=1e-9)
+
+
+def following_gains(
+    source: Direction, band: Span, fast: Floats, bins: BandpassBins, bandpass: Floats
+) -> Direction:
+    """Return a source outside the image as it appears once all the antennas' gains have changed.
+
+    Args:
+        source: As the old gains corrected it.
+        band: The lowest and highest frequency, in Hz.
+        fast: [term], the common change in the logarithm of the amplitude of G.
+        bins: Those of the bandpass.
+        bandpass: [bin], likewise, and 0 where it has no data.
+    """
+    change, [point] = fast @ fast_basis(band, bins.middles), source.points
+    change += _smooth_part(bandpass[None], bandpass[None] != 0, bins, band)
+    powers = np.vander(band_position(band, bins.middles), len(point.spectrum), True)
+    spectrum = np.array(point.spectrum) * math.exp(-2 * change.mean())
+    spectrum += lstsq(powers, powers @ spectrum * np.expm1(2 * (change.mean() - change)), 1e-7)
+    return replace(source, points=(replace(point, spectrum=tuple(spectrum.tolist())),))
 
 
 def refine_spectrum(direction: Direction, sums: Floats) -> Direction:
