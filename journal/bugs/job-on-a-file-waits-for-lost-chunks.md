@@ -1,6 +1,6 @@
 # Repeating a job on a file did not send what the store had lost
 
-Scripts: `job-on-a-file-waits-for-lost-chunks`. State: fixed.
+Scripts: `job-on-a-file-waits-for-lost-chunks`, `job-on-a-file-mends-nothing-before-its-run`. State: fixed.
 
 Found by: an independent tester of the operator's tools.
 
@@ -8,7 +8,7 @@ Found by: an independent tester of the operator's tools.
 
 **Cause.** A sealed observation of the expected name was used unseen.
 
-**Fix.** The command repeats the ingest if the observation's description cannot be read, or once the run that it follows names one of the observation's objects as lost or damaged. One that is beyond mending is passed over, and the files are ingested under another name.
+**Fix.** The command repeats the ingest once a refusal, or the run that it follows, names one of the observation's objects as lost or damaged. After a refusal it then begins again. An independent tester of the fixes showed that a first attempt had missed the refusals. One that is beyond mending is passed over, and the files are ingested under another name.
 
 **Test.** `tests/cli/test_one_command.py::test_a_job_on_a_file_sends_again_what_the_store_has_lost`
 

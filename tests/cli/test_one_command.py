@@ -62,13 +62,16 @@ def test_a_job_on_a_file_sends_again_what_the_store_has_lost(tmp_path):
     shell, stored = Shell(tmp_path / "home", tmp_path), tmp_path / "home/store/observations"
     with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
         shell.run("suggest obs.ms")
-    for number, lost in enumerate(["*/chunks/**/*", "**/*"]):
+    chunks = "*/chunks/**/*"
+    for number, (lost, size) in enumerate(
+        [(chunks, IMAGE), (chunks, ""), ("*/table/*", IMAGE), ("**/*", IMAGE)]
+    ):
         for each in filter(Path.is_file, list(stored.glob(lost))):
             each.unlink()
         with local_cluster(tmp_path / "home", nodes=1, cores_per_node=1):
-            shell.run(f"invert obs.ms {IMAGE} -o {number}.fits")
+            shell.run(f"invert obs.ms {size} -o {number}.fits")
         image = fits.getdata(tmp_path / f"{number}.fits")[0, 0]
-        assert reference.error(image, expected_image()) <= 1e-6
+        assert not size or reference.error(image, expected_image()) <= 1e-6
 
 
 def test_one_new_flag_in_a_large_file_makes_it_another_version(tmp_path, monkeypatch):

@@ -282,6 +282,11 @@ def test_a_missing_sub_band_is_refused(path):
         model_named(prefix)
 
 
+def test_a_number_at_the_end_of_a_card_is_not_joined_to_the_next(path):
+    command = "wsclean".ljust(56) + "-channels-out 2 1061316296.ms"
+    assert model_named(by_wsclean(path, [1e9, 1.1e9], [1e8] * 2, command))
+
+
 def test_a_series_without_its_last_sub_band_is_refused(path):
     prefix = by_wsclean(path, [1e9, 1.1e9], [1e8] * 2, "wsclean -channels-out 3 obs.ms")
     with pytest.raises(BadInputError, match=r"0002-model\.fits is missing"):

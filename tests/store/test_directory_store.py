@@ -195,3 +195,15 @@ def test_what_root_puts_in_a_users_store_belongs_to_that_user(tmp_path):
     store.put("a/b/c/d", b"data")
     found = [(tmp_path / name).stat() for name in ("a", "a/b", "a/b/c", "a/b/c/d")]
     assert [(each.st_uid, each.st_gid) for each in found] == [(0, 0), owner, owner, owner]
+
+
+def test_root_of_a_namespace_writes_though_it_cannot_give_files_away(tmp_path, monkeypatch):
+    def unmapped(*_, **__):
+        raise OSError(errno.EINVAL, "Invalid argument")
+
+    store = DirectoryStore(tmp_path)
+    if os.geteuid() == 0:
+        os.chown(tmp_path / ".incoming", 65534, 65534)
+    monkeypatch.setattr(os, "chown", unmapped)
+    store.put("a/b", b"data")
+    assert bytes(store.get("a/b")) == b"data"

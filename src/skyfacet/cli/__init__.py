@@ -18,6 +18,7 @@ from skyfacet.api.schemas import explain
 from skyfacet.cli import (
     cluster,
     drains,
+    files,
     jobs,
     observations,
     queue,
@@ -75,7 +76,7 @@ def _for_typer(command: Callable[..., None]) -> Callable[..., None]:
         )
         return parameter.replace(annotation=Annotated[parameter.annotation.__origin__, described])
 
-    run = with_options(command)
+    run = files.mending(with_options(command))
     flags = list(map(flag, inspect.signature(run).parameters.values()))
     run.__signature__ = inspect.Signature(flags)  # type: ignore[attr-defined]
     run.__annotations__ = {each.name: each.annotation for each in flags}

@@ -5,8 +5,9 @@ from __future__ import annotations
 import re
 import secrets
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import wraps
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -34,8 +35,25 @@ Field = Annotated[str | None, typer.Option(help="The file's field, by number or 
 
 _FILE_SUFFIXES = (".ms", ".mms", ".uvfits", ".zarr")
 
-_reused: dict[str, Sequence[ChunkedFile]] = {}
-"""The files behind each observation that this command has taken without comparing its chunks."""
+
+class _Reused:
+    """The observations that this command has taken for its files without comparing their chunks."""
+
+    def __init__(self) -> None:
+        self.clear()
+
+    def clear(self) -> None:
+        self.files: dict[str, Sequence[ChunkedFile]] = {}
+        self.ids: dict[str, list[str]] = {}  # one for each Stokes parameter
+        self.beyond_mending = set[str]()
+        self.has_run = False
+
+    def named_in(self, complaint: str) -> list[str]:
+        """List those whose objects a complaint names, by keys that have their ids in them."""
+        return [name for name in self.files if any(id in complaint for id in self.ids[name])]
+
+
+_REUSED = _Reused()
 
 
 def open_recordings(
@@ -143,28 +161,44 @@ def _has_the_samples(client: Client, name: str, files: Sequence[ChunkedFile]) ->
 
 
 def _reuse(client: Client, name: str, files: Sequence[ChunkedFile]) -> str:
-    _reused[name] = files
-    try:
-        for stokes in files[0].stokes:
-            client.contents(stokes_name(name, stokes))
-    except DamagedError:
-        _mend(client, name)
     _remark(f"Using the observation {name}, which was ingested earlier.")
+    siblings = (_observation(client, stokes_name(name, each)) for each in files[0].stokes)
+    _REUSED.files[name], _REUSED.ids[name] = files, [each.id for each in siblings if each]
     return name
+
+
+def mending(command: Callable[..., None]) -> Callable[..., None]:
+    """Return a command that mends and begins again, if it finds a file's observation harmed."""
+
+    @wraps(command)
+    def run(**arguments: object) -> None:
+        _REUSED.clear()
+        try:
+            return command(**arguments)
+        except DamagedError as error:
+            if _REUSED.has_run or not (names := _REUSED.named_in(str(error))):
+                raise
+        with connect() as client:
+            for name in names:
+                try:
+                    _mend(client, name)
+                except DamagedError:
+                    _REUSED.beyond_mending.add(name)
+        return command(**arguments)
+
+    return run
 
 
 def mend_inputs(client: Client, run: RunStatus) -> None:
     """Send files again if a run has found their observation lost or damaged in the store."""
-    said = " ".join([run.error or "", *run.warnings])
-    for name in list(_reused):
-        own = (each for each in run.observations if each.name in stokes_sibling_names(name))
-        if any(each.id in said for each in own):
-            _mend(client, name)
+    _REUSED.has_run = True
+    for name in _REUSED.named_in(" ".join([run.error or "", *run.warnings])):
+        _mend(client, name)
 
 
 def _mend(client: Client, name: str) -> None:
     with suppress(AlreadyIngestedError):
-        client.ingest(_reused.pop(name), name)
+        client.ingest(_REUSED.files.pop(name), name)
         _remark(f"Sent again what the store had lost of the observation {name}.")
 
 
@@ -194,15 +228,13 @@ def _ingest_once(files: Sequence[ChunkedFile], preferred: Sequence[str]) -> str:
         while True:
             name = f"{stem}-{digest[:10]}"
             found = {each: _observation(client, each) for each in stokes_sibling_names(name)}
-            if any(each and (each.owner, each.fingerprint) != ours for each in found.values()):
+            is_taken = any(one and (one.owner, one.fingerprint) != ours for one in found.values())
+            if is_taken or name in _REUSED.beyond_mending:
                 digest = checksum(digest.encode())
                 continue
             wanted = [found[stokes_name(name, each)] for each in files[0].stokes]
             if all(each and each.state == "sealed" for each in wanted):
-                with suppress(DamagedError):  # beyond mending
-                    return _reuse(client, name, files)
-                digest = checksum(digest.encode())
-                continue
+                return _reuse(client, name, files)
             if name in refusals:
                 raise refusals[name]
             try:

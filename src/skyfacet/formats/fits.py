@@ -160,7 +160,8 @@ class FitsModel:
             self.centre = axes.centre
             self._stokes = dict(zip(axes.types, axes.first_pixel, strict=True)).get("STOKES")
             self._planes, self.frequencies, self.channel_width = self._find_planes(hdu, axes)
-            history = "".join(hdu.header.get("HISTORY", ()))
+            cards = hdu.header.get("HISTORY", ())  # which have lost their last spaces
+            history = "".join(card.ljust(72) for card in cards)
             self.wsclean_command = history if "WSCIMGWG" in hdu.header else ""
             self.blank = self._find_blank_planes(hdu.header.get("WSCIMGWG") == 0)
             if not (sub_band or self.frequencies[1:]) and self.blank[0]:

@@ -192,7 +192,7 @@ class DirectoryStore:
     def _give_to_owner(self, new: Path | int) -> None:
         """Let the nodes' user have what root makes in her store, as SQLite does in a catalog."""
         if os.geteuid() == 0 and (owner := self._incoming.stat()).st_uid:
-            with suppress(PermissionError):  # a file server may take root for another user
+            with suppress(OSError):  # a file server or a container may deny root that right
                 os.chown(new, owner.st_uid, owner.st_gid, follow_symlinks=isinstance(new, int))
 
     def _room(self) -> int:
