@@ -31,32 +31,34 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | 12000 to 12099 | `1b89120`, and with most of that review's repairs | 2, and 1 | |
 | 20000 to 20239 | `1ba19d1` | 5 | with 170 more that have a far source or a flare, [three more rules](bugs/lower-residual-worse-image.md) |
 | 22000 to 22299 | with those rules | 2 | nothing. Both were among the 135 cases with no errors, and `1ba19d1` harmed them alike. It also harmed 22041, which is mended |
-| 33000 to 33199 | `e924f3d`, which takes a cluster's steps, and [a rule for far sources](bugs/far-source-still-draws-the-gains.md) | 5 | nothing. They head the next table |
+| 33000 to 33199 | `e924f3d`, which takes a cluster's steps, and [a rule for far sources](bugs/far-source-still-draws-the-gains.md) | 5 | seed 33057 was mended |
+| 272 from 40000, and 226 from 41000 | `a2482a5` | 5, and 6 | [the final clean begins again, and is compared, more often](bugs/lower-residual-worse-image.md#a-fair-comparison) |
+| 50000 to 50299 | `b46a35e`, and with that change | 5, and 3 | nothing. No rule was chosen from these |
 
-**The misses that remain.** Cleaning alone has the first figure of each pair. A star marks a case that was last run with `1ba19d1`.
+**The misses that remain**, all run with that last change. Cleaning alone has the first figure of each pair. The worst error is that of seed 50295, which is 2.2 times cleaning alone's.
+The worst fluxes are those of seed 40069, and the worst position is that of seed 33033.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
-| 33103 | 7 in a Y, 4 degrees, diffuse emission, thinned | 2.2, **3.1** | 1%, 2% | 0.02, 0.02 |
-| 33069 | 16 compact, 9 dumps, no errors, a flare | 3.4, 3.1 | 3%, **17%** | 0.02, 0.02 |
-| 33057 | 7 east-west, 30 degrees, a line and a source on the edge | 3.35, **3.69** | 19%, **73%** | 0.05, 0.08 |
-| 33041 | 8 east-west, 15 degrees, a flare | 43.1, **60.1** | 10%, 8% | 0.02, 0.03 |
-| 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.4 | 51%, 29% | 0.01, **0.16** |
-| 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.5 | 4%, **12%** | 0.04, 0.01 |
-| 22038 | 19 east-west, no errors, a line, thinned | 9.4, **10.5** | 2%, 3% | 0.00, 0.00 |
-| 21223 | 33 east-west, 4 degrees, a flare and a source on the edge, thinned | 28.5, **31.3** | 36%, 27% | 0.04, 0.03 |
-| 21140 | 24 east-west, 4 degrees, a flare and a source far outside | 249, 214 | 31%, **41%** | 0.07, 0.14 |
-| 21457\* | 62 in a Y, 8 dumps, no errors, a flare | 10.9, **12.1** | 3%, **17%** | |
-| 21143\* | 34 east-west, 30 degrees, a line and a source far outside | 19.0, **20.7** | 28%, 21% | |
-| 20233\* | 50 east-west, 8 dumps, 4 degrees, a flare | 15.3, **16.2** | 19%, 20% | 0.01, 0.01 |
-| 20180\* | 7 compact, no errors, thinned | 2.15, **2.26** | 1%, 1% | 0.00, 0.00 |
-| 20066\* | 43 in a Y, 15 degrees, a line | 24.0, **38.6** | 5%, 6% | 0.01, 0.01 |
-| 20062\* | 12 east-west, 15 degrees, a line, thinned | 154, **199** | 6%, 7% | 0.08, 0.13 |
-| 10102 | 20 east-west, 15 degrees, diffuse emission | 11.5, **12.9** | 9%, 4% | 0.02, 0.03 |
-| 6179\* | 55 east-west, 4 dumps, thinned | 3.0, **4.4** | 1%, 1% | 0.00, 0.00 |
+| 50295 | 43 east-west, 8 dumps, 1 degree, a line | 1.65, **3.58** | 1%, **9%** | 0.00, 0.01 |
+| 50250 | 13 east-west, 4 degrees, a line | 4.54, **4.90** | 3%, 6% | 0.00, 0.01 |
+| 50127 | 52 compact, 4 dumps, 15 degrees, a flare, thinned | 10.6, **11.7** | 7%, **16%** | 0.02, 0.03 |
+| 41299 | 49 east-west, 8 dumps, 4 degrees, a line | 1.14, **2.05** | 0%, 5% | 0.00, 0.00 |
+| 41251 | 48 in a Y, 8 dumps, no errors, interference and a source far outside | 7.07, 3.93 | 10%, **27%** | 0.05, 0.12 |
+| 41183 | 23 in a Y, 8 dumps, 15 degrees, diffuse emission and a source far outside | 62.3, **65.5** | 13%, 10% | 0.05, 0.07 |
+| 40100 | 5 east-west, 4 degrees, a line, thinned | 1.71, 1.69 | 9%, **16%** | 0.01, 0.01 |
+| 40083 | 20 compact, no errors, a flare and interference | 9.40, 2.58 | 9%, **29%** | 0.04, 0.00 |
+| 40069 | 32 compact, 8 dumps, 15 degrees, a flare and a source on the edge | 119, 48.4 | 21%, **44%** | 0.01, 0.02 |
+| 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.9 | 51%, 27% | 0.01, **0.16** |
+| 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.7 | 4%, **13%** | 0.04, 0.01 |
+| 21457 | 62 in a Y, 8 dumps, no errors, a flare | 10.9, **11.7** | 3%, **17%** | 0.00, 0.00 |
+| 21143 | 34 east-west, 8 dumps, 30 degrees, a line and a source far outside | 19.0, **20.8** | 28%, 21% | 0.03, 0.03 |
+| 20066 | 43 in a Y, 8 dumps, 15 degrees, a line | 24.0, **37.3** | 5%, 6% | 0.01, 0.01 |
 
-Seed 10102 is in the tests as an expected failure. So are 3051 and 10037, which come to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
-The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175 and 21256 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
+Seeds 41299, 21457 and 21143 are in the tests as expected failures. So is 3051, which comes to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
+The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175, 21256 and 33057 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
+The last change mended 10102, 20062, 20180, 20233, 21140, 22038, 33041, 33069, 33103, 40065, 40131, 41107, 41153, 41164, 50141 and 50251, and with `--plain` 10037.
+All of those but 21140 and 10037 now give the image of cleaning alone. Seeds 6179 and 21223 had passed before it, and still do. Of the other seeds before 50000, only those in the tests were run again.
 
 The first 40 seeds from 23000 that have a source on the edge or far outside were also run with errors of 55 degrees. The new rules took no gains that `1ba19d1` kept. Three came to harm, as they do with `1ba19d1`.
 Two had better images that lay 0.4 beams off. Seed 23070, with five antennas, had an error of 65 sigmas where cleaning alone had 37.

@@ -10,7 +10,7 @@ Found by: the independent review of commit 30df955.
 
 **Fix.** `JoinedPsf` measures, for each scale, how high the cut sidelobes of a point stand. A Gaussian is cleaned only where it is above what the round's brightest point can give. The two models now have 3.50 Jy.
 
-On data with slow errors and few antennas, the clean without gains also fitted a halo to those errors, and the cycles went on from that model. They still do, since gains that are solved against a shallow model end up worse. But the final clean now begins again from the dirty image of the corrected data (`drop_uncalibrated_model`), unless they hold a line, a flare or much interference. In 13 cases of 7 to 9 antennas the models have 3.40 to 3.56 Jy, where they had 3.38 to 3.86.
+On data with slow errors and few antennas, the clean without gains also fitted a halo to those errors, and the cycles went on from that model. They still do, since gains that are solved against a shallow model end up worse. But the final clean now begins again from the dirty image of the corrected data (`drop_doubtful_model`). At first data with a line, a flare or much interference were excepted, but [they no longer are](lower-residual-worse-image.md#a-fair-comparison). In 13 cases of 7 to 9 antennas the models have 3.40 to 3.56 Jy, where they had 3.38 to 3.86.
 
 **Test.** `tests/science/test_no_harm.py::test_sidelobes_are_not_taken_for_diffuse_emission`, `test_slow_errors_on_few_antennas_leave_no_halo_in_the_model`
 

@@ -4,7 +4,7 @@ Scripts: none. State: partly fixed.
 
 Found by: the project's trials of self-calibration.
 
-**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image is further from the true sky than that of cleaning alone.
+**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#a-fair-comparison), it is in 3 of 300.
 
 **Cause.** The safeguards see the residual, and the sources that stand clear of it. In these cases no model can describe the data, because of a line, a flare or a source too far outside to be found, or so few dumps constrain it that many models fit. The gains then absorb part of what is left. The residual falls, the sources that stand clear of it keep what the rules ask, and the error lies in components that the data do not contradict.
 
@@ -18,17 +18,17 @@ These rules were chosen from runs in one process that [did not always take a clu
 
 For earlier causes, see [flares](outliers-erase-sources.md), [the edge](edge-source-moves-the-sky.md) and [the depth of the comparison](more-rounds-pass-for-gains.md).
 
-**Why it stays open.** In seeds 20062, 20066 and 22038 the gains are about right, and the harm comes from cleaning a line, which no model holds, by another path. In others a flare or a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
+**Why it stays open.** In seed 20066 the gains are about right, and the harm comes from cleaning a line, which no model holds, by another path. In others a flare or a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
 
-With those steps, 5 of 200 new cases came to harm. The worst is seed 33057, whose fluxes are 73% off where cleaning alone has 19%.
+With a cluster's steps, 5 of 200 new cases came to harm. The worst is seed 33057, whose fluxes are 73% off where cleaning alone has 19%.
 It passes as plainly better, against its shallow first model. Held against a full clean, it gives up its gains. It has since been mended, as the end of this page says.
 Gains for errors of 55 or 60 degrees can also leave a better image that lies over a tenth of a beam further off. Seed 12089's array and sky, with 16 other draws of its errors, had one whose fluxes went from 27% to 38% off while its error halved.
 
-**Beside a plain clean.** An independent tester found that seeds 3051 and 10037 are worse than `invert --niter`, although they are no worse than cleaning with the run's own settings. Their fluxes are 58% and 20% off, where a plain clean has 46% and 12%. The first has no gains at all.
+**Beside a plain clean.** An independent tester found that seeds 3051 and 10037 are worse than `invert --niter`, although they are no worse than cleaning with the run's own settings. Their fluxes are 58% and 20% off, where a plain clean has 46% and 12%. The first has no gains at all, and the second has since been mended.
 The cause is that self-calibration cleans a wide band with Gaussians too, which does worse here beside a bright source just beyond the edge. With `--no-multiscale` they have 47% and 7%, though the first's error is still 7% above the plain clean's. Of 20 other wide bands with such a source, Gaussians harmed the clean of three and helped one.
 We tried keeping Gaussians half a width or a whole one from the edge, raising `_CUT_EDGES` to 8, `_MIN_RESPONSE` to 0.5, and `_PREFERENCE` to 1.3. Each helped some of six cases, but none mended both seeds, or seed 3051's error. The default stays, since diffuse emission needs it.
 
-**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As an expected failure, `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone[diffuse emission and few dumps]`, and both seeds of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
+**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As expected failures, seeds 41299, 21457 and 21143 in the first of these, and seed 3051 of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
 
 **Cost.** Seed 21481 gives up gains that had lowered its error from 19.2 to 17.8 sigmas, and raised that of its fluxes from 11% to 14%.
 
@@ -41,4 +41,41 @@ We tried keeping Gaussians half a width or a whole one from the edge, raising `_
 A minor cycle of seed 6159 had reached 1e14 while these rules were being written. That did not happen again, with this code or `079fca2`, and no step of 120 other cases had a peak over 23 Jy/beam.
 
 **Seed 33057 is mended.** Its errors were clear, so its gains were never held against cleaning alone. That comparison is now always made if a source is known outside the image, and phases of over 34 degrees could be a shift to it.
-Such a run takes the reads of a clean more. The seed is in `test_it_is_no_worse_than_cleaning_alone`, and failed there before. The trial was not run again after this change.
+Such a run takes the reads of a clean more. The seed is in `test_it_is_no_worse_than_cleaning_alone`, and failed there before.
+
+## A fair comparison
+
+**Cause.** Most of the misses that were left had never been compared with cleaning alone on equal terms.
+
+- The final clean went on from the cycles' model if the run was thinned, or had a line, a flare or much interference. That model had had many more rounds than cleaning alone, which lower any residual, and it kept what had been fitted to a sample or to data without their outliers. Seed 20180 has no errors at all, and passed in this way.
+- Clear errors excused a run from the comparison, even if its residual was 300 times the noise, and higher than that of cleaning alone, as in seed 40065.
+- A flare can itself make errors look clear. Seed 33069 has none, and its phases were of 21 degrees.
+
+**Fix.** It adds no new threshold. "At the noise" is the 1.3 times the thermal noise at which a run warns.
+
+- The final clean begins again from the dirty image beside a line or a flare. If the errors are not clear, or the model grew from cleaning alone, it also does if it has Gaussians or the cycles ended above the noise (`drop_doubtful_model`). It then differs from cleaning alone only by the gains.
+- A final clean that stops by itself above the noise is held against cleaning alone, however clear the errors are.
+- Beside a line or a flare, clear errors count only if the cycles, which leave out the outliers, reached the noise.
+
+The workflow has the new field `is_strict`, so that a run which an earlier version began keeps its steps, and with them the old rules. With it false, 160 runs with random findings took exactly the steps and operations of `b46a35e`.
+
+**Evidence.** Of the 25 known misses that `b46a35e` still had, 14 are mended. The rules were chosen with those in view. Of 300 new seeds, from 50000, it harmed five, and three of those remain, with no new one. The worst that was mended had an error of 80 sigmas, where cleaning alone has 32.
+Of the 300, 86 end before any of these rules can apply, and were run only once. Among the other 214, seven images became over 5% better and seven over 5% worse, and the geometric mean of their errors went from 0.554 to 0.551 of cleaning alone's.
+
+**Test.** Seeds 10102, 50251, 33103 and 33069 in `test_it_is_no_worse_than_cleaning_alone`, and 10037 beside a plain clean. In `tests/workflows/test_comparison.py`, `test_the_final_clean_begins_again_unless_the_cycles_plainly_worked`, `test_clear_errors_excuse_no_comparison_while_the_residual_is_above_the_noise`, `test_beside_a_line_or_a_flare_clear_errors_must_explain_the_residual`, and `test_a_run_that_an_earlier_version_began_takes_no_step_that_it_would_not_have`.
+
+**Cost.** Those 214 runs read the data 17.7 times on average, where they took 16.3. A run with clear errors that ends above the noise, as those of real data often do, takes the reads of a clean more, which are up to 13.
+They kept gains in 125 cases, where they had in 135. Seed 50282 gives up gains that had lowered its error from 7.4 to 4.8 sigmas. Seed 50019 keeps them, but has 2.4 sigmas where it had 1.7, and cleaning alone has 3.0.
+
+**Tried and dropped.** Beginning again whenever the cycles ended above the noise let seed 10102 keep its gains, but left a steady sky with clear errors at 1.32 times the noise, which failed a test of quality. Beginning again for all slight errors, even with points alone and at the noise, gave up true gains of 5 degrees in another.
+Asking the final image, and not the cycles, to reach the noise beside a line or a flare mended seed 20066, but gave up true gains in the test of a flare.
+Asking gains to settle beside a single source outside, or whenever the first solves showed no clear errors, mended seeds 40069 and 41251, and changed none of the 300. But true gains of faint data do not settle either.
+With 30 degrees of error added to the real ALMA set, each of the last solves changed them by over 0.3 radians, and the rule gave up gains that halve the residual.
+
+**What is left.** [The trial](../no-harm-trial.md) lists 14 misses, of which 11 have a line or a flare.
+
+- A line that is too faint to be an outlier can be absorbed by the bandpass. Without the bandpass, seed 40100 came to no harm. Seeds 41299, 50250 and 50295 look alike, but were not tried so. Holding the antennas' common amplitude at 1 in each channel might mend them, but would leave a true common ripple uncorrected.
+- In seeds 21457 and 50127 the gains absorb a flare, so that it is no outlier either.
+- In seeds 40069 and 41251 the gains wander, beside one source outside or after one that is never found. A rule for them must tell that from the noise of faint data.
+- With four channels, a line or a far source raises the estimate of the thermal noise, so seeds 21143 and 50295 seem to be at the noise.
+- Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.

@@ -63,7 +63,8 @@ def beside_cleaning(case: Case):
         Case.random(3051),
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
         *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090, 33057]),
-        pytest.param(Case.random(10102), marks=NO_MODEL_FITS),
+        *map(Case.random, [10102, 50251, 33103, 33069]),
+        *(pytest.param(Case.random(seed), marks=NO_MODEL_FITS) for seed in (41299, 21457, 21143)),
     ],
     ids=[
         "beyond the edge",
@@ -81,7 +82,7 @@ def beside_cleaning(case: Case):
         "flare that leaves a misfit",
         "flare that slight amplitudes do not excuse",
         "edge that the first gains follow",
-        "interference that keeps its model",
+        "interference and a source on the edge",
         "line and flare",
         "lower residual only by more rounds",
         "edge that no model can hold",
@@ -90,6 +91,12 @@ def beside_cleaning(case: Case):
         "errors that grow clear by fitting a flare",
         "clear errors that could be a shift to the edge",
         "diffuse emission and few dumps",
+        "clear errors and a residual far above the noise",
+        "diffuse emission that a sample's model lacks",
+        "flare that passes for clear errors",
+        "line that the bandpass absorbs",
+        "flare that amplitudes absorb",
+        "far source that inflates the thermal noise",
     ],
 )
 def test_it_is_no_worse_than_cleaning_alone(case):
@@ -97,10 +104,7 @@ def test_it_is_no_worse_than_cleaning_alone(case):
     assert not harms(case.errors(run), case.errors(cleaned))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
-)
-@pytest.mark.parametrize("seed", [3051, 10037])
+@pytest.mark.parametrize("seed", [pytest.param(3051, marks=NO_MODEL_FITS(strict=True)), 10037])
 def test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean(seed):
     case, plain = Case.random(seed), Cleaning(auto_mask=5, auto_threshold=1)
     cleaned = case.service.clean(**case.request, cleaning=plain)
@@ -236,9 +240,6 @@ def test_a_false_peak_of_a_starting_model_does_not_vouch_for_a_far_source(monkey
     assert case.errors(run).flux < case.errors(cleaned).flux + 0.05
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/refinement-depends-on-model-scale.md"
-)
 def test_a_starting_model_that_is_far_too_bright_still_gives_an_image_at_the_noise(monkeypatch):
     case = Case(3, BRIGHT, degrees=20)
     run = from_model(monkeypatch, case, tuple(s._replace(flux=100 * s.flux) for s in BRIGHT))

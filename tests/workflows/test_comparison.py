@@ -2,12 +2,13 @@
 
 import random
 from dataclasses import replace
+from typing import Any
 
 import pytest
 
 from skyfacet.operations.base import Input
 from skyfacet.science.calibration.safeguards import reason_to_roll_back
-from skyfacet.science.calibration.selfcal import UNCALIBRATED
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
 from tests.support.workflows import REF, THIN, Stepped
 from tests.workflows.test_refining import end, reads, workflow
@@ -18,18 +19,20 @@ KINDS = {
     "firm limit": {"thinned": THIN, "max_reads": 4.3},
     "starting model": {"model": Input(None, REF), "anchored": True},
 }
+GAUSSIANS = {"cleaning": replace(FINAL_CLEANING, multiscale=True)}
+LINE = {"rejected_fraction": 0.01, "outliers_peak": 20, "outliers_noise": 1}
 NO_SKY = {"outliers_peak": 0, "outliers_noise": 1}
 each_kind = pytest.mark.parametrize("kind", KINDS)
 
 
-def begun(kind: str) -> Stepped:
-    plain = workflow(**KINDS[kind], outliers=3.6)
+def begun(kind: str, **changes: Any) -> Stepped:
+    plain = replace(workflow(**KINDS[kind], outliers=3.6), **changes)
     return Stepped(replace(plain, comparison=replace(plain.stages[-1], series=UNCALIBRATED)))
 
 
-def finished(kind: str, alone: dict[str, float], **found: float) -> Stepped:
+def finished(kind: str | Stepped, alone: dict[str, float], **found: float) -> Stepped:
     """Run to the end. The steps that measure a residual without gains find `alone` instead."""
-    state = begun(kind)
+    state = begun(kind) if isinstance(kind, str) else kind
     while not state.over:
         is_alone = UNCALIBRATED in state.operation.inputs.get("residual", "")
         state = end(state, **NO_SKY | found | (alone if is_alone else {}))
@@ -99,8 +102,7 @@ def test_outliers_stay_in_the_image_if_they_add_up_to_a_source(kind, peak, rejec
 
 @pytest.mark.parametrize(("rms", "phases", "kept"), [(1.5, 3, 0), (9, 3, 1), (1.5, 30, 1)])
 def test_beside_a_line_or_a_flare_a_slightly_lower_residual_proves_nothing(rms, phases, kept):
-    found = {"rejected_fraction": 0.01, "outliers_peak": 20, "outliers_noise": 1}
-    state = finished("thinned", {"rms": rms}, phase_rms=phases, **found)
+    state = finished("thinned", {"rms": rms}, phase_rms=phases, **LINE)
     assert is_cleaning_alone(state) != kept
 
 
@@ -126,6 +128,52 @@ def test_a_starting_model_excuses_random_phases_only_if_the_image_bears_it_out(f
 def test_gains_must_settle_if_several_sources_were_found_outside(kind, change, outside, kept):
     state = finished(kind, {"rms": 100}, change=change, outside_sources=outside)
     assert is_cleaning_alone(state) != kept
+
+
+@pytest.mark.parametrize("kind", ["whole", "thinned"])
+@pytest.mark.parametrize(("rms", "kept"), [(0.9, False), (1.5, True)])
+def test_clear_errors_excuse_no_comparison_while_the_residual_is_above_the_noise(kind, rms, kept):
+    state = finished(kind, {"rms": rms}, thermal_noise=0.2, converged=1)
+    assert is_cleaning_alone(state) != kept
+
+
+@pytest.mark.parametrize(("rms", "thermal", "kept"), [(1.5, 0.2, 0), (9, 0.2, 1), (1.5, 1, 1)])
+def test_beside_a_line_or_a_flare_clear_errors_must_explain_the_residual(rms, thermal, kept):
+    state = finished("whole", {"rms": rms}, thermal_noise=thermal, **LINE)
+    assert is_cleaning_alone(state) != kept
+
+
+def begins_again(state: Stepped) -> bool:
+    first = next(each for each in state.history.outcomes if each.name == "model-final-1")
+    return first.operation.model is None
+
+
+@pytest.mark.parametrize(
+    ("kind", "changes", "found", "again"),
+    [
+        ("whole", GAUSSIANS, {"thermal_noise": 0.2}, False),
+        ("whole", {}, LINE, True),
+        ("thinned", GAUSSIANS | {"max_reads": None}, {"phase_rms": 3}, True),
+        ("thinned", {"max_reads": None}, {"phase_rms": 3}, False),
+        ("thinned", {"max_reads": None}, {"phase_rms": 3, "thermal_noise": 0.2}, True),
+        ("firm limit", GAUSSIANS, {"phase_rms": 3}, False),
+        ("starting model", {}, LINE, False),
+    ],
+    ids=["clear", "line", "slight", "points", "points and misfit", "no reads", "the user's model"],
+)
+def test_the_final_clean_begins_again_unless_the_cycles_plainly_worked(kind, changes, found, again):
+    assert begins_again(finished(begun(kind, **changes), {"rms": 9}, **found)) == again
+
+
+@pytest.mark.parametrize(
+    "found",
+    [LINE, {"thermal_noise": 0.2, "converged": 1}],
+    ids=["line", "above the noise"],
+)
+def test_a_run_that_an_earlier_version_began_takes_no_step_that_it_would_not_have(found):
+    state = finished(begun("whole", is_strict=False), {"rms": 1.5}, **found)
+    assert not begins_again(state) and not is_cleaning_alone(state)
+    assert found is LINE or UNCALIBRATED not in {step.series for step in state.run.steps}
 
 
 @pytest.mark.parametrize("kind", ["whole", "thinned", "firm limit"])

@@ -26,7 +26,7 @@ def workflow(**settings) -> SelfCalibrate:
     stages = [SelfcalStage(str(n), cycle, REFINER) for n, cycle in enumerate(cycles, 1)]
     stages[0] = replace(stages[0], starter=Solver(REF, 0))
     fixed = {"data": WHOLE, "cleaning_plan": REF, "cleaning": FINAL_CLEANING}
-    return SelfCalibrate(**fixed, stages=tuple(stages), **settings)
+    return SelfCalibrate(**fixed, stages=tuple(stages), **{"is_strict": True} | settings)
 
 
 def end(state: Stepped, **found: float) -> Stepped:

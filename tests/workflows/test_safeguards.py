@@ -26,7 +26,12 @@ def begun() -> Stepped:
     )
     comparison = stage(UNCALIBRATED, deep, fused=False)
     workflow = SelfCalibrate(
-        data=WHOLE, cleaning_plan=REF, cleaning=deep, stages=stages, comparison=comparison
+        is_strict=True,
+        data=WHOLE,
+        cleaning_plan=REF,
+        cleaning=deep,
+        stages=stages,
+        comparison=comparison,
     )
     return Stepped(workflow).until("model-1-1")
 

@@ -24,7 +24,12 @@ def begun(major_cycles: int = 8, cleaning: Cleaning | None = None) -> Stepped:
     cleaning = replace(cleaning or Cleaning(), nmiter=major_cycles)
     stages = stage("1", cleaning), stage("2", cleaning), stage("3", cleaning, thin=False)
     workflow = SelfCalibrate(
-        data=WHOLE, cleaning_plan=REF, cleaning=cleaning, stages=stages, thinned=THIN
+        is_strict=True,
+        data=WHOLE,
+        cleaning_plan=REF,
+        cleaning=cleaning,
+        stages=stages,
+        thinned=THIN,
     )
     return Noisy(workflow).until("model-1-1")
 

@@ -414,6 +414,7 @@ class WorkflowBuilder:
             first_image=THIN_DIRTY if thinned else "dirty",
             whole_dirty=whole_dirty,
             reweighs_model=True,
+            is_strict=True,
             max_reads=max_reads,
             limit_is_firm=is_firm,
             comparison=comparison,

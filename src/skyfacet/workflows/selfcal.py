@@ -22,6 +22,7 @@ from skyfacet.science.calibration import safeguards
 from skyfacet.science.calibration.selfcal import (
     FEW_OUTLIERS,
     FINAL,
+    FINAL_CLEANING,
     UNCALIBRATED,
     WANTED_SNR,
     Cycle,
@@ -125,6 +126,8 @@ class SelfCalibrate(Clean):
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
     reweighs_model: bool = False  # see `restore`; false only if an earlier version began the run
+    is_strict: bool = False
+    """Whether all the safeguards hold. A run that an earlier version began keeps its own steps."""
     max_reads: float | None = None  # of all the visibilities, by all the passes together
     limit_is_firm: bool = True
     """If not, there is no limit. Earlier versions set one, which gives way to a noisy image."""
@@ -169,7 +172,7 @@ class SelfCalibrate(Clean):
                 run.keep_the_better_image(is_last=False)
         run.screen_outliers()
         if not run.without_gains:
-            run.drop_uncalibrated_model()
+            run.drop_doubtful_model()
             run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
         run.keep_the_better_image(is_last=True)
         run.end_with_a_model()
@@ -401,22 +404,23 @@ class SelfCalibrator(Cleaner):
         self.outliers = 0.0
         self.make_residual(_UNREJECTED, self.residual.data, self._latest_series)
 
-    def drop_uncalibrated_model(self) -> None:
-        """Have the final clean begin from the dirty image, if the model grew from cleaning alone.
+    def drop_doubtful_model(self) -> None:
+        """Have the final clean begin from the dirty image, unless the cycles have plainly worked.
 
-        That clean fitted Gaussians to the errors. They lie mostly where no baseline does, so no
-        later round can see or remove them. The final clean must have the rounds to do without it.
-        Data with a line, a flare or much interference keep their model, as the next is no better.
+        Their model holds what was fitted to errors, to a sample or to data without their outliers.
+        That lies mostly where no baseline does, so no later round can see or remove it. Its many
+        rounds would also pass for good gains. Begun again, the clean differs from cleaning alone
+        only by the gains. It must have the rounds and the reads for that.
         """
-        alone = [each for each in self.rounds if each.series == UNCALIBRATED]
-        cleaning, is_known = self.settings.cleaning, self.history.outcomes[-1].finished
-        if is_known and self.gains and cleaning.multiscale and 0 < len(alone) < cleaning.nmiter:
-            data = self.settings.data
-            rejected = self.residual.statistics.get("rejected_fraction", 0)
-            is_odd = self.residual.name == _UNREJECTED or rejected > safeguards.MUCH_INTERFERENCE
-            if not is_odd and self._may_read(len(alone) + 1):
-                self._require_psf(data, FINAL)
-                self.run(_CORRECTED_DIRTY, self.imaging(data, subtracts=False), data, FINAL)
+        settings, data = self.settings, self.settings.data
+        if not (self.history.outcomes[-1].finished and self.gains):
+            return
+        alone = sum(each.series == UNCALIBRATED for each in self.rounds)
+        needed = min(alone + 1, FINAL_CLEANING.nmiter) if alone else FINAL_CLEANING.nmiter
+        has_room = needed <= settings.cleaning.nmiter and self._may_read(needed)
+        if has_room and self._model_is_doubtful(alone):
+            self._require_psf(data, FINAL)
+            self.run(_CORRECTED_DIRTY, self.imaging(data, subtracts=False), data, FINAL)
 
     def keep_the_better_image(self, is_last: bool) -> None:
         """Restore. If the gains do not improve on cleaning alone, go back to its image.
@@ -535,10 +539,19 @@ class SelfCalibrator(Cleaner):
         # A branch's first model was made with gains, and so cannot show what they have lost.
         if self.settings.unjudged or self._doubt_of_positions(solve):
             return False
-        if safeguards.could_catch_a_far_source(solve):
+        if safeguards.could_catch_a_far_source(solve) or self._stops_above_the_noise(image):
             return False
         keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
         return keeps_sources and safeguards.errors_are_clear(solve)
+
+    def _stops_above_the_noise(self, image: StepOutcome) -> bool:
+        """Return whether the final clean has ended by itself, and left more than the noise.
+
+        Cleaning alone may then leave less, however true the gains are.
+        """
+        settings, rounds = self.settings, sum(each.series == FINAL for each in self.rounds)
+        is_free = not self.judges_sample and rounds < settings.cleaning.nmiter
+        return settings.is_strict and is_free and not self._is_at_the_noise(image)
 
     def _reason_to_roll_back(self, image: StepOutcome) -> str | None:
         solve, measure = self._figures_of_gains, self._measure_of_alone
@@ -562,7 +575,8 @@ class SelfCalibrator(Cleaner):
         as_deep = next(islice(deeper, depth, None), None)
         doubted = self.settings.inherits_doubt or has_doubted(e.name for e in self.history.outcomes)
         figures = measure.statistics, found, solve
-        return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted)
+        noisy = self.settings.is_strict and not self._cycles_reached_the_noise
+        return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted, noisy)
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
         if not solve:
@@ -880,11 +894,11 @@ class SelfCalibrator(Cleaner):
 
     @property
     def model(self) -> Input | None:
-        """The present model. Cleaning alone does not begin from the user's."""
+        """The present model. Cleaning alone begins with none, as does a clean that begins again."""
         kept = (e for e in self.history.outcomes[::-1] if not e.discarded)
         latest = next((e for e in kept if e.kind == "model" or e.name == _CORRECTED_DIRTY), None)
-        is_made = bool(latest and latest.kind == "model")
-        return super().model if is_made or not self._has_cleaned_alone else None
+        is_kept = latest.kind == "model" if latest else not self._has_cleaned_alone
+        return super().model if is_kept else None
 
     @property
     def _scale_of_bright_model(self) -> float | None:
@@ -930,6 +944,36 @@ class SelfCalibrator(Cleaner):
             e.statistics for e in earlier[::-1] if e.finished and e.data.thin == residual.data.thin
         )
         return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
+
+    def _is_at_the_noise(self, step: StepOutcome) -> bool:
+        return safeguards.is_at_the_noise(step.statistics, self._thermal_noise)
+
+    @property
+    def _cycles_reached_the_noise(self) -> bool:
+        """Whether they did so without their outliers. A branch with none is taken to have."""
+        own = [each for each in self.rounds if each.series not in (FINAL, UNCALIBRATED)]
+        return not own or self._is_at_the_noise(own[-1])
+
+    def _model_is_doubtful(self, alone: int) -> bool:
+        """Return whether the cycles' model may be worse than one that is made from nothing.
+
+        Args:
+            alone: The number of rounds of cleaning alone from which it has grown.
+        """
+        settings, solve = self.settings, self._figures_of_gains
+        has_gaussians = bool(settings.cleaning.multiscale)
+        if not settings.is_strict:
+            rejected = self.residual.statistics.get("rejected_fraction", 0)
+            is_odd = self.residual.name == _UNREJECTED or rejected > safeguards.MUCH_INTERFERENCE
+            has_room = 0 < alone < settings.cleaning.nmiter and self._may_read(alone + 1)
+            return has_room and has_gaussians and not is_odd
+        varies = self.outliers != settings.outliers
+        if not alone:
+            if not self.compares or settings.model or settings.branch:  # the user has chosen it
+                return False
+            if solve and safeguards.errors_are_clear(solve):
+                return varies
+        return varies or has_gaussians or not self._cycles_reached_the_noise
 
     @property
     def _model_is_complete(self) -> bool:

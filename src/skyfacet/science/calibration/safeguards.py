@@ -121,6 +121,11 @@ def errors_are_clear(solve: Figures) -> bool:
     )
 
 
+def is_at_the_noise(residual: Figures, thermal: float | None) -> bool:
+    """Return whether a residual holds little but the `thermal` noise, as far as that is known."""
+    return not thermal or residual["rms"] <= MAX_THERMAL_RATIO * thermal
+
+
 def errors_are_large(solve: Figures) -> bool:
     """Return whether a model that was made without these gains holds false components."""
     phases = solve["phase_significance"] > SIGNIFICANT and solve["phase_rms"] > LARGE_PHASE_DEGREES
@@ -272,6 +277,7 @@ def reason_to_roll_back(
     varies: bool = False,
     as_deep: Figures | None = None,
     doubted: bool = False,
+    noisy: bool = False,
 ) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
@@ -294,6 +300,8 @@ def reason_to_roll_back(
             errors are clear, the gains must have proved themselves by then.
         doubted: Whether the first solves showed no clear errors. Later ones then prove nothing
             beside several sources outside, which may be aliases of what the model lacks.
+        noisy: Whether the cycles ended above the thermal noise, even without their outliers. The
+            errors may then be clear only because the gains follow the line or the flare.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     if not _is_lower(calibrated, uncalibrated):
@@ -311,7 +319,7 @@ def reason_to_roll_back(
         most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
     elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
         return "with gains it had sources that the data without them do not show"
-    if varies and fair["rms"] >= halved and not is_clear:
+    if varies and fair["rms"] >= halved and (noisy or not is_clear):
         return "its gains may only have absorbed part of a spectral line or a flare"
     if lost > most:
         return f"with gains the sources lost {lost:.0%} of their brightness"
