@@ -46,6 +46,18 @@ def is_cleaning_alone(state: Stepped) -> bool:
     return bool(passes) and untouched and "gains" not in state.run.agenda.aliases
 
 
+def test_a_run_ends_without_gains_if_the_first_major_cycle_of_cleaning_alone_diverges():
+    state = begun("whole")
+    while state.name != "model-uncalibrated-2":
+        state = end(state, phase_rms=1, phase_significance=1, peak=1)
+    state = end(state, peak=100)
+    assert state.to_come == ["image"]
+    while not state.over:
+        state = end(state, peak=1, iterations=0)
+    assert is_cleaning_alone(state) and state.run.resolve_product("model") == "model-0"
+    assert ["diverged" in each for each in state.run.warnings] == [True, True]
+
+
 @each_kind
 def test_clear_errors_that_leave_the_sources_in_place_need_no_deep_clean_without_gains(kind):
     state = finished(kind, {})

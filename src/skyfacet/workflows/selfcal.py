@@ -357,6 +357,9 @@ class SelfCalibrator(Cleaner):
         if rounds and _is_empty(rounds[-1]):
             self._end_without_gains("no source is bright enough")
             return
+        if not self.model:  # every round has been discarded
+            self._end_without_gains("cleaning diverged before it had a model to solve against")
+            return
         major_cycle = MajorCycle(stage, 0)
         solver = self._solver_for(major_cycle)
         solve = self._add_solve_step(major_cycle, solver, f"gains-{UNCALIBRATED}")
