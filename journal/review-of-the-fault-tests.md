@@ -158,3 +158,4 @@ The review left two things to do:
 At b46a35e, `test_a_thousand_faults_break_no_promise[nothing-1]` failed every time, because a user's new model had been deleted. The test was wrong.
 A request to delete the old model had waited at a paused node, and looked up which model it meant only when that node woke. A real request carries its id.
 The simulated user now fixes the names when it sends them. At that commit the same seed then has the same trace until that deletion, and no violation. No limit, seed or fault was changed.
+An independent review repeated both runs, and agrees that the old test was wrong and that the new one is as strict.

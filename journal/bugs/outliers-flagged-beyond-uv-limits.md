@@ -1,6 +1,6 @@
 # An export flagged sky beyond its run's uv limits
 
-Scripts: none. State: fixed.
+Scripts: `export-keeps-interference-at-the-uv-limit`, `solve-flags-sky-below-its-min-uv`. State: fixed.
 
 Found by: a lead of an independent tester.
 
@@ -12,4 +12,10 @@ Found by: a lead of an independent tester.
 
 **Test.** `tests/client/test_marked_outliers.py::test_none_is_marked_beyond_the_uv_limits_of_the_run`
 
-**Cost.** Real interference beyond the limits is no longer flagged. An image applies a limit in wavelengths to whole cells of its weights' grid, and the export to each sample, so an outlier within a cell of the limit can be rejected and not flagged. A taper is no limit, however little weight it leaves.
+**Cost.** Real interference beyond the limits is no longer flagged. A taper is no limit, however little weight it leaves.
+
+**Review.** An independent tester of the fixes showed that the first form of this fix left interference just beyond a limit, which an image takes in because it judges whole cells. The exported data's image was 16 times as noisy as the run's.
+The export now allows a cell's diagonal beyond each limit, and the test demands exactly that.
+
+The same tester saw a `solve --min-uv --outliers` flag 42 of 8,803 sound samples below its limit. That is left so, and its script still prints BUG. A solve's limit is of its gains alone, its own residual image rejects those samples, and the export
+promises to give that image. The guide had claimed more, and is corrected.

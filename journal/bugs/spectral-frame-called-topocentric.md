@@ -12,4 +12,4 @@ Found by: a lead of an independent tester.
 
 **Test.** `tests/formats/test_fields.py::test_an_image_names_the_frame_of_its_frequencies`, with the two tests that follow it, and `tests/formats/test_msv4.py::test_baselines_are_turned_as_their_originals_are`.
 
-**Cost.** A pointing has the new field `spectral_frame`. It is in no fingerprint, so an earlier version's ingest can still be resumed, reused and mended. Such an ingest keeps `TOPOCENT`. So does casacore's `REST`, whose code of 0 cannot be told from a column that was never filled.
+**Cost.** A pointing has the new field `spectral_frame`, so the service must be upgraded before its clients. It is in no fingerprint, so an earlier version's ingest can still be resumed, reused and mended. Such an ingest keeps `TOPOCENT`. So does casacore's `REST`, whose code of 0 cannot be told from a column that was never filled.

@@ -69,6 +69,13 @@ def test_a_version_changes_although_the_times_of_the_files_are_put_back(whole):
     assert MeasurementSet(whole).version() != version
 
 
+def test_a_version_changes_with_the_frame_of_the_frequencies(whole):
+    version = MeasurementSet(whole).version()
+    with edit(whole / "SPECTRAL_WINDOW") as windows:
+        windows.putcell("MEAS_FREQ_REF", 0, 1)
+    assert MeasurementSet(whole).version() != version
+
+
 def test_a_set_that_forwards_its_columns_has_no_version(service, whole, tmp_path):
     halves = (part(whole, f"{n}.ms", f"ANTENNA1 % 2 == {n}") for n in range(2))
     msconcat(list(map(str, halves)), str(tmp_path / "joined.ms"))
@@ -454,9 +461,11 @@ def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole)
     paths = whole, averaged(whole, "b.ms", "TRUE", 0, 1)
     store, declarations = MemoryStore(), []
     for sender, path in enumerate(paths):
-        *_, earlier = encodings(MeasurementSet(path).description_among(2))
+        _, _, earlier, released = encodings(MeasurementSet(path).description_among(2))
         assert b"interval" not in earlier and b"spectral_frame" not in earlier
-        assert encodings(decode(FileSetDescription, earlier))[-1] == earlier
+        assert encodings(decode(FileSetDescription, earlier))[-2] == earlier
+        assert not any(each in released for each in (b"coverage", b"column", b"frame", b"mixed"))
+        assert encodings(decode(FileSetDescription, released))[-1] == released
         declarations.append(senders._Declaration(sender, "", write(store, str(sender), earlier)))
     found = senders.UnmergedDeclarations(senders.DeclaredFiles(), declarations).replay(store)
     assert len(found.whole.files) == 2

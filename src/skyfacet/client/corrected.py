@@ -20,7 +20,7 @@ from skyfacet.data.cuts import ChunkSelector
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
@@ -31,6 +31,7 @@ from skyfacet.formats.ms import (
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import Weighting
+from skyfacet.science.weighting.weight_grid import WeightGrid
 
 _CHUNKS_TRIED = 64
 _TRANSFERS_AT_ONCE = 4
@@ -127,7 +128,7 @@ def with_outliers_marked(
                 subtracted = sky[place] if last.has_model else None
                 left = subtraction.residuals(piece, subtracted).chunk
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
-            selected &= _within_limits(weighting, imaged.sampling)
+            selected &= _within_limits(weighting, last.image, imaged.sampling)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 
 
@@ -172,12 +173,19 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
     return list(found.values())
 
 
-def _within_limits(weighting: Weighting, sampling: Sampling) -> NDArray[np.bool_]:
-    """Return which samples lie within a weighting's limits on baselines, as [row, channel]."""
+def _within_limits(
+    weighting: Weighting, image: ImageGeometry, sampling: Sampling
+) -> NDArray[np.bool_]:
+    """Return which samples a weighting's limits on baselines may let in, as [row, channel].
+
+    An image judges a sample by a corner of its cell, which can be a diagonal away.
+    """
+    slack = 2**0.5 / (WeightGrid(image, 1).cells_along_u * image.pixel)
     metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)
     lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
     (least, most), (shortest, longest) = weighting.uv_range, weighting.uvw_range
-    return (least <= lengths) & (lengths <= most) & (shortest <= metres) & (metres <= longest)
+    is_near = (least - slack <= lengths) & (lengths <= most + slack)
+    return is_near & (shortest <= metres) & (metres <= longest)
 
 
 def _stored_chunks(api: Api, name: str, chunks: range) -> Iterator[Chunk]:

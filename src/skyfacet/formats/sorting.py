@@ -25,7 +25,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import has_coordinates
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
-from skyfacet.data.sky import Stokes, stokes_in
+from skyfacet.data.sky import TOPOCENTRIC, Stokes, stokes_in
 from skyfacet.formats.archive import Rows, VisibilityReader, split
 from skyfacet.formats.coverage import coverage_of
 from skyfacet.formats.staging import (
@@ -141,7 +141,12 @@ class ChunkedFile:
         It is None if a change could not be noticed.
         """
         stamps = self._archive.stamps()
-        return None if stamps is None else repr((self.fingerprint, self._archive.column, stamps))
+        frame = self.pointing.spectral_frame.removeprefix(TOPOCENTRIC)  # as in earlier versions
+        return (
+            None
+            if stamps is None
+            else repr((self.fingerprint, self._archive.column, stamps)) + frame
+        )
 
     def stage(self, spread: Spread = map, wanted: range | None = None) -> Iterator[Bundles]:
         """Prepare the file's chunks for reading, and yield them a batch at a time.

@@ -458,10 +458,11 @@ def encode(record: object) -> bytes:
 
 def encodings(described: object) -> list[bytes]:
     """Encode a description of data as it is stored now, as it was before frequencies had frames,
-    and as it was before dumps had lengths.
+    as it was before dumps had lengths, and as 30df955 stored it.
     """
     forms = [encode(described)]
-    for later in (rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+'):
+    since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
+    for later in (rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
         forms.append(re.sub(later, b"", forms[-1]))
     return list(dict.fromkeys(forms))
 
