@@ -297,3 +297,10 @@ def test_new_gains_excuse_a_higher_peak_only_in_a_quieter_residual(peak, noise, 
     assert state.name == "model-final-2"
     state = end(state, peak=peak, noise=noise)
     assert any("diverged" in each for each in state.run.warnings) == diverged
+
+
+def test_a_run_without_cycles_cleans_on_from_its_starting_model():
+    state = Stepped(replace(workflow(**KINDS["starting model"]), stages=()))
+    while state.run.step.kind != "model":
+        state = end(state)
+    assert state.operation.model == KINDS["starting model"]["model"]

@@ -900,8 +900,11 @@ class SelfCalibrator(Cleaner):
         """The present model. Cleaning alone begins with none, as does a clean that begins again."""
         kept = (e for e in self.history.outcomes[::-1] if not e.discarded)
         latest = next((e for e in kept if e.kind == "model" or e.name == _CORRECTED_DIRTY), None)
-        is_kept = latest.kind == "model" if latest else not self._has_cleaned_alone
-        return super().model if is_kept else None
+        if latest is None:
+            return None if self._has_cleaned_alone else super().model
+        # A run without cycles has a first residual of that name, which is of the user's model.
+        begins_again = isinstance(latest.operation, Invert) and latest.operation.model is None
+        return None if begins_again else super().model
 
     @property
     def _scale_of_bright_model(self) -> float | None:
