@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -144,6 +145,77 @@ def test_old_disks_that_are_started_first_wait_for_the_restored_one(tmp_path):
                 open_catalog(cluster.url).get("receipts/later")
         cluster.servers[0].start()
         wait_until(lambda: receipts(cluster) == [set()] * 3)
+
+
+@pytest.fixture
+def stopped(tmp_path):
+    """A stopped cluster that has a receipt, and a backup from before it."""
+    with EtcdCluster(tmp_path) as cluster:
+        etcd_backup.back_up(cluster.members, tmp_path / "backup")
+        open_catalog(cluster.url).commit({}, {"receipts/later": b""})
+        for server in cluster.servers:
+            server.kill()
+        yield cluster, tmp_path / "backup"
+
+
+def restore_on_a_slow_clock(cluster: EtcdCluster, file) -> None:
+    """Restore on the first member, whose clock has not yet reached an earlier restore's."""
+    for server in cluster.servers:
+        if (disk := Disk.of_etcd(server.directory)).has_data() and not disk.record.is_restored:
+            disk.adopt(ahead := time.time_ns() // 10**6 + 10**9)
+            disk.note({key: ahead - 60 for key in disk.record.heard})
+    etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
+
+
+def assert_serves_the_backup(cluster: EtcdCluster) -> None:
+    for server in cluster.servers:
+        server.start()
+    cluster.wait_until_whole()
+    assert receipts(cluster) == [set()] * 3
+    wait_until(lambda: not Disk.of_etcd(cluster.servers[0].directory).record.is_restored)
+
+
+def test_a_restore_on_a_slow_clock_replaces_the_catalog(stopped):
+    restore_on_a_slow_clock(*stopped)
+    assert_serves_the_backup(stopped[0])
+
+
+def test_a_restored_disk_may_be_moved_before_its_first_start(stopped):
+    cluster, file = stopped
+    directory = cluster.servers[0].directory
+    etcd_backup.restore(file, directory, 0, cluster.members)
+    shutil.copytree(directory.rename(file.with_name("elsewhere")), directory)
+    assert_serves_the_backup(cluster)
+
+
+def test_a_restored_disk_that_seems_old_is_kept_and_a_second_restore_succeeds(stopped):
+    cluster, file = stopped
+    restored, *others = cluster.servers
+    restored.wipe()
+    restore_on_a_slow_clock(cluster, file)
+    for server in others:
+        server.start()
+    wait_until(lambda: all(member.testimony() for member in cluster.members[1:]))
+    restored.start()
+    wait_until(lambda: restored.has_logged("was restored from a backup"))
+    assert not any(member.has_quorum() for member in cluster.members)
+    for server in cluster.servers:
+        server.kill()
+    etcd_backup.restore(file, restored.directory, 0, cluster.members)
+    assert_serves_the_backup(cluster)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Only root can give files away.")
+def test_what_root_restores_belongs_to_the_owner_of_the_directory(stopped, tmp_path):
+    cluster, file = stopped
+    (tmp_path / "service").mkdir()
+    os.chown(tmp_path / "service", 54321, 54321)
+    etcd_backup.restore(file, tmp_path / "service/etcd", 0, cluster.members)
+    disk = Disk.of_etcd(tmp_path / "service/etcd")
+    voucher = Path("/dev/shm", disk.record.voucher)
+    owners = {path.stat().st_uid for path in (voucher, *(tmp_path / "service").rglob("*"))}
+    voucher.unlink()
+    assert owners == {54321} and not disk.is_old([])
 
 
 def test_the_catalog_is_rebuilt_from_the_one_disk_that_is_left(tmp_path):

@@ -54,6 +54,7 @@ class Record(msgspec.Struct, frozen=True):
     epoch: int = 0  # an OSD's: the last map that its launcher saw while it was not held
     witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
     founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
+    is_restored: bool = False  # an etcd member's: made from a backup, and not yet on a majority
 
     def heard_by_key(self, keys: Sequence[int]) -> dict[int, int]:
         """Return `heard` by the peers' keys. Earlier versions kept it by their places in `keys`."""
@@ -150,6 +151,24 @@ class Disk:
 
     def note_founders(self, founders: int) -> None:
         self._save(founders=founders)
+
+    def note_restored(self, is_restored: bool) -> None:
+        self._save(is_restored=is_restored)
+
+    @property
+    def is_only_copy(self) -> bool:
+        """Whether it holds a restored catalog that the other members have yet to copy."""
+        return self.record.is_restored and self.has_data()
+
+    def give_to(self, user: int, group: int) -> None:
+        """Change the owner of a current disk and of its voucher, and keep it current."""
+        for path in (*self.folder.rglob("*"), self.folder, self.folder.parent):
+            os.lchown(path, user, group)
+        if self.record.voucher:
+            with suppress(FileNotFoundError):
+                os.lchown(_MEMORY / self.record.voucher, user, group)
+        sync(self._anchor)
+        self._save(files=self._files())
 
     def forget_places(self, voters: int) -> None:
         """Drop the counts that an earlier version kept by place, whose list may have changed."""

@@ -177,6 +177,13 @@ class Launcher:
         if verdict is Verdict.CURRENT and not (unusable and self._find_quorum()):
             say("The disk is current, so this member starts from it.")
             self._run([self._me.peer_url], "existing")  # etcd reads the others from its log
+        elif self._disk.is_only_copy:
+            say(
+                "The disk was restored from a backup, but is unusable, or a copy, or behind what "
+                "the others have heard, so this member waits. To serve that backup, stop `serve` "
+                "everywhere and run `skyfacet site restore` here again. To give it up, stop "
+                f"`serve` here and remove {self._directory}."
+            )
         elif guide := self._find_quorum():
             say("The disk is old, empty or unusable: this member rejoins as a learner.")
             self._run(self._rejoin(guide), "existing")
@@ -209,6 +216,8 @@ class Launcher:
             while server.poll() is None and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
+                if serving and self._disk.record.is_restored and self._has_majority():
+                    self._disk.note_restored(False)
                 time.sleep(RETRY_SECONDS)
             if serving:
                 self._failed_starts = 0
@@ -229,6 +238,13 @@ class Launcher:
             if status.get("isLearner") and (guide := self._find_quorum()):
                 guide.call("cluster/member/promote", ID=status["header"]["member_id"])
         return self._me.has_quorum()
+
+    def _has_majority(self) -> bool:
+        """Whether most of the site's members vote in this member's cluster."""
+        with suppress(httpx.HTTPError):
+            voters = sum(not each.get("isLearner") for each in self._me.membership().values())
+            return voters > len(self._members) // 2
+        return False
 
     def _find_quorum(self) -> Member | None:
         return next((member for member in self._others if member.has_quorum()), None)

@@ -27,6 +27,7 @@ from skyfacet.state.users import Users
 from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0
+_COUNT_MARGIN = 10**6  # the others may have counted on for eleven days without this member
 
 
 def back_up(members: Sequence[Member], file: Path) -> None:
@@ -73,6 +74,7 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     me = members[index]
     if running := [member.host for member in members if member.testimony()]:
         raise ConflictError(f"Stop `serve` on {', '.join(running)} before restoring.")
+    before = Disk.of_etcd(directory).record
     directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with TemporaryDirectory(dir=directory.parent) as scratch:
         draft = Path(scratch, "etcd")
@@ -88,12 +90,17 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
             directory.rename(f"{directory}-before-restore-{time.time_ns()}")
         draft.rename(directory)
     # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
-    # and every such disk is found to be old.
-    count = time.time_ns() // 10**6
+    # and every such disk is found to be old. The clock matters only if this machine's disk is lost
+    # or missed a restore. If it is then too slow, the launcher waits and says so.
+    known = max([before.count, *before.heard.values()])
+    count = max(known + _COUNT_MARGIN, time.time_ns() // 10**6)
     disk = Disk.of_etcd(directory)
+    disk.note_restored(True)
     disk.adopt(count)
     disk.note({other: count for other in range(len(members)) if other != index})
     disk.leave_voucher()
+    if os.geteuid() == 0 and (owner := directory.parent.stat()).st_uid != 0:
+        disk.give_to(owner.st_uid, owner.st_gid)
     return admins
 
 

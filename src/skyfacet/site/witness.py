@@ -150,6 +150,9 @@ class Witness:
         """Judge the disk, and log what the voter waits for, if it must wait for the others."""
         answers = self._ask_all()
         is_vouched_for = self.is_proved or self._disk.take_voucher()
+        if is_vouched_for and not self.is_proved and self._disk.is_only_copy:
+            # It has never been started, so it is no older for having been moved or given away.
+            self._disk.adopt(self._disk.record.count)
         is_complete = is_vouched_for or self._is_complete(answers)
         verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
@@ -242,9 +245,14 @@ class Witness:
         """Ask the others, and note their counts."""
         said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
         answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
-        if self._has_places and self._disk.is_old([self._heard_of_me(answers)]):
-            self._disk.forget_places(len(self._keys))
         counts = {i: each.count for i, each in answers.items() if each.count is not None}
+        heard = self._heard_of_me(answers)
+        if self._disk.is_only_copy:
+            counts[self._index] = heard  # which the next restore here must exceed
+            if self._disk.is_behind([heard]):
+                self._disk.condemn()
+        elif self._has_places and self._disk.is_old([heard]):
+            self._disk.forget_places(len(self._keys))
         self._disk.note(counts, self._keys)
         return answers
 
@@ -264,7 +272,9 @@ class Witness:
             time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
 
     def _testify(self, plain: socket.socket, *_: object) -> None:
-        if self._has_places:
+        # Without this answer, the disks that a restore was to replace cannot be proved.
+        is_restore_in_doubt = self._disk.record.condemned and self._disk.is_only_copy
+        if self._has_places or is_restore_in_doubt:
             return
         plain.settimeout(WITNESS_SECONDS)
         with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
