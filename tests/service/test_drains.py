@@ -1,6 +1,6 @@
 import pytest
 
-from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.routes import drains as routes
 from skyfacet.state.commits import FencedRun
@@ -83,6 +83,29 @@ def test_a_drain_is_refused_if_the_rest_cannot_hold_every_running_run(service):
     FencedRun(runs, second, fence).start()
     with pytest.raises(ConflictError, match=f"run {second.id} has too little memory"):
         service.client.drain("a")
+
+
+@pytest.mark.parametrize("fault", ["lost plan", "damaged record", "outage"])
+def test_a_run_that_cannot_be_read_does_not_stop_a_forced_drain(service, monkeypatch, fault):
+    service.add_node("a"), service.add_node("b")
+    service.simulate()
+    runs, fence = Runs(service.catalog, service.store), lead(service, "b")
+    run = runs.get(service.client.invert("obs", SIMULATION.image).id)
+    FencedRun(runs, run, fence).start()
+
+    def out_of_reach(*_):
+        raise UnavailableError("The store is out of reach.")
+
+    if fault == "lost plan":
+        service.store.delete(run.step.plan.key)
+    elif fault == "damaged record":
+        service.catalog.commit({}, {f"runs/{run.id}": b"?"})
+    else:
+        monkeypatch.setattr(Runs, "plan", out_of_reach)
+    with pytest.raises(ConflictError, match="cannot be read: add a node, or give --force"):
+        service.client.drain("a")
+    [warning] = service.client.drain("a", force=True).warnings
+    assert run.id in warning and "a" in all_drains(service.catalog)
 
 
 def test_of_two_drains_at_once_that_would_leave_nobody_one_is_refused(service, monkeypatch):

@@ -7,7 +7,7 @@ from fastapi import APIRouter
 
 from skyfacet.api.schemas import DrainInfo, NodeState
 from skyfacet.catalog import Catalog
-from skyfacet.errors import ConflictError, NotFoundError
+from skyfacet.errors import ConflictError, DamagedError, NotFoundError, UnavailableError
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.service.callers import Caller
@@ -101,11 +101,17 @@ def _reasons_not_to_drain(context: Context, roll: ClusterSnapshot, name: str) ->
         yield "no node is left to work"
         return
     free = {node.name: node.facet_memory - PROCESS_BYTES for node in rest}
-    for run in map(context.runs.get, context.runs.waiting()):
-        if run.state != "running" or run.paused:
+    for id in context.runs.waiting():
+        try:
+            run = context.runs.get(id)
+            plan = context.runs.plan(run) if run.state == "running" and not run.paused else None
+        except (DamagedError, NotFoundError, UnavailableError) as error:
+            yield f"there may be too little memory for run {id}, whose plan cannot be read"
+            if isinstance(error, UnavailableError):
+                return  # each further plan could take as long to fail
             continue
-        if not _reserve_facet_memory(context.runs.plan(run), rest, free):
-            yield f"run {run.id} has too little memory to go on"
+        if plan and not _reserve_facet_memory(plan, rest, free):
+            yield f"run {id} has too little memory to go on"
 
 
 def _reserve_facet_memory(plan: Plan, nodes: list[Node], free: dict[str, int]) -> bool:
