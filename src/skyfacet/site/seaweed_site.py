@@ -2,7 +2,7 @@
 
 import io
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import redirect_stdout, suppress
 from functools import cache
 from pathlib import Path
@@ -13,11 +13,10 @@ import msgspec
 
 from skyfacet.certificates import Keys
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
-from skyfacet.site import seaweed
+from skyfacet.site import seaweed, seaweed_settings
 from skyfacet.site.etcd import Member
 from skyfacet.store.s3 import S3Store
 
-_IS_FOLDER = 2**31  # in Go's file modes
 _LOST = "No server has SeaweedFS's volumes {}, which hold objects: check that each disk is mounted"
 
 
@@ -75,7 +74,15 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def prepare(self, keys: Keys) -> None:
         filers = [f"{host}:{self.port + 2}" for host in self.gateways]
-        seaweed.prepare(self.bucket, filers, self._master_addresses, keys.folder, self.copies)
+        masters = self._master_addresses
+        try:
+            with _client(keys, 60) as http:
+                seaweed_settings.remove_foreign_rules(http, filers[0])
+                seaweed.prepare(self.bucket, filers, masters, keys.folder, self.copies)
+                seaweed_settings.remove_identities(http, filers)
+                seaweed_settings.reset_buckets(http, filers, masters, keys)
+        except httpx.HTTPError as error:
+            raise UnavailableError(f"SeaweedFS's settings cannot be reset: {error}") from None
         for host in self.gateways:
             store = S3Store(self.bucket, "", [self._endpoint(host)], ca=keys.ca)
             try:
@@ -142,7 +149,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 answers = (http.head(f"https://{place}/{chunk['file_id']}") for place in places)
                 return all(answer.status_code == 404 for answer in answers)
 
-            for entry in _files(http, filer, f"/buckets/{self.bucket}"):
+            for entry in seaweed_settings.files(http, filer, f"/buckets/{self.bucket}"):
                 if any(map(is_gone, entry.get("chunks", []))):
                     print(f"Dropping {entry['FullPath']}, which was deleted after the backup")
                     http.delete(filer + entry["FullPath"]).raise_for_status()
@@ -171,7 +178,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         Only the objects' names still tell of a volume that has lost every copy.
         """
         filer = f"https://{self.gateways[0]}:{self.port + 2}"
-        files = _files(http, filer, f"/buckets/{self.bucket}")
+        files = seaweed_settings.files(http, filer, f"/buckets/{self.bucket}")
         chunks = (chunk for file in files for chunk in file.get("chunks", []))
         named, held = {chunk["fid"]["volume_id"] for chunk in chunks}, Counter[int]()
         for host in self.volumes:
@@ -204,19 +211,3 @@ def _answers(http: httpx.Client, url: str) -> bool:
         return http.get(url).is_success
     except httpx.HTTPError:
         return False
-
-
-def _files(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
-    """The filer's entry for every file below a folder."""
-    page: dict[str, Any] = {"ShouldDisplayLoadMore": True, "LastFileName": ""}
-    while page["ShouldDisplayLoadMore"]:
-        after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
-        answer = http.get(f"{filer}{folder}/", params=after, headers=as_json)
-        if answer.status_code == httpx.codes.NOT_FOUND:  # not made yet, or deleted meanwhile
-            return
-        page = answer.raise_for_status().json()
-        for entry in page["Entries"] or []:
-            if entry["Mode"] & _IS_FOLDER:
-                yield from _files(http, filer, entry["FullPath"])
-            else:
-                yield entry
