@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 286 bugs, 261 are fixed, 24 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 289 bugs, 264 are fixed, 24 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -321,3 +321,6 @@ Of 286 bugs, 261 are fixed, 24 partly fixed and 1 open. [The known issues](../..
 | [A job reused its ingest after the frame of the frequencies had been corrected](corrected-spectral-frame-is-ignored.md) | fixed |
 | [What a sender had declared to 30df955 could not be mended](last-releases-ingest-cannot-be-mended.md) | fixed |
 | [A self-calibration without cycles left its starting model out of the image](selfcal-without-cycles-drops-its-model.md) | fixed |
+| [A forced drain failed if a run's plan could not be read](forced-drain-needs-every-plan.md) | fixed |
+| [A restore could be undone without a word](restore-is-silently-undone.md) | fixed |
+| [A thief of the S3 key kept the store after the keys were replaced](s3-thief-outlasts-new-keys.md) | fixed |

@@ -16,3 +16,4 @@ Found by: a lead of an independent tester of the operator's tools.
 
 **Why it stays open.** The operator must still act. A site that has lost every disk has the same backup whether or not the admin was removed after it, so a restore cannot tell the two apart.
 Ending every token at a restore would need no such care, but would lock all users out, and could not cover SQLite, which is restored by copying a file.
+Copying removals from a disk that survived would be wrong too, since a restore is also how an intruder's or a mistaken removal is undone.

@@ -160,10 +160,11 @@ def stopped(tmp_path):
 
 def restore_on_a_slow_clock(cluster: EtcdCluster, file) -> None:
     """Restore on the first member, whose clock has not yet reached an earlier restore's."""
+    ahead = time.time_ns() // 10**6 + 10**9
     for server in cluster.servers:
-        if (disk := Disk.of_etcd(server.directory)).has_data() and not disk.record.is_restored:
-            disk.adopt(ahead := time.time_ns() // 10**6 + 10**9)
-            disk.note({key: ahead - 60 for key in disk.record.heard})
+        if (disk := Disk.of_etcd(server.directory)).has_data():
+            disk.adopt(ahead)
+            disk.note(dict.fromkeys(disk.record.heard, ahead))
     etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
 
 
@@ -198,7 +199,8 @@ def test_a_restored_disk_that_seems_old_is_kept_and_a_second_restore_succeeds(st
     wait_until(lambda: all(member.testimony() for member in cluster.members[1:]))
     restored.start()
     wait_until(lambda: restored.has_logged("was restored from a backup"))
-    assert not any(member.has_quorum() for member in cluster.members)
+    assert cluster.members[0].testimony() is None  # which the old disks need for their proof
+    assert Disk.of_etcd(restored.directory).is_only_copy
     for server in cluster.servers:
         server.kill()
     etcd_backup.restore(file, restored.directory, 0, cluster.members)
