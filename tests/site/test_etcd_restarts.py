@@ -1,8 +1,10 @@
 """A restart and a lost machine together are survived, and an old disk never votes."""
 
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 import psutil
 import pytest
@@ -10,6 +12,7 @@ import pytest
 from skyfacet.errors import UnavailableError
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk
+from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_catalog
 from tests.support.catalog_load import checked_load
 from tests.support.servers import EtcdCluster, Server, wait_until
@@ -149,6 +152,88 @@ def test_the_most_advanced_disk_does_not_hold_up_the_others_if_etcd_cannot_use_i
         (broken.directory / "member/snap/db").write_bytes(b"not a database" * 4096)
         for server in cluster.servers:
             server.start()
+
+
+def last_index(member: Member) -> int:
+    return int(member.call("maintenance/status")["raftIndex"])
+
+
+def promote(cluster: EtcdCluster, learner: str) -> None:
+    guide, *_, new = cluster.members
+    wait_until(lambda: new.has_quorum() or guide.call("cluster/member/promote", ID=learner))
+    wait_until(new.has_quorum)
+
+
+@contextmanager
+def last_member_as_learner(cluster: EtcdCluster, *options: str) -> Iterator[str]:
+    """Replace the last member as its launcher would, but do not promote it. Yields its ID."""
+    guide, member, server = cluster.members[0], cluster.members[-1], cluster.servers[-1]
+    old, disk = identity(cluster, -1), Disk.of_etcd(server.directory)
+    server.wipe()
+    url = member.peer_url
+    wait_until(lambda: url not in guide.membership() or guide.call("cluster/member/remove", ID=old))
+    learner = {"peerURLs": [url], "isLearner": True}
+    wait_until(lambda: url in guide.membership() or guide.call("cluster/member/add", **learner))
+    disk.adopt(disk.record.count + 1000)
+    urls = [each.peer_url for each in cluster.members]
+    etcd = member.start(server.directory, urls, "--initial-cluster-state=existing", *options)
+    try:
+        wait_until(lambda: last_index(member) == last_index(guide))
+        yield identity(cluster, -1)
+    finally:
+        etcd.kill()
+        etcd.wait()
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+def test_the_voters_do_not_wait_for_a_learner_after_a_power_cut(cluster, is_promoted):
+    open_catalog(cluster.url).commit({}, {"kept": b""})
+    with last_member_as_learner(cluster) as learner:
+        if is_promoted:
+            promote(cluster, learner)
+        for server in cluster.servers:
+            server.kill()
+    for server in cluster.servers:
+        server.start()
+    cluster.wait_until_whole()
+    assert open_catalog(cluster.url).get("kept") and identity(cluster, -1) == learner
+
+
+@pytest.mark.parametrize("snapshot_count", [1, 10000])
+def test_a_disk_is_a_voters_once_a_commit_may_have_depended_on_it(cluster, snapshot_count):
+    folders = [server.directory / "member" for server in cluster.servers]
+    with last_member_as_learner(cluster, f"--snapshot-count={snapshot_count}") as learner:
+        assert list(map(positions.is_learner, folders)) == [False, False, True]
+        promote(cluster, learner)
+        wait_until(lambda: cluster.members[-1].call("kv/put", key="Lw=="))
+        assert not positions.is_learner(folders[-1])
+
+
+def test_a_restored_disk_is_a_voters_although_its_log_has_no_promotion(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        [member], keys = cluster.members, cluster.keys
+        tls = f"--cacert={keys.ca}", f"--cert={keys.certificate}", f"--key={keys.key}"
+        save = "snapshot", "save", tmp_path / "backup", f"--endpoints=https://{member.client}"
+        subprocess.run(["etcdctl", *save, *tls], check=True)
+    restore = "snapshot", "restore", tmp_path / "backup", f"--data-dir={tmp_path / 'new'}"
+    subprocess.run(["etcdctl", *restore], check=True)
+    assert not positions.is_learner(tmp_path / "new/member")
+
+
+def test_a_replaced_member_makes_up_for_another_that_is_lost_in_a_power_cut(cluster):
+    lost, _, replaced = cluster.servers
+    open_catalog(cluster.url).commit({}, {"kept": b""})
+    replaced.wipe()
+    replaced.start()
+    cluster.wait_until_whole()
+    wait_until(lambda: (said := cluster.members[2].testimony()) and said.position is not None)
+    for server in cluster.servers:
+        server.kill()
+    lost.wipe()
+    for server in cluster.servers:
+        server.start()
+    cluster.wait_until_whole()
+    assert open_catalog(cluster.url).get("kept")
 
 
 def test_an_operator_can_vouch_for_a_disk_that_was_moved(cluster):

@@ -92,6 +92,18 @@ class Member:
             return False
         return True
 
+    def flush_commits(self) -> bool:
+        """Have the members save which entries are committed, and return whether a quorum did.
+
+        They do so only with a further entry, which here deletes a key that never exists. Until
+        then, a power cut makes them forget a promotion, and need all of the earlier voters.
+        """
+        try:
+            self.call("kv/deleterange", key="AA==")
+        except httpx.HTTPError:
+            return False
+        return True
+
     def membership(self) -> dict[str, dict[str, Any]]:
         """What it knows of each member, by peer URL."""
         return {
@@ -157,7 +169,8 @@ class Launcher:
         self._others = [member for member in members if member != self._me]
         self._directory, self._disk = directory, Disk.of_etcd(directory)
         addresses = [(member.host, member.witness_port) for member in members]
-        position = positions.of_etcd(self._disk.folder)
+        folder = self._disk.folder
+        position = None if positions.is_learner(folder) else positions.of_etcd(folder)
         self.witness = Witness("etcd", index, addresses, self._me.keys, self._disk, position)
         self._failed_starts = 0
 
@@ -237,7 +250,7 @@ class Launcher:
             status = self._me.call("maintenance/status")
             if status.get("isLearner") and (guide := self._find_quorum()):
                 guide.call("cluster/member/promote", ID=status["header"]["member_id"])
-        return self._me.has_quorum()
+        return self._me.has_quorum() and self._me.flush_commits()
 
     def _has_majority(self) -> bool:
         """Whether most of the site's members vote in this member's cluster."""

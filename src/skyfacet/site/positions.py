@@ -12,7 +12,8 @@ from pathlib import Path
 
 Position = tuple[int, ...]
 
-_ENTRY, _SNAPSHOT = 2, 5  # kinds of record in etcd's write-ahead log
+_METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5  # kinds of record in etcd's write-ahead log
+_CHANGE_OF_MEMBERS, _ADD_VOTER = 1, 0  # a kind of entry, and a kind of such a change
 
 
 def of_etcd(folder: Path) -> Position:
@@ -23,14 +24,35 @@ def of_etcd(folder: Path) -> Position:
             with file.open("rb") as wal, mmap.mmap(wal.fileno(), 0, prot=mmap.PROT_READ) as log:
                 for record in reversed(list(_records(log))):
                     with suppress(KeyError, IndexError):  # a power cut may tear the last ones
-                        outer = _fields(log[record])
-                        if outer[1] == _ENTRY:
-                            entry = _fields(log[record][outer[3] :])
+                        kind, content = _numbers(log[record])[1], _string(log[record], 3)
+                        if kind == _ENTRY:
+                            entry = _numbers(content)
                             return max(snapshot, (entry[2], entry[3]))
-                        if outer[1] == _SNAPSHOT:  # one from the leader may follow the last entry
-                            mark = _fields(log[record][outer[3] :])
+                        if kind == _SNAPSHOT:  # one from the leader may follow the last entry
+                            mark = _numbers(content)
                             snapshot = max(snapshot, (mark[2], mark[1]))
     return snapshot
+
+
+def is_learner(folder: Path) -> bool:
+    """Whether an etcd member's log ends before it became a voter, or with that very entry.
+
+    No commit has then depended on this disk. Nor may etcd count on its vote after a power cut,
+    since it saves that a promotion is committed only together with the next entry.
+    """
+    with suppress(OSError, ValueError, IndexError):
+        me, is_promoted = None, False
+        voters = {voter for file in folder.glob("snap/*.snap") for voter in _voters_in(file)}
+        for kind, content in _contents(folder):
+            if kind == _METADATA:
+                me = _numbers(content).get(1)
+            if me in voters or (kind == _ENTRY and is_promoted):
+                return False
+            if kind == _ENTRY and _numbers(content).get(1) == _CHANGE_OF_MEMBERS:
+                change = _numbers(_string(content, 4))
+                is_promoted = (change.get(2), change.get(3)) == (_ADD_VOTER, me)
+        return me is not None
+    return False
 
 
 def of_monitor(folder: Path) -> Position:
@@ -57,9 +79,34 @@ def _records(log: mmap.mmap) -> Iterator[slice]:
         start = end + (frame >> 56 & 7) + 8
 
 
-def _fields(message: bytes) -> dict[int, int]:
-    """A protocol buffer's numbers by field, up to a string, whose offset stands for it."""
-    fields, at = dict[int, int](), 0
+def _contents(folder: Path) -> Iterator[tuple[int, bytes]]:
+    """The kind and content of each record in etcd's log, from the first."""
+    for file in sorted(folder.glob("wal/*.wal")):
+        with file.open("rb") as wal, mmap.mmap(wal.fileno(), 0, prot=mmap.PROT_READ) as log:
+            for record in _records(log):
+                with suppress(KeyError, IndexError):  # a power cut may tear the last ones
+                    yield _numbers(log[record])[1], _string(log[record], 3)
+
+
+def _voters_in(snapshot: Path) -> list[int]:
+    """The IDs of the voters in one of Raft's snapshots."""
+    metadata = _string(_string(snapshot.read_bytes(), 2), 2)
+    members = _fields(_string(metadata, 1))
+    return [value for field, value in members if field == 1 and isinstance(value, int)]
+
+
+def _numbers(message: bytes) -> dict[int, int]:
+    return {field: value for field, value in _fields(message) if isinstance(value, int)}
+
+
+def _string(message: bytes, field: int) -> bytes:
+    found = (value for at, value in _fields(message) if at == field and isinstance(value, bytes))
+    return next(found, b"")
+
+
+def _fields(message: bytes) -> Iterator[tuple[int, int | bytes]]:
+    """Each field of a protocol buffer that has only numbers and strings, with its value."""
+    at = 0
     while at < len(message):
         tag, value, shift = message[at], 0, 0
         while True:
@@ -69,6 +116,7 @@ def _fields(message: bytes) -> dict[int, int]:
                 break
         at += 1
         if tag & 7:
-            return fields | {tag >> 3: at}
-        fields[tag >> 3] = value
-    return fields
+            yield tag >> 3, message[at : at + value]
+            at += value
+        else:
+            yield tag >> 3, value

@@ -113,7 +113,7 @@ class Witness:
         addresses: Sequence[Address],
         keys: Keys,
         disk: Disk,
-        position: Position,
+        position: Position | None,
     ) -> None:
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
