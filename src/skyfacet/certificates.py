@@ -4,14 +4,18 @@ import ipaddress
 import os
 import ssl
 from collections.abc import Iterable
+from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from skyfacet.errors import BadInputError
 
 _PEM = serialization.Encoding.PEM
 _AUTHORITY = "Skyfacet authority"
@@ -75,9 +79,14 @@ class Authority:
         """Read the authority's key from a PEM file, which is made first if it is missing."""
         if not path.exists():
             write_private(path, _private_pem(ec.generate_private_key(ec.SECP256R1())))
-        key = serialization.load_pem_private_key(path.read_bytes(), None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        return cls(key)
+        with suppress(ValueError, TypeError, UnsupportedAlgorithm):  # TypeError: it is encrypted
+            key = serialization.load_pem_private_key(path.read_bytes(), None)
+            if isinstance(key, ec.EllipticCurvePrivateKey):
+                return cls(key)
+        raise BadInputError(
+            f"{path} is not an authority's key, or is damaged or encrypted: bring the right one "
+            "back, or remove it and replace all the keys as SECURITY.md says."
+        )
 
     def is_trusted_by(self, keys: Keys) -> bool:
         """Whether this is the authority whose certificate is among these keys."""

@@ -5,6 +5,8 @@ import shutil
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skyfacet.cli.site import TEMPLATES, init, keys, status
 from skyfacet.errors import BadInputError, ConflictError
@@ -87,6 +89,25 @@ def test_an_authority_that_was_replaced_cannot_come_back_with_a_renewal(tmp_path
     (folder / "ca.pem").write_bytes(b"")
     with pytest.raises(BadInputError, match="is not the key of"):
         keys(file, leaked)
+
+
+@pytest.mark.parametrize("damage", ["emptied", "cut short", "encrypted", "of another kind"])
+def test_an_authoritys_key_that_cannot_be_used_is_refused_and_kept(tmp_path, damage):
+    init(tmp_path)
+    keys(file := tmp_path / "site.toml")
+    authority, key = tmp_path / "authority.key", Ed25519PrivateKey.generate()
+    pem = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    damaged = {
+        "emptied": b"",
+        "cut short": authority.read_bytes()[:100],
+        "encrypted": key.private_bytes(*pem, serialization.BestAvailableEncryption(b"word")),
+        "of another kind": key.private_bytes(*pem, serialization.NoEncryption()),
+    }
+    authority.write_bytes(damaged[damage])
+    before = {path: path.read_bytes() for path in (authority, *(tmp_path / "keys").iterdir())}
+    with pytest.raises(BadInputError, match="is not an authority's key"):
+        keys(file)
+    assert {path: path.read_bytes() for path in before} == before
 
 
 def test_the_keys_of_cephs_administrator_are_replaced_only_with_all_the_others(tmp_path):
