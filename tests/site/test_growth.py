@@ -71,3 +71,19 @@ def test_new_monitors_join_on_the_sites_port_and_dropped_ones_are_named(tmp_path
                 assert address["addr"] in ceph.site.monitor_addresses
             problems = " ".join(small.problems(ceph.keys))
             assert all(bucket_name(each) in problems for each in ceph.site.monitors[1:])
+
+
+def test_a_monitor_that_was_dropped_joins_again_with_its_folder(tmp_path):
+    with Ceph(tmp_path, monitors=3) as ceph:
+        dropped, name = ceph.monitors[2], bucket_name(ceph.site.monitors[2])
+
+        def is_removed() -> bool:
+            """Ceph may answer, and then lose the change in an election."""
+            ceph.admin.monitor_command("mon remove", name=name)
+            return len(ceph.admin.monitor_command("mon dump")["mons"]) == 2
+
+        dropped.stop()
+        wait_until(is_removed)
+        dropped.start()
+        wait_until(lambda: name in ceph.admin.monitor_command("quorum_status")["quorum_names"])
+        assert dropped.has_logged("This monitor was dropped")

@@ -198,6 +198,13 @@ class MonitorLauncher:
         if verdict is Verdict.CURRENT:
             say("The disk is current, so this monitor starts from it.")
             self._run()
+            if (
+                self.witness.is_proved
+                and (admin := self._find_quorum())
+                and self._was_dropped(admin)
+            ):
+                say("This monitor was dropped, so it joins again with the maps of the others.")
+                self._copy_maps(admin)
         elif verdict is Verdict.UNPROVEN:
             # In an upgrade, one machine at a time, the others have no witnesses yet.
             if self._disk.record.count == UNCOUNTED and self._find_quorum():
@@ -206,9 +213,7 @@ class MonitorLauncher:
             say("The disk is old or empty: this monitor copies the maps from the others.")
             if self._correct_address(admin):
                 return  # the monitors answer that before they have changed their map
-            # Never from the site's file, or two empty disks could found a new cluster.
-            Path("map").write_bytes(admin.monitor_command("mon getmap"))
-            self._make_disk()
+            self._copy_maps(admin)
         else:
             say(
                 f"The disk is {verdict.value}, and the other monitors have no quorum, so this one "
@@ -227,6 +232,16 @@ class MonitorLauncher:
                 admin.monitor_command("mon set-addrs", name=self._name, addrs=f"[v2:{here}]")
                 return True
         return False
+
+    def _was_dropped(self, admin: Connection) -> bool:
+        """Whether the quorum's map lacks this monitor, although its disk is not a new one."""
+        names = {known["name"] for known in admin.monitor_command("mon dump")["mons"]}
+        return self._name not in names and bool(positions.of_monitor(self._disk.folder))
+
+    def _copy_maps(self, admin: Connection) -> None:
+        # Never from the site's file, or two empty disks could found a new cluster.
+        Path("map").write_bytes(admin.monitor_command("mon getmap"))
+        self._make_disk()
 
     def _make_disk(self) -> None:
         shutil.rmtree("new", ignore_errors=True)
