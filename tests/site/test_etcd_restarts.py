@@ -209,7 +209,7 @@ def test_a_disk_is_a_voters_once_a_commit_may_have_depended_on_it(cluster, snaps
         assert not positions.is_learner(folders[-1])
 
 
-def test_a_restored_disk_is_a_voters_although_its_log_has_no_promotion(tmp_path):
+def test_a_restored_disk_is_a_voters_although_its_log_ends_as_it_is_added(tmp_path):
     with EtcdCluster(tmp_path, size=1) as cluster:
         [member], keys = cluster.members, cluster.keys
         tls = f"--cacert={keys.ca}", f"--cert={keys.certificate}", f"--key={keys.key}"
