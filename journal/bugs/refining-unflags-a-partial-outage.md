@@ -32,7 +32,7 @@ Asking that of flags for weakness too kept wrong ones beside a flare, and seed 1
 `test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy` guards the other side.
 
 **Cost.** Sound but faint data keep more of the plain solve's flags. Where it flagged 54%, four refinements leave 11%, where they left none. Where it flagged 71% of 100 dumps with amplitudes, they leave 64% and warn, where they left none.
-Where it flagged 79% of 8 dumps, they leave 61%, where they left 79%. Longer intervals or a lower `min_snr` avoid those flags.
+Where it flagged 79% of 8 dumps, they leave 61%, where they left 79%. Longer intervals or a lower `min_snr` avoid those flags. [Antennas whose delays wrap](refining-keeps-flags-of-delayed-antennas.md) can keep theirs too.
 
 **What is left.** A refinement adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak.
 Dead antennas that are several times louder than their weights say can still lose flags in noisy data: with 14 of 24 five times as loud, 85% fell to 32%, where it fell to none.

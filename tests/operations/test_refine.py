@@ -600,3 +600,29 @@ def test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy() -> None
         for passes in (0, 4)
     )
     assert before.mean() > 0.25 and after.mean() < 0.05
+
+
+@pytest.mark.parametrize(
+    ("antennas", "delay", "noise", "seed"),
+    [
+        (7, 2, 0.1, 3),
+        (7, 2, 0.1, 4),
+        (7, 1, 5, 4),
+        pytest.param(
+            *(7, 2, 2, 3),
+            marks=pytest.mark.xfail(
+                raises=AssertionError,
+                reason="journal/bugs/refining-keeps-flags-of-delayed-antennas.md",
+            ),
+        ),
+    ],
+)
+def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(antennas, delay, noise, seed):
+    options = {"antennas": antennas, "delay": delay, "noise": noise, "gain_phase": 20}
+    cluster = InlineCluster(SimulationSpec("standin", seed, SMALL | options), 1, 1)
+    pixels = cluster.simulation.model(*WHOLE)
+    before, after = (
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes)) == 0
+        for passes in (0, 12)
+    )
+    assert before.mean() > 0.4 and after.mean() < 0.03

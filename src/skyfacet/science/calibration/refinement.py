@@ -52,6 +52,7 @@ _TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in 
 _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
 _DELAY_SIGMAS = 5.5
+_DELAY_CHANCE = 10.0  # more than the choice of the best delay adds to a chi squared of noise
 _MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
@@ -217,8 +218,11 @@ def refine_fast_terms(
     whole = steps.pop() if inside else steps[0]
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
+    # While the model is being made, the sky that it lacks looks like a delayed signal too.
+    doubted = ~trusted & (old["flag"] != Flag.WEAK) & (not model_moves)
+    jumps, delays, strong, delayed = _large_delays(sums, whole, doubted)
+    whole = whole._replace(signals=np.maximum(whole.signals, delayed))
     flags = _flags(whole, logarithms[0, ..., 0].real, old["flag"])
-    jumps, delays, strong = _large_delays(sums, whole)
     flags[strong] = Flag.GOOD  # its delay only made it look weak
     drowned = _drowned_by_outliers(sums, flags)
     drowned |= _following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
@@ -453,12 +457,14 @@ def _no_more_than_asked(change: Complex) -> Complex:
     return change.real * np.log1p(sizes).clip(_LARGEST_LINEAR_STEP) / sizes + 1j * change.imag
 
 
-def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray, Complex, NDArray]:
+def _large_delays(
+    sums: Floats, whole: _Step, doubted: NDArray[np.bool_]
+) -> tuple[NDArray, Complex, NDArray, Floats]:
     """Find the delays that wrap across the band, where Newton's method would go astray.
 
     Returns:
-        An [interval, antenna] mask of them, their steps as [delay, term], and a mask of those
-        whose antennas are clearly alive.
+        An [interval, antenna] mask of them, their steps as [delay, term], a mask of those whose
+        antennas are clearly alive, and each `doubted` solution's chi squared for a delayed signal.
     """
     binned = sums[..., columns.BINNED_REAL] + 1j * sums[..., columns.BINNED_IMAGINARY]
     middles = (np.arange(columns.DELAY_BINS) + 0.5) * 2 / columns.DELAY_BINS - 1
@@ -471,11 +477,25 @@ def _large_delays(sums: Floats, whole: _Step) -> tuple[NDArray, Complex, NDArray
     clear = np.abs(peaks) > _DELAY_SIGMAS * noise
     jumps = clear & (np.abs(peaks) - nearby > noise)
     strong = jumps & (np.abs(peaks) > WEAKEST * whole.scale * power)
-    strong &= np.abs(peaks) * np.sqrt(whole.sensitivities) > _DELAY_SIGMAS * power
+    signals = _chi_squares_of_peaks(peaks, binned) * doubted
+    is_clear = np.abs(peaks) * np.sqrt(whole.sensitivities) > _DELAY_SIGMAS * power
+    strong &= is_clear | (signals > _DELAY_SIGMAS**2)
     if jumps.mean() > _MANY_DELAYS:  # they spoil their partners' amplitudes and curves too
         jumps = np.abs(peaks) > _SIGNIFICANT_SIGMAS * noise
     phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * power[jumps]])
-    return jumps, 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale), strong
+    steps = 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale)
+    return jumps, steps, strong, signals - _DELAY_CHANCE
+
+
+def _chi_squares_of_peaks(peaks: Complex, binned: Complex) -> Floats:
+    """Judge the peaks of a search for delays by the scatter that they leave among the bins.
+
+    An antenna's own noise cannot judge them, since a delayed signal is a misfit and counts as that.
+    The result is the chi squared that noise of any size would pass as seldom, at one delay.
+    """
+    count = np.count_nonzero(binned, axis=-1)
+    shares = np.abs(peaks) ** 2 / (count * (np.abs(binned) ** 2).sum(axis=-1)).clip(1e-300)
+    return -2 * (count - 2).clip(0) * np.log((1 - shares).clip(1e-6))
 
 
 def _for_all_antennas(change: Complex, precisions: Floats) -> Complex:

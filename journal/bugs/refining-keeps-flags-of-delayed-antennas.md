@@ -1,0 +1,36 @@
+# Refining kept the flags of sound antennas whose delays wrap
+
+Scripts: `refining-keeps-flags-of-delayed-antennas`. State: partly fixed.
+
+Found by: an independent tester of the fixes. It came with [the rule for silent antennas](refining-unflags-a-partial-outage.md), in 9f2e7d6.
+
+**How it showed.** The plain solve flags an antenna whose delay wraps across the band, and refining used to take those flags back. With 7 antennas and delays of 2 ns, 18% of the gains stayed flagged after 16 passes, at any signal to noise.
+Their data were left out of every image.
+
+**Cause.** An antenna was silent if the mean of its data along the model was, and a delay makes that mean 0. The search for delays could overrule that, but judged its peak by the antenna's own misfit, which is the delayed signal itself.
+
+**Fix.** The peak of that search is now also judged by the scatter that it leaves among the 16 parts of the band, which needs no estimate of the noise.
+Less 10, for what the choice of a delay adds by chance, its chi squared counts as a signal in the test for silence. That holds for the plain solve's flags, against a model that is not being cleaned.
+
+These are the shares of the gains that stay flagged after 16 passes, as means of four seeds.
+
+| antennas, delay in ns, noise in Jy | before | now |
+|---|---|---|
+| 7, 2, 0.1 | 26% | 0% |
+| 7, 2, 2 | 14% | 8% |
+| 7, 1, 5 | 16% | 4% |
+| 12, 2, 5 | 48% | 37% |
+
+**Test.** `tests/operations/test_refine.py::test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap`.
+
+**Cost.** Dead antennas with the noise that their weights say, or twice that, keep as many flags as before, with 4, 8 and 48 channels.
+Those that are five times as loud, [which already lost most of theirs](refining-unflags-a-partial-outage.md), keep 19% after eight passes, where they kept 21%.
+
+**What is left.** Noisy data still keep some wrong flags, so the script's last three rows still show the bug, and one case of the test is expected to fail. Self-calibration is unchanged. These were tried.
+
+- Taking off only 7 cleared every row of the script. But it also took back flags of dead antennas, and two tests of those failed. Losing sound data is the lesser harm.
+- Taking the delay from the antenna's other intervals helped in some rows and not in others.
+- Using the rule in self-calibration changed the outcome of seed 12089 of the trial. Using it for weak antennas too made a branch of seed 11090 keep gains beside a flare.
+
+With `min_snr=0` the plain solve sets no such flags, and none was left in four of these cases.
+A flagged gain is stored as 1, so no pass can build on the one before, and where most antennas are flagged each sees a mixture of its partners' delays. Keeping the fitted delay of a flagged gain might help, but changes what a table means.
