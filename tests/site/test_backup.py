@@ -181,6 +181,29 @@ def test_a_restore_on_a_slow_clock_replaces_the_catalog(stopped):
     assert_serves_the_backup(stopped[0])
 
 
+def test_a_repeated_restore_is_no_later_than_its_clock(stopped):
+    cluster, file = stopped
+    for _ in range(2):
+        etcd_backup.restore(file, directory := cluster.servers[0].directory, 0, cluster.members)
+    disk = Disk.of_etcd(directory)
+    assert disk.take_voucher() and disk.record.count <= time.time_ns() // 10**6
+
+
+def test_an_abandoned_restore_waits_though_it_seems_later_than_the_one_that_serves(stopped):
+    cluster, file = stopped
+    abandoned, *others = cluster.servers
+    etcd_backup.restore(file, others[0].directory, 1, cluster.members)
+    etcd_backup.restore(file, abandoned.directory, 0, cluster.members)
+    for server in others:
+        server.start()
+    wait_until(lambda: all(member.has_quorum() for member in cluster.members[1:]))
+    open_catalog(cluster.url).commit({}, {"receipts/since": b""})
+    abandoned.start()
+    wait_until(lambda: abandoned.has_logged("was restored from a backup"))
+    assert cluster.members[0].testimony() is None
+    assert open_catalog(cluster.url).get("receipts/since")
+
+
 def test_a_restored_disk_may_be_moved_before_its_first_start(stopped):
     cluster, file = stopped
     directory = cluster.servers[0].directory

@@ -103,6 +103,13 @@ def test_no_setting_of_a_bucket_outlives_prepare(thief):
     assert all(len(store.get("data/early")) == 9000 for store in thief.stores)
 
 
+def test_no_policy_outlives_the_repair_after_a_restore(thief):
+    thief.set_policy(thief.hosts[0], "skyfacet", "Allow")
+    wait_until(lambda: 200 in thief.unsigned("skyfacet"))
+    thief.running.site.store.reconcile(thief.running.keys)
+    wait_until(lambda: thief.unsigned("skyfacet") == {403})
+
+
 def test_no_identity_or_rule_outlives_prepare(thief):
     for host in thief.hosts:
         thief.shell(host, "s3.anonymous.set -bucket skyfacet -access Read,List")

@@ -193,9 +193,9 @@ class Launcher:
         elif self._disk.is_only_copy:
             say(
                 "The disk was restored from a backup, but is unusable, or a copy, or behind what "
-                "the others have heard, so this member waits. To serve that backup, stop `serve` "
-                "everywhere and run `skyfacet site restore` here again. To give it up, stop "
-                f"`serve` here and remove {self._directory}."
+                "the others have heard, or they serve already, so this member waits. To serve that "
+                "backup, stop `serve` everywhere and run `skyfacet site restore` here again. To "
+                f"give it up, stop `serve` here and remove {self._directory}."
             )
         elif guide := self._find_quorum():
             say("The disk is old, empty or unusable: this member rejoins as a learner.")

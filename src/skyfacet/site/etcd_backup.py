@@ -92,8 +92,9 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
     # and every such disk is found to be old. The clock matters only if this machine's disk is lost
     # or missed a restore. If it is then too slow, the launcher waits and says so.
-    known = max([before.count, *before.heard.values()])
-    count = max(known + _COUNT_MARGIN, time.time_ns() // 10**6)
+    known, count = max([before.count, *before.heard.values()]), time.time_ns() // 10**6
+    if count <= known:  # only then, or this restore would seem later than the next one elsewhere
+        count = known + _COUNT_MARGIN
     disk = Disk.of_etcd(directory)
     disk.note_restored(True)
     disk.adopt(count)

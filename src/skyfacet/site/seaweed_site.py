@@ -133,6 +133,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         dropped only if every copy's server says that it lacks the bytes. (`volume.fsck` also drops
         the names in a volume that is only offline.)
         """
+        self.prepare(keys)  # the settings went back too, and may be a thief's
         filer = f"https://{self.gateways[0]}:{self.port + 2}"
         lookup = f"https://{self.masters[0]}:{self.port}/dir/lookup"
         with _client(keys, 60) as http:

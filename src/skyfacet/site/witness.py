@@ -123,6 +123,7 @@ class Witness:
         self._askers = ThreadPoolExecutor(2 * len(addresses))
         self._as_client, self._as_server = keys.client_context(), keys.server_context()
         self._last_said = ""
+        self._may_be_abandoned = disk.is_only_copy  # a restore, until `verdict` has looked
         socketserver.ThreadingTCPServer.allow_reuse_address = True
         socketserver.ThreadingTCPServer.daemon_threads = True
         server = socketserver.ThreadingTCPServer(addresses[index], self._testify)  # type: ignore[arg-type]
@@ -153,6 +154,11 @@ class Witness:
         if is_vouched_for and not self.is_proved and self._disk.is_only_copy:
             # It has never been started, so it is no older for having been moved or given away.
             self._disk.adopt(self._disk.record.count)
+        if self._may_be_abandoned:
+            # The disks that it was to replace cannot start without it, so these serve later data.
+            if others_have_quorum():
+                self._disk.condemn()
+            self._may_be_abandoned = False
         is_complete = is_vouched_for or self._is_complete(answers)
         verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
@@ -273,7 +279,9 @@ class Witness:
 
     def _testify(self, plain: socket.socket, *_: object) -> None:
         # Without this answer, the disks that a restore was to replace cannot be proved.
-        is_restore_in_doubt = self._disk.record.condemned and self._disk.is_only_copy
+        is_restore_in_doubt = self._may_be_abandoned or (
+            self._disk.record.condemned and self._disk.is_only_copy
+        )
         if self._has_places or is_restore_in_doubt:
             return
         plain.settimeout(WITNESS_SECONDS)
