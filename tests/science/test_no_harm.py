@@ -104,6 +104,12 @@ def test_it_is_no_worse_than_cleaning_alone(case):
     assert not harms(case.errors(run), case.errors(cleaned))
 
 
+def test_clear_gains_are_kept_though_a_far_source_rules_the_residual():
+    case = replace(Case.random(83016), degrees=40.0)
+    run, cleaned = beside_cleaning(case)
+    assert case.errors(run).flux < 0.1 < case.errors(cleaned).flux
+
+
 @pytest.mark.parametrize("seed", [pytest.param(3051, marks=NO_MODEL_FITS(strict=True)), 10037])
 def test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean(seed):
     case, plain = Case.random(seed), Cleaning(auto_mask=5, auto_threshold=1)

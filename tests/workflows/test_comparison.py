@@ -1,5 +1,6 @@
 """Every kind of self-calibration is held against cleaning alone, stepped through in memory."""
 
+import math
 import random
 from dataclasses import replace
 from typing import Any
@@ -155,7 +156,8 @@ def test_gains_must_settle_if_several_sources_were_found_outside(kind, change, o
 @pytest.mark.parametrize("kind", ["whole", "thinned"])
 @pytest.mark.parametrize(("rms", "kept"), [(0.9, False), (1.5, True)])
 def test_clear_errors_excuse_no_comparison_while_the_residual_is_above_the_noise(kind, rms, kept):
-    state = finished(kind, {"rms": rms}, thermal_noise=0.2, converged=1)
+    dimmed = rms * math.exp(-(math.radians(20) ** 2))  # as those errors leave it
+    state = finished(kind, {"rms": dimmed}, thermal_noise=0.2, converged=1, phase_rms=20)
     assert is_cleaning_alone(state) != kept
 
 

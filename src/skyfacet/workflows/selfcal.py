@@ -532,6 +532,10 @@ class SelfCalibrator(Cleaner):
 
     def _is_plainly_better(self, image: StepOutcome) -> bool:
         """Return whether the gains have corrected errors that cleaning alone could not bear."""
+        is_in_doubt = not self.settings.anchored and self._stops_above_the_noise(image)
+        return not is_in_doubt and self._has_clear_gains(image)
+
+    def _has_clear_gains(self, image: StepOutcome) -> bool:
         solve = self._figures_of_gains
         if not solve or self.outliers != self.settings.outliers or self._gains_wander:
             return False
@@ -542,7 +546,7 @@ class SelfCalibrator(Cleaner):
         # A branch's first model was made with gains, and so cannot show what they have lost.
         if self.settings.unjudged or self._doubt_of_positions(solve):
             return False
-        if safeguards.could_catch_a_far_source(solve) or self._stops_above_the_noise(image):
+        if safeguards.could_catch_a_far_source(solve):
             return False
         keeps_sources = image.statistics.get("flux_lost", 0) < safeguards.MAX_FLUX_LOST
         return keeps_sources and safeguards.errors_are_clear(solve)
@@ -579,7 +583,9 @@ class SelfCalibrator(Cleaner):
         doubted = self.settings.inherits_doubt or has_doubted(e.name for e in self.history.outcomes)
         figures = measure.statistics, found, solve
         noisy = self.settings.is_strict and not self._cycles_reached_the_noise
-        return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted, noisy)
+        came_first = any(each.name == "first-image" for each in self.history.outcomes)
+        dimmed = self.settings.is_strict and came_first and self._has_clear_gains(image)
+        return safeguards.reason_to_roll_back(*figures, varies, as_deep, doubted, noisy, dimmed)
 
     def _doubt_of_positions(self, solve: dict[str, float]) -> str | None:
         if not solve:

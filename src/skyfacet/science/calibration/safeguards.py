@@ -278,6 +278,7 @@ def reason_to_roll_back(
     as_deep: Figures | None = None,
     doubted: bool = False,
     noisy: bool = False,
+    dimmed: bool = False,
 ) -> str | None:
     """Return why the calibrated image is not the better one, or None if it is.
 
@@ -302,8 +303,12 @@ def reason_to_roll_back(
             beside several sources outside, which may be aliases of what the model lacks.
         noisy: Whether the cycles ended above the thermal noise, even without their outliers. The
             errors may then be clear only because the gains follow the line or the flare.
+        dimmed: Whether the errors are beyond doubt. Their phases have then dimmed all the sky
+            without gains, and so also the sidelobes of what no model holds.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
+    if dimmed and not (varies or doubted):
+        uncalibrated = {**uncalibrated, "rms": rms / _coherence(solve)}
     if not _is_lower(calibrated, uncalibrated):
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     is_clear = errors_are_clear(solve) and not (doubted and _has_several_outside(solve))
