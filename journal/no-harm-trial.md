@@ -34,13 +34,19 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | 33000 to 33199 | `e924f3d`, which takes a cluster's steps, and [a rule for far sources](bugs/far-source-still-draws-the-gains.md) | 5 | seed 33057 was mended |
 | 272 from 40000, and 226 from 41000 | `a2482a5` | 5, and 6 | [the final clean begins again, and is compared, more often](bugs/lower-residual-worse-image.md#a-fair-comparison) |
 | 50000 to 50299 | `b46a35e`, and with that change | 5, and 3 | nothing. No rule was chosen from these |
+| 60000 to 60159 | `e2d7d7e`, and with [two more repairs](bugs/lower-residual-worse-image.md#the-two-worst-misses) | 2, and 2 | nothing |
+| the first 100 from 61000 that have a line or a flare and are not thinned | the same | 4, and 3 | nothing |
 
-**The misses that remain**, all run with that last change. Cleaning alone has the first figure of each pair. The worst error is that of seed 50295, which is 2.2 times cleaning alone's.
-The worst fluxes are those of seed 40069, and the worst position is that of seed 33033.
+**The misses that remain**, all run with those repairs. Cleaning alone has the first figure of each pair. The worst error is that of seed 41299, which is 1.8 times cleaning alone's.
+The fluxes lose most in seed 40083, and the worst position is that of seed 33033.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
-| 50295 | 43 east-west, 8 dumps, 1 degree, a line | 1.65, **3.58** | 1%, **9%** | 0.00, 0.01 |
+| 61495 | 32 east-west, 8 dumps, 30 degrees, a flare and a uv limit | 147, **211** | 46%, **51%** | 0.02, 0.05 |
+| 61476 | 19 in a Y, no errors, a line and a source on the edge | 243, 42.4 | 14%, **20%** | 0.02, 0.03 |
+| 61144 | 42 compact, 8 dumps, 4 degrees, a flare | 2.48, **2.62** | 1%, **7%** | 0.01, 0.01 |
+| 60006 | 15 compact, 4 degrees, diffuse emission, thinned | 1.64, **1.81** | 2%, 2% | 0.01, 0.01 |
+| 60005 | 24 east-west, 8 dumps, 15 degrees, a flare | 4.24, **4.62** | 14%, 11% | 0.02, 0.04 |
 | 50250 | 13 east-west, 4 degrees, a line | 4.54, **4.90** | 3%, 6% | 0.00, 0.01 |
 | 50127 | 52 compact, 4 dumps, 15 degrees, a flare, thinned | 10.6, **11.7** | 7%, **16%** | 0.02, 0.03 |
 | 41299 | 49 east-west, 8 dumps, 4 degrees, a line | 1.14, **2.05** | 0%, 5% | 0.00, 0.00 |
@@ -48,7 +54,6 @@ The worst fluxes are those of seed 40069, and the worst position is that of seed
 | 41183 | 23 in a Y, 8 dumps, 15 degrees, diffuse emission and a source far outside | 62.3, **65.5** | 13%, 10% | 0.05, 0.07 |
 | 40100 | 5 east-west, 4 degrees, a line, thinned | 1.71, 1.69 | 9%, **16%** | 0.01, 0.01 |
 | 40083 | 20 compact, no errors, a flare and interference | 9.40, 2.58 | 9%, **29%** | 0.04, 0.00 |
-| 40069 | 32 compact, 8 dumps, 15 degrees, a flare and a source on the edge | 119, 48.4 | 21%, **44%** | 0.01, 0.02 |
 | 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.9 | 51%, 27% | 0.01, **0.16** |
 | 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.7 | 4%, **13%** | 0.04, 0.01 |
 | 21457 | 62 in a Y, 8 dumps, no errors, a flare | 10.9, **11.7** | 3%, **17%** | 0.00, 0.00 |
@@ -57,7 +62,7 @@ The worst fluxes are those of seed 40069, and the worst position is that of seed
 
 Seeds 41299, 21457 and 21143 are in the tests as expected failures. So is 3051, which comes to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
 The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175, 21256 and 33057 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
-The last change mended 10102, 20062, 20180, 20233, 21140, 22038, 33041, 33069, 33103, 40065, 40131, 41107, 41153, 41164, 50141 and 50251, and with `--plain` 10037.
+The two repairs mended 40069, 50295 and 61038. The change before them mended 10102, 20062, 20180, 20233, 21140, 22038, 33041, 33069, 33103, 40065, 40131, 41107, 41153, 41164, 50141 and 50251, and with `--plain` 10037.
 All of those but 21140 and 10037 now give the image of cleaning alone. Seeds 6179 and 21223 had passed before it, and still do. Of the other seeds before 50000, only those in the tests were run again.
 
 The first 40 seeds from 23000 that have a source on the edge or far outside were also run with errors of 55 degrees. The new rules took no gains that `1ba19d1` kept. Three came to harm, as they do with `1ba19d1`.

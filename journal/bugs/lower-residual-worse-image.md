@@ -4,7 +4,7 @@ Scripts: none. State: partly fixed.
 
 Found by: the project's trials of self-calibration.
 
-**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#a-fair-comparison), it is in 3 of 300.
+**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#the-two-worst-misses), it is in 2 of 160, and in 3 of 100 that have a line or a flare.
 
 **Cause.** The safeguards see the residual, and the sources that stand clear of it. In these cases no model can describe the data, because of a line, a flare or a source too far outside to be found, or so few dumps constrain it that many models fit. The gains then absorb part of what is left. The residual falls, the sources that stand clear of it keep what the rules ask, and the error lies in components that the data do not contradict.
 
@@ -72,10 +72,37 @@ Asking the final image, and not the cycles, to reach the noise beside a line or 
 Asking gains to settle beside a single source outside, or whenever the first solves showed no clear errors, mended seeds 40069 and 41251, and changed none of the 300. But true gains of faint data do not settle either.
 With 30 degrees of error added to the real ALMA set, each of the last solves changed them by over 0.3 radians, and the rule gave up gains that halve the residual.
 
-**What is left.** [The trial](../no-harm-trial.md) lists 14 misses, of which 11 have a line or a flare.
+## The two worst misses
 
-- A line that is too faint to be an outlier can be absorbed by the bandpass. Without the bandpass, seed 40100 came to no harm. Seeds 41299, 50250 and 50295 look alike, but were not tried so. Holding the antennas' common amplitude at 1 in each channel might mend them, but would leave a true common ripple uncorrected.
-- In seeds 21457 and 50127 the gains absorb a flare, so that it is no outlier either.
-- In seeds 40069 and 41251 the gains wander, beside one source outside or after one that is never found. A rule for them must tell that from the noise of faint data.
-- With four channels, a line or a far source raises the estimate of the thermal noise, so seeds 21143 and 50295 seem to be at the noise.
+**Causes.** Neither came from the bandpass.
+
+- In seed 50295 a line in one of four channels raised the estimate of the thermal noise to 3.7 mJy/beam, although cleaning alone had reached 1.6. The cycles swung, and ended at 2.8, which passed for the noise. So the final clean kept their model, and its many rounds passed for good gains.
+- In seed 40069 a flare made outliers of seven eighths of one dump's rows. The search for large delays judged the other rows by the noise of all the dumps, whose variance was an eighth of theirs, and found delays of up to 20 radians.
+  Those scattered the flare, so that the image of the outliers showed 0.26 Jy of its 1.24, and it was left out as interference.
+
+**Fix.** It adds no threshold and no stored field.
+
+- What cleaning alone has left is a second limit on the noise, when the run asks whether its cycles reached it. Only runs with `is_strict` ask that, so others keep their steps.
+- In an interval that is mostly outliers, the search for delays uses that interval's own noise, as Newton's step already did.
+
+**Evidence.** Seed 50295 now gives the image of cleaning alone. Seed 40069 keeps its flare: its error goes from 48 to 28 sigmas and that of its fluxes from 44% to 7.5%, where cleaning alone has 119 and 21%.
+Of 260 new seeds, six came to harm before and five of those do now. Seed 61038 is mended, and no other image's figures changed.
+
+**Test.** Both seeds in `test_it_is_no_worse_than_cleaning_alone`, `test_no_delay_is_fitted_to_the_misfit_of_an_interval_that_is_mostly_outliers` beside it, and `test_cycles_that_end_far_above_cleaning_alone_are_not_at_the_noise` in `tests/workflows/test_comparison.py`.
+
+**Cost.** A run whose cycles end far above cleaning alone begins its final clean again. In seeds 50295 and 61038 that took no more reads. Seed 40069 takes 24 where it took 22.
+
+**Tried and dropped.** Searching every interval by its own noise also mended seed 40069, and brought no miss in the 260. But it brought back seed 20175, whose fluxes were then 65% off where cleaning alone has 47%.
+It is false delays that make that seed's gains wander, and only that makes the run give them up, so its safeguard works by chance.
+Holding the antennas' common bandpass at 1 in each channel mended seed 41299, but not 40100 or 21143. It would leave a true common ripple uncorrected, so it was not taken further.
+
+## What is left
+
+[The trial](../no-harm-trial.md) lists 17 misses, of which 13 have a line or a flare. The five from 60000 on have not been studied.
+
+- The gains of bright sources' own directions are the best lead. When no new direction was chosen inside the image, seeds 50250, 40083 and 21457 kept their gains and came to no harm, and 22101 and 50127 gave the image of cleaning alone. Seed 50295 then beat cleaning alone.
+  Those gains seem to absorb a line or a flare, which is then no outlier. No rule is known that tells this from true errors in a direction.
+- The bandpass can absorb a line. Without the bandpass, seeds 40100, 41299 and 21143 came to no harm, but 50250 still did.
+- In seed 41251 the gains wander after a source outside that is never found. A rule for it must tell that from the noise of faint data.
+- With four channels, a line or a far source still raises the estimate of the thermal noise. A run with clear errors, such as seed 21143, has no clean without gains to limit it when the final clean begins.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.

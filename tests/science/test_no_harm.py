@@ -11,10 +11,15 @@ from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
 from skyfacet.science.calibration import Flag
 from skyfacet.science.calibration.antenna_sums import (
+    BINNED_IMAGINARY,
+    BINNED_POWER,
+    BINNED_REAL,
+    DELAY_BINS,
     POWER,
     POWER_SQUARES,
     ROWS,
     SCATTER,
+    WEIGHT,
     columns_for,
     parts_of,
 )
@@ -63,7 +68,7 @@ def beside_cleaning(case: Case):
         Case.random(3051),
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
         *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090, 33057]),
-        *map(Case.random, [10102, 50251, 33103, 33069]),
+        *map(Case.random, [10102, 50251, 33103, 33069, 50295, 40069]),
         *(pytest.param(Case.random(seed), marks=NO_MODEL_FITS) for seed in (41299, 21457, 21143)),
     ],
     ids=[
@@ -94,6 +99,8 @@ def beside_cleaning(case: Case):
         "clear errors and a residual far above the noise",
         "diffuse emission that a sample's model lacks",
         "flare that passes for clear errors",
+        "line that inflates the thermal noise",
+        "flare that false delays would scatter",
         "line that the bandpass absorbs",
         "flare that amplitudes absorb",
         "far source that inflates the thermal noise",
@@ -426,6 +433,24 @@ def test_interference_cannot_give_a_faint_direction_a_wild_gain():
     old["gain"] = 1
     new, _ = refine_fast_terms(sums, old, (1e9, 1.4e9), [False], True, False)
     assert 2 < np.exp(new["directions"][..., 0].real).max() < 50
+
+
+def test_no_delay_is_fitted_to_the_misfit_of_an_interval_that_is_mostly_outliers():
+    sums, power = np.zeros((24, 20, columns_for(0))), 100.0
+    variances = power * np.where(np.arange(24) == 3, 50, 1)[:, None]
+    part = parts_of(sums)[..., 0, :]
+    part[..., POWER], sums[..., BINNED_POWER] = power * np.array([1, 0, 0, 1, 0, 1]), power
+    part[..., SCATTER], part[..., POWER_SQUARES], sums[..., ROWS] = 2 * variances, power**2 / 19, 19
+    sums[..., WEIGHT], sums[3, :, ROWS] = 19, 4
+    noise = np.random.default_rng(1).normal(size=(2, 24, 20, DELAY_BINS))
+    sums[..., BINNED_REAL], sums[..., BINNED_IMAGINARY] = noise * np.sqrt(
+        variances[..., None] / DELAY_BINS
+    )
+    sums[..., BINNED_REAL] += power / DELAY_BINS
+    old = np.zeros((24, 20), chain_dtype(0))
+    old["gain"] = 1
+    new, _ = refine_fast_terms(sums, old, (1e9, 1.4e9), [], True, False)
+    assert np.abs(new["slopes"]).max() < 0.1
 
 
 def test_a_gain_that_would_overflow_is_flagged():

@@ -190,6 +190,16 @@ def test_the_final_clean_begins_again_unless_the_cycles_plainly_worked(kind, cha
 
 
 @pytest.mark.parametrize(
+    ("rms", "is_strict", "again"), [(0.5, True, True), (0.9, True, False), (0.5, False, False)]
+)
+def test_cycles_that_end_far_above_cleaning_alone_are_not_at_the_noise(rms, is_strict, again):
+    state = finished(
+        begun("whole", is_strict=is_strict), {"rms": rms}, phase_rms=3, thermal_noise=2
+    )
+    assert begins_again(state) == again
+
+
+@pytest.mark.parametrize(
     "found",
     [LINE, {"thermal_noise": 0.2, "converged": 1}],
     ids=["line", "above the noise"],

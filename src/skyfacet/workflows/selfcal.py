@@ -962,9 +962,15 @@ class SelfCalibrator(Cleaner):
 
     @property
     def _cycles_reached_the_noise(self) -> bool:
-        """Whether they did so without their outliers. A branch with none is taken to have."""
+        """Whether they did so without their outliers. A branch with none is taken to have.
+
+        With few channels, a line raises the estimate of the thermal noise. The true noise is no
+        more than what cleaning alone has left, so that is a second limit.
+        """
         own = [each for each in self.rounds if each.series not in (FINAL, UNCALIBRATED)]
-        return not own or self._is_at_the_noise(own[-1])
+        alone = self._round_measuring_uncalibrated()
+        limits = self._thermal_noise, alone.statistics["rms"] if alone else None
+        return not own or all(safeguards.is_at_the_noise(own[-1].statistics, e) for e in limits)
 
     def _model_is_doubtful(self, alone: int) -> bool:
         """Return whether the cycles' model may be worse than one that is made from nothing.

@@ -179,6 +179,7 @@ class _Step(NamedTuple):
     linear: Complex  # [interval, antenna, term], of the gain and not of its logarithm
     precisions: Floats  # [interval, antenna, term, term], of the real and of the imaginary parts
     noise: float  # the variance of a sum `cross`, over its `power`
+    noises: Floats  # [interval], likewise, which is more in one with an unusual misfit
     explained: float
     scale: float  # of the data over the model, which has been divided out
     sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
@@ -355,7 +356,9 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
     precisions = normal * (scale**2 / noises)[:, None, None, None]
     sensitivities = power / np.maximum(np.where(np.isfinite(alone), alone, 0), noises[:, None])
     signals = np.abs(1 + cross[..., 0] / np.where(present, power, 1)) ** 2 * sensitivities
-    return _Step(linear, precisions, noise, float(explained), float(scale), sensitivities, signals)
+    return _Step(
+        linear, precisions, noise, noises, float(explained), float(scale), sensitivities, signals
+    )
 
 
 def _unexplained(terms: Floats) -> Floats:
@@ -399,10 +402,14 @@ def _drowned_by_outliers(sums: Floats, flags: NDArray[np.uint8]) -> NDArray[np.b
 
     That may be a flare, which a flag would take out of every image, even that of the outliers.
     """
-    rows, weights = sums[..., columns.ROWS].sum(axis=1), sums[..., columns.WEIGHT].sum(axis=1)
-    is_drowned = 2 * rows * weights.sum() < weights * rows.sum()
     lost = (flags == Flag.NO_DATA) & (sums[..., columns.WEIGHT] > 0)
-    return lost & is_drowned[:, None] & (flags == Flag.GOOD).any(axis=0)
+    return lost & _is_mostly_outliers(sums) & (flags == Flag.GOOD).any(axis=0)
+
+
+def _is_mostly_outliers(sums: Floats) -> NDArray[np.bool_]:
+    """Return, as [interval, 1], which have kept under half the usual rows for their weight."""
+    rows, weights = sums[..., columns.ROWS].sum(axis=1), sums[..., columns.WEIGHT].sum(axis=1)
+    return np.asarray(2 * rows * weights.sum() < weights * rows.sum())[:, None]
 
 
 def _following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -462,6 +469,9 @@ def _large_delays(
 ) -> tuple[NDArray, Complex, NDArray, Floats]:
     """Find the delays that wrap across the band, where Newton's method would go astray.
 
+    An interval that is mostly outliers is judged by its own noise. Its other rows hold the same
+    flare, which some delay would always seem to fit, and would then scatter.
+
     Returns:
         An [interval, antenna] mask of them, their steps as [delay, term], a mask of those whose
         antennas are clearly alive, and each `doubted` solution's chi squared for a delayed signal.
@@ -473,7 +483,8 @@ def _large_delays(
     peaks = np.take_along_axis(turned, best[..., None], axis=-1)[..., 0]
     nearby = np.abs(turned[..., np.abs(_TRIAL_DELAYS) <= _NEWTON_REACH]).max(axis=-1)
     power = sums[..., columns.BINNED_POWER]
-    noise = np.sqrt(whole.noise * power.clip(1e-300))
+    variances = np.where(_is_mostly_outliers(sums), whole.noises[:, None], whole.noise)
+    noise = np.sqrt(variances * power.clip(1e-300))
     clear = np.abs(peaks) > _DELAY_SIGMAS * noise
     jumps = clear & (np.abs(peaks) - nearby > noise)
     strong = jumps & (np.abs(peaks) > WEAKEST * whole.scale * power)
