@@ -1,6 +1,6 @@
 # A restore that had been given up replaced the catalog of a later one
 
-Scripts: `abandoned-restore-wipes-the-later-one`. State: fixed.
+Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`. State: fixed.
 
 Found by: an independent tester of the fixes.
 

@@ -23,3 +23,5 @@ If it seems old, its launcher waits, says why, and bears no witness, so that the
 
 **What is left.** A slow clock on a machine that has also lost its record makes the operator restore twice. If that member was started well before the others,
 they can form a quorum with the old catalog before it falls silent. `site status` then fails, and the restored disk is kept.
+
+**Review.** An independent tester of the fixes found that this fix [could let an abandoned restore win](abandoned-restore-wipes-the-later-one.md), which is mended. Since then a restored member is silent until it has judged its own disk. The tester also found that a test had lost its demand that no quorum forms, which is back.

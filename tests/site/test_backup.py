@@ -204,6 +204,27 @@ def test_an_abandoned_restore_waits_though_it_seems_later_than_the_one_that_serv
     assert open_catalog(cluster.url).get("receipts/since")
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/member-that-missed-a-restore-never-joins.md",
+)
+def test_a_member_that_missed_a_restore_is_found_old_without_the_restorer(tmp_path):
+    with EtcdCluster(tmp_path, 5) as cluster:
+        restorer, *others, absent = cluster.servers
+        etcd_backup.back_up(cluster.members, file := tmp_path / "backup")
+        for server in cluster.servers:
+            server.kill()
+        etcd_backup.restore(file, restorer.directory, 0, cluster.members)
+        for server in (restorer, *others):
+            server.start()
+        wait_until(lambda: all(member.has_quorum() for member in cluster.members[:4]))
+        restorer.kill()
+        absent.start()
+        wait_until(lambda: absent.has_logged("is current") or absent.has_logged("is old"))
+        assert not absent.has_logged("is current")
+
+
 def test_a_restored_disk_may_be_moved_before_its_first_start(stopped):
     cluster, file = stopped
     directory = cluster.servers[0].directory
@@ -222,6 +243,7 @@ def test_a_restored_disk_that_seems_old_is_kept_and_a_second_restore_succeeds(st
     wait_until(lambda: all(member.testimony() for member in cluster.members[1:]))
     restored.start()
     wait_until(lambda: restored.has_logged("was restored from a backup"))
+    assert not any(member.has_quorum() for member in cluster.members)
     assert cluster.members[0].testimony() is None  # which the old disks need for their proof
     assert Disk.of_etcd(restored.directory).is_only_copy
     for server in cluster.servers:
