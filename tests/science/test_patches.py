@@ -53,3 +53,15 @@ def test_a_source_that_rules_the_field_gets_no_direction_by_itself() -> None:
     pixels = point(30, 30, 3)
     offered = fitter_of(pixels).brightest(pixels, (0, 0), 4)
     assert [len(with_new_directions([], offered, 2, 0, each, IMAGE)) for each in (2, 4)] == [0, 1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/directions-depend-on-the-facets.md"
+)
+def test_the_sources_that_share_a_direction_do_not_depend_on_the_facets() -> None:
+    pixels = point(40, 30, 3) + point(55, 30, 2)
+    fitter = fitter_of(pixels)
+    whole = fitter.brightest(pixels, (0, 0), 1)
+    halves = fitter.brightest(pixels[:48], (0, 0), 1) + fitter.brightest(pixels[48:], (48, 0), 1)
+    one, other = (with_new_directions([], each, 1, 0, 9, IMAGE) for each in (whole, halves))
+    assert one[0].patches == other[0].patches

@@ -225,6 +225,18 @@ def test_a_member_that_missed_a_restore_is_found_old_without_the_restorer(tmp_pa
         assert not absent.has_logged("is current")
 
 
+def test_the_later_of_two_restores_wins_though_the_earlier_is_started_first(stopped):
+    cluster, file = stopped
+    for index in (0, 1):
+        etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
+    earlier, later, _ = cluster.servers
+    earlier.start()
+    wait_until(cluster.members[0].has_quorum)
+    later.start()
+    wait_until(lambda: any(each.has_logged("was restored from a") for each in (earlier, later)))
+    assert not later.has_logged("was restored from a")
+
+
 def test_a_restored_disk_may_be_moved_before_its_first_start(stopped):
     cluster, file = stopped
     directory = cluster.servers[0].directory

@@ -7,7 +7,7 @@ from itertools import count
 import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
-from skyfacet.errors import MissingObjectError, UnavailableError
+from skyfacet.errors import MissingObjectError, NotFoundError, UnavailableError
 from skyfacet.state import identity
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import (
@@ -70,6 +70,18 @@ def test_an_object_is_called_lost_only_if_the_store_is_still_the_right_one(catal
     for call in (lambda: read(store, ref), lambda: store.put("a/c", b"astray")):
         with pytest.raises(WrongStoreError):
             call()
+
+
+def test_a_miss_just_before_the_right_store_comes_back_is_no_loss(tmp_path, catalog, monkeypatch):
+    store = open_cluster_store(str(tmp_path / "store"), catalog)
+    ref, get = write(store, "a/b", b"data"), DirectoryStore.get
+
+    def miss_once(*_):
+        monkeypatch.setattr(DirectoryStore, "get", get)
+        raise NotFoundError("It is not in the old copy.")
+
+    monkeypatch.setattr(DirectoryStore, "get", miss_once)
+    assert bytes(read(store, ref)) == b"data"
 
 
 def test_of_two_stores_that_are_created_at_once_only_one_counts(tmp_path, catalog, monkeypatch):

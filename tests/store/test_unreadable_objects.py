@@ -11,6 +11,7 @@ from obstore.exceptions import GenericError
 from obstore.store import MemoryStore
 
 from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
+from skyfacet.site.ceph_watch import read_around_bad_copies
 from skyfacet.state.backends import open_store
 from skyfacet.state.chunk_objects import Section, StoredChunk
 from skyfacet.state.probes import is_damaged
@@ -174,6 +175,22 @@ def test_one_bad_copy_is_passed_over_beside_an_object_with_no_sound_copy(tmp_pat
         ceph.admin.osd(primary, "pg", pgid=place["pgid"], cmd="mark_unfound_lost", mulcmd="delete")
         wait_until(lambda: affinities() == [1, 1, 1])
         wait_until(lambda: read(store, second) == data)
+
+
+@pytest.mark.parametrize(("stripe", "loses_the_lead"), [("a%2f3#0.0", False), ("a%2f4#0.0", True)])
+def test_a_read_of_the_unfound_object_itself_takes_the_lead_from_nobody(stripe, loses_the_lead):
+    request = {
+        "description": f"osd_op(client.4134.0:29 1.f 1:f0b720ce:::{stripe}:head [read 0~65536])",
+        "type_data": {"flag_point": "waiting for clean to repair"},
+    }
+    group = {"pgid": "1.f", "acting_primary": 1, "state": "active+recovery_unfound"}
+    admin = mock.Mock()
+    admin.monitor_command.return_value = {"pgmap": {"unfound_objects": 1}}
+    admin.manager_command.return_value = {"pg_stats": [group]}
+    admin.osd.return_value = {"ops": [request], "objects": [{"oid": {"oid": "a/3#0.0"}}]}
+    read_around_bad_copies(admin)
+    demotion = mock.call("osd primary-affinity", id=1, weight=0.0)
+    assert (demotion in admin.monitor_command.call_args_list) == loses_the_lead
 
 
 def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path):

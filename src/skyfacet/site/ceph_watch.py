@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
+from urllib.parse import unquote
 
 import msgspec
 import psutil
@@ -353,15 +354,29 @@ def read_around_bad_copies(admin: Connection) -> None:
     summary = admin.monitor_command("status")["pgmap"]
     if summary.get("unfound_objects"):
         groups = admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
-        for number in {each["acting_primary"] for each in groups if "unfound" in each["state"]}:
-            requests = admin.osd(number, "dump_ops_in_flight")["ops"]
-            if "waiting for clean to repair" in (r["type_data"]["flag_point"] for r in requests):
+        for group in (each for each in groups if "unfound" in each["state"]):
+            if _waits_for_a_sound_object(admin, number := group["acting_primary"], group["pgid"]):
                 admin.monitor_command("osd primary-affinity", id=number, weight=0.0)
                 _say(f"osd.{number} cannot mend a bad copy yet, so others serve its reads")
     elif all("clean" in each["state_name"] for each in summary["pgs_by_state"]):
         for osd in admin.monitor_command("osd dump")["osds"]:
             if not osd["primary_affinity"]:
                 admin.monitor_command("osd primary-affinity", id=osd["osd"], weight=1.0)
+
+
+def _waits_for_a_sound_object(admin: Connection, primary: int, group: str) -> bool:
+    """A read of an unfound object would wait likewise at any OSD, and take the lead from all."""
+    requests = admin.osd(primary, "dump_ops_in_flight")["ops"]
+    waiting = [
+        unquote(each["description"])
+        for each in requests
+        if each["type_data"]["flag_point"] == "waiting for clean to repair"
+    ]
+    if not (waiting := [each for each in waiting if f" {group} " in each]):
+        return False
+    unfound = admin.osd(primary, "pg", pgid=group, cmd="list_unfound")["objects"]
+    names = [f":{each['oid']['oid']}:" for each in unfound]
+    return bool(names) and any(all(name not in each for name in names) for each in waiting)
 
 
 class HealthLog:

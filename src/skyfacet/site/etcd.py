@@ -183,7 +183,8 @@ class Launcher:
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        verdict, say = self.witness.verdict(self._find_quorum), self.witness.say
+        verdict = self.witness.verdict(self._find_quorum, self._others_serve)
+        say = self.witness.say
         unusable = self._failed_starts >= MAX_FAILED_STARTS
         if verdict is Verdict.UNPROVEN:
             return
@@ -229,7 +230,7 @@ class Launcher:
             while server.poll() is None and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
-                if serving and self._disk.record.is_restored and self._has_majority():
+                if serving and self._disk.record.is_restored and self._has_majority(self._me):
                     self._disk.note_restored(False)
                 time.sleep(RETRY_SECONDS)
             if serving:
@@ -252,10 +253,13 @@ class Launcher:
                 guide.call("cluster/member/promote", ID=status["header"]["member_id"])
         return self._me.has_quorum() and self._me.flush_commits()
 
-    def _has_majority(self) -> bool:
-        """Whether most of the site's members vote in this member's cluster."""
+    def _others_serve(self) -> bool:
+        return any(each.has_quorum() and self._has_majority(each) for each in self._others)
+
+    def _has_majority(self, member: Member) -> bool:
+        """Whether most of the site's members vote in that member's cluster."""
         with suppress(httpx.HTTPError):
-            voters = sum(not each.get("isLearner") for each in self._me.membership().values())
+            voters = sum(not each.get("isLearner") for each in member.membership().values())
             return voters > len(self._members) // 2
         return False
 

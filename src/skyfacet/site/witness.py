@@ -147,8 +147,13 @@ class Witness:
             time.sleep(RETRY_SECONDS)
         return False
 
-    def verdict(self, others_have_quorum: Callable[[], object]) -> Verdict:
-        """Judge the disk, and log what the voter waits for, if it must wait for the others."""
+    def verdict(
+        self, others_have_quorum: Callable[[], object], others_serve: Callable[[], bool] = bool
+    ) -> Verdict:
+        """Judge the disk, and log what the voter waits for, if it must wait for the others.
+
+        Others serve if their quorum is a majority of the site, unlike another restored member's.
+        """
         answers = self._ask_all()
         is_vouched_for = self.is_proved or self._disk.take_voucher()
         if is_vouched_for and not self.is_proved and self._disk.is_only_copy:
@@ -156,7 +161,7 @@ class Witness:
             self._disk.adopt(self._disk.record.count)
         if self._may_be_abandoned:
             # The disks that it was to replace cannot start without it, so these serve later data.
-            if others_have_quorum():
+            if others_serve():
                 self._disk.condemn()
             self._may_be_abandoned = False
         is_complete = is_vouched_for or self._is_complete(answers)

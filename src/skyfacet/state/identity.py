@@ -333,6 +333,10 @@ class IdentifiedStore:
             return self._store.get(key, length, start)  # what is found has its own checksum
         except NotFoundError:
             self.check()
+        try:  # again, since the right store may have been mounted between the miss and the check
+            return self._store.get(key, length, start)
+        except NotFoundError:
+            self.check()
             raise
 
     def is_in_memory(self, key: str, offset: int) -> bool:
