@@ -1,6 +1,6 @@
 # A thief of the S3 key kept the store after the keys were replaced
 
-Scripts: `s3-thief-outlasts-new-keys`, `restore-brings-back-a-thiefs-policy`. State: fixed.
+Scripts: `s3-thief-outlasts-new-keys`, `restore-brings-back-a-thiefs-policy`, `repair-after-restore-trips-on-ready`. State: fixed.
 
 Found by: an independent tester of the operator's tools.
 
@@ -19,4 +19,4 @@ and the rules for paths if any is not its own. It works through every filer, sin
 **What is left.** If objects were written or deleted under a thief's versioning, that is only suspended, since they would otherwise vanish or come back. Old versions then take up room
 until the store is copied into a new bucket. `prepare` cannot undo what a thief did to the objects themselves: run `skyfacet scrub --read-all`.
 
-**Review.** An independent tester of the fixes showed that restoring a backup from the time of the theft brought the policy back. `site repair --after-restore` now does all that `prepare` does: `test_no_policy_outlives_the_repair_after_a_restore`.
+**Review.** An independent tester of the fixes showed that restoring a backup from the time of the theft brought the policy back. `site repair --after-restore` now resets the settings too, though it does not try the bucket as `prepare` does, which failed if the bucket had been emptied since the backup: `test_no_policy_outlives_the_repair_after_a_restore`.

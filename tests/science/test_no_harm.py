@@ -111,6 +111,11 @@ def test_it_is_no_worse_than_cleaning_alone(case):
     assert not harms(case.errors(run), case.errors(cleaned))
 
 
+def test_the_dimming_by_clear_errors_excuses_no_far_higher_residual():
+    case = replace(Case.random(161437), degrees=30.0)
+    assert not harms(*map(case.errors, beside_cleaning(case)))
+
+
 def test_clear_gains_are_kept_though_a_far_source_rules_the_residual():
     case = replace(Case.random(83016), degrees=40.0)
     run, cleaned = beside_cleaning(case)

@@ -103,7 +103,8 @@ def test_no_setting_of_a_bucket_outlives_prepare(thief):
     assert all(len(store.get("data/early")) == 9000 for store in thief.stores)
 
 
-def test_no_policy_outlives_the_repair_after_a_restore(thief):
+def test_no_policy_outlives_the_repair_after_a_restore(thief, monkeypatch):
+    monkeypatch.delattr(S3Store, "get")  # no object need be readable until lost names are dropped
     thief.set_policy(thief.hosts[0], "skyfacet", "Allow")
     wait_until(lambda: 200 in thief.unsigned("skyfacet"))
     thief.running.site.store.reconcile(thief.running.keys)

@@ -156,7 +156,7 @@ def test_gains_must_settle_if_several_sources_were_found_outside(kind, change, o
 @pytest.mark.parametrize("kind", ["whole", "thinned"])
 @pytest.mark.parametrize(("rms", "kept"), [(0.9, False), (1.5, True)])
 def test_clear_errors_excuse_no_comparison_while_the_residual_is_above_the_noise(kind, rms, kept):
-    dimmed = rms * math.exp(-(math.radians(20) ** 2))  # as those errors leave it
+    dimmed = rms * math.exp(-(math.radians(20) ** 2) / 2)  # by what is allowed for those errors
     state = finished(kind, {"rms": dimmed}, thermal_noise=0.2, converged=1, phase_rms=20)
     assert is_cleaning_alone(state) != kept
 

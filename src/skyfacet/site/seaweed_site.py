@@ -72,7 +72,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             found["gateway"] = weed("gateway", self.port + 2, *options)
         return found
 
-    def prepare(self, keys: Keys) -> None:
+    def _reset_settings(self, keys: Keys) -> None:
         filers = [f"{host}:{self.port + 2}" for host in self.gateways]
         masters = self._master_addresses
         try:
@@ -83,6 +83,9 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 seaweed_settings.reset_buckets(http, filers, masters, keys)
         except httpx.HTTPError as error:
             raise UnavailableError(f"SeaweedFS's settings cannot be reset: {error}") from None
+
+    def prepare(self, keys: Keys) -> None:
+        self._reset_settings(keys)
         for host in self.gateways:
             store = S3Store(self.bucket, "", [self._endpoint(host)], ca=keys.ca)
             try:
@@ -133,7 +136,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         dropped only if every copy's server says that it lacks the bytes. (`volume.fsck` also drops
         the names in a volume that is only offline.)
         """
-        self.prepare(keys)  # the settings went back too, and may be a thief's
+        self._reset_settings(keys)  # they went back too, and may be a thief's
         filer = f"https://{self.gateways[0]}:{self.port + 2}"
         lookup = f"https://{self.masters[0]}:{self.port}/dir/lookup"
         with _client(keys, 60) as http:

@@ -304,11 +304,12 @@ def reason_to_roll_back(
         noisy: Whether the cycles ended above the thermal noise, even without their outliers. The
             errors may then be clear only because the gains follow the line or the flare.
         dimmed: Whether the errors are beyond doubt. Their phases have then dimmed all the sky
-            without gains, and so also the sidelobes of what no model holds.
+            without gains, and so also the sidelobes of what no model holds. Only half of that is
+            allowed for, since the rest of a residual is not dimmed.
     """
     rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
     if dimmed and not (varies or doubted):
-        uncalibrated = {**uncalibrated, "rms": rms / _coherence(solve)}
+        uncalibrated = {**uncalibrated, "rms": rms / _coherence(solve) ** 0.5}
     if not _is_lower(calibrated, uncalibrated):
         return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
     is_clear = errors_are_clear(solve) and not (doubted and _has_several_outside(solve))
