@@ -159,3 +159,10 @@ At b46a35e, `test_a_thousand_faults_break_no_promise[nothing-1]` failed every ti
 A request to delete the old model had waited at a paused node, and looked up which model it meant only when that node woke. A real request carries its id.
 The simulated user now fixes the names when it sends them. At that commit the same seed then has the same trace until that deletion, and no violation. No limit, seed or fault was changed.
 An independent review repeated both runs, and agrees that the old test was wrong and that the new one is as strict.
+
+## A planted bug that one episode missed
+
+`test_only_fences_keep_late_commands_from_taking_effect[closed-connections]` failed at bbe25a9, because its planted bug did not show. It ran one episode, and any change to the system draws that episode anew.
+The bug showed in 8 of the first 10. The test now runs eight episodes from the same seed. With the fences none may have a violation, and each planted bug must show in at least four.
+
+In the same run a Ceph site failed to start, and a test of the page gave up. The whole machine had stood still for two minutes, in which no process wrote a file. The page's test had a limit of 30 s, and now has the usual one.

@@ -38,6 +38,12 @@ def colour_at(page, x, y):
     return Image.open(io.BytesIO(shot)).convert("RGB").getpixel((0, 0))
 
 
+def set_limits(page, low, high):
+    page.get_by_label("Follow the view").uncheck()  # or a tile that arrives may overwrite a field
+    page.get_by_label("Low", exact=True).fill(low)
+    page.get_by_label("High").fill(high)
+
+
 def bright_spot(page):
     """Where on the screen the one white thing in the sky is, away from the buttons."""
     await_sky(page)
@@ -50,7 +56,7 @@ def bright_spot(page):
             return clip["x"] + round(columns.mean()), clip["y"] + round(rows.mean())
         return None
 
-    return wait_for(spot, "one bright spot", seconds=30)
+    return wait_for(spot, "one bright spot")
 
 
 def check_cursor(page, x, y, pixels, wcs):
@@ -212,8 +218,7 @@ def test_a_faint_source_is_seen_from_afar_and_lies_where_the_cursor_says(service
     with browsing(service.url) as page:
         wcs = open_image(page, service, pixels, math.radians(0.01))
         page.get_by_label("Colours").select_option("grey")
-        page.get_by_label("Low", exact=True).fill("7")
-        page.get_by_label("High").fill("8")
+        set_limits(page, "7", "8")
         frame = page.locator(".sky").bounding_box()
         for x, y in [(130, 60), (860, 60), (130, 790), (860, 790)]:
             check_cursor(page, x, y, pixels, wcs)
@@ -234,8 +239,7 @@ def test_a_negative_source_is_seen_from_afar_among_the_troughs(service):
         page.get_by_label("Colours").select_option("grey")
         page.get_by_label("From afar").select_option("troughs")
         expect(page.get_by_label("High")).to_have_value(re.compile("^-"))
-        page.get_by_label("Low", exact=True).fill("-7")
-        page.get_by_label("High").fill("-8")
+        set_limits(page, "-7", "-8")
         assert bright_spot(page) == pytest.approx((234, 239), abs=3)
 
 
@@ -251,8 +255,7 @@ def test_each_curve_gives_its_shade_without_fetching_anything(service):
         requests = []
         page.on("request", requests.append)
         page.get_by_label("Colours").select_option("grey")
-        page.get_by_label("Low", exact=True).fill("1")
-        page.get_by_label("High").fill("5")
+        set_limits(page, "1", "5")
         for curve, shade in shades.items():
             page.get_by_label("Curve").select_option(curve)
             wait_for(lambda s=shade: abs(colour_at(page, 500, 400)[0] - 255 * s) <= 1, curve)

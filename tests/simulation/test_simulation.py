@@ -95,9 +95,11 @@ def test_an_object_that_is_named_without_being_read_back_is_caught(kind: str) ->
 
 @pytest.mark.parametrize("defence", ["fences", "closed-connections", "nothing"])
 def test_only_fences_keep_late_commands_from_taking_effect(defence: str) -> None:
-    outcome = simulate("--faults", 250, "--late-commands", defence)
+    """One episode in five has no late command that closed connections let through, so run eight."""
+    outcome = simulate("--faults", 2000, "--late-commands", defence, "--keep-going", "--jobs", 2)
     assert "commands left on their way" in outcome.stdout, outcome.stdout + outcome.stderr
-    assert ("took effect after a later answer" in outcome.stdout) == (defence != "fences")
+    caught = len(re.findall(r"is broken.*took effect after a later answer", outcome.stdout))
+    assert caught == 0 if defence == "fences" else caught >= 4, outcome.stdout
     assert outcome.returncode == (defence != "fences"), outcome.stdout
 
 
