@@ -1,87 +1,126 @@
 # The promises, checked again
 
-The brief and the documents made 102 promises at 30df955, of which 68 were broken. Independent reviews have checked the same list five times since.
-At 079fca2, 30 were broken at full strength. At 2ef13c1, 20 are, all by [the known issues](../README.md#known-issues). [The verdicts](#verdicts) say where each was last checked.
+The brief and the documents made 102 promises at 30df955, of which 68 were broken. This page has the latest check of the same list, and the history of the others.
+Of the 102, 27 are broken at full strength and 75 were kept. Most were last checked at bbe25a9, and [each verdict](#verdicts) names its commit. A [known issue](../README.md#known-issues) still breaks its promise, and "kept" means only that no breach was found.
+No soak of this check lost acknowledged data, failed a run or served a wrong image.
+
+Two bugs were new, both found by: the independent audit of the promises.
+
+- [A solve's directions depend on the number of facets](bugs/directions-depend-on-the-facets.md), which is now a known issue.
+- [A read that was under way when a node's mount was mended](bugs/mended-mount-calls-a-sound-object-lost.md) said that a sound object was lost. That was fixed by 0637643.
+
+## How it was checked
 
 A *soak* uses an outside recorder and judge. Its users speak plain HTTP to nodes chosen at random, and every answer is held against the promises, with ducc0 as the oracle.
 Each node and each of three etcd members has its own processes and network namespace. Besides kills, pauses, partitions and wrong clocks, the soaks have the faults behind the known bugs:
 commands that wait at a frozen node, old disks and old copies of the store, sick nodes, spoilt writes, names that are used again, and exports beside another program.
-The judge lets `progress` be null only while work is redone after both copies of a checkpoint were damaged. A *campaign* is `python -m tests.faults campaign`.
-Power cuts, large images and separate machines were never tried, and the cores were too crowded to say how long a recovery takes.
+The nodes carry hooks that slow their units and spoil reads and writes, so each new breach was shown again on unchanged programs.
+The judge lets `progress` be null only while work is redone after both copies of a checkpoint were damaged. Each seed ran once.
+
+| seed | commit | store, nodes and faults | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 7300 | bbe25a9 | a folder with caches, 4 nodes, every kind and the known ones | 37 | 10,646 | 38 | 3.1e-7 | It met the known breach of P10. |
+| 7301 | bbe25a9 | Ceph, 3 nodes, every kind and the known ones | 30 | 7,259 | 33 | 1.6e-7 | There was no breach. |
+| 7302 | bbe25a9 | a folder, 5 nodes, faults that last until two new runs have completed | 6 | 2,509 | 23 | 8.7e-8 | One read got 500 as a mount was mended. |
+| 7303 | bbe25a9 | a folder with caches, 6 nodes, solves, self-calibrations and a branch | 14 | 8,236 | 19 | 1.3e-7 | Solves with 4 facets differed from their twin with 9. |
+| 7304 | bbe25a9 | a folder, 4 nodes, bad links, no descriptors, a node that misreads, a full or unmounted store, and drains | 15 | 6,944 | 28 | 3.0e-7 | Nodes that had misread gave seven answers of 500, which is known. |
+| 7305 | bbe25a9 | Ceph, 3 nodes, two of its four machines killed, cut off or emptied at once | 21 | 4,147 | 12 | 1.4e-7 | There was no breach. |
+| 7306 | bbe25a9 | a folder, 6 nodes, faults that last | 18 | 6,193 | 79 | 1.0e-7 | There was no breach. |
+| 7307 | 8504488 | a folder, 4 nodes, a slow facet worker | 1 | 609 | 6 | 8.8e-8 | There was no breach. |
+
+The worst error is that against the oracle. The judge also lists the answers of 500 under P20 and P37, but nothing changed or vanished, so they are counted under P3, P76 and P96.
+It lists the twins of seed 7303 under P41 and P42, but they differ in the same way with no fault, so they are counted under P1.
+One of the seven answers in seed 7304 came 34 s after its node had stopped misreading. By reading, the node had cached a misread block of a table, which it then dropped.
+
+These other checks ran at bbe25a9, on unchanged programs.
+
+| seed | what was tried | outcome |
+|---|---|---|
+| 7310 | The command made 47 runs under 13 kills and pauses, with random options, wide fields, many senders and killed exports. | There was no breach, and the worst error was 1.8e-7. |
+| 7320 | Clusters met takeovers, drains, damage, a restore, an upgrade, quotas, TLS and a lack of memory. | They showed the known breaches of P1, P6, P9, P10 and P19. |
+| 7330 | The command and `up` had 156 checks. | There was no breach. |
+| 7340 | An ext4 disk had 46 power cuts, under the service or around an export, and was also filled. | There was no breach. |
+| 7350 | `benchmarks.overload` ran, and then `benchmarks.hostile`. | There was no breach. |
+| | The scripts of 31 recent bugs ran again, among them all those behind the broken promises at b46a35e. | 26 printed OK. The rows of P3, P5, P16 and P74 name four of the others, and [the fifth](bugs/refining-keeps-flags-of-delayed-antennas.md) breaks no promise of this list. |
+| | The scripts of 16 bugs of 30df955 ran again, and so did 30 of the tests that are expected to fail. | The scripts printed OK, and the tests still failed. |
+
+Separate machines, images of over 6,144 pixels, a full Ceph, and S3 under load and faults were not tried. Other tests shared the cores, so the soaks say little about how long a recovery takes.
+
+## Verdicts
+
+‡ marks a known issue whose test still fails as expected, but which was not shown again on separate processes. A change that landed after the commit in a row has not been checked for that row.
+The known issues about the quality of self-calibration, refined flags, the thermal noise and catalogues break no promise of this list, and are bugs all the same.
+
+| promises | verdict | at | evidence |
+|---|---|---|---|
+| P1 Images within 1e-6 | **broken** | bbe25a9 | [An image of 2e-9 of a source outside it](bugs/source-outside-the-image.md) was off by 9.2e-5, and its run warned. The residuals of [one solve with 4 and with 9 facets](bugs/directions-depend-on-the-facets.md) differed by 2.2e-2. [An outlier on its threshold](bugs/outliers-depend-on-memory.md) can fall on either side‡. Every image that the soaks held against the oracle was right. |
+| P6 Predicted chunks whole or absent | **broken** | bbe25a9 | [A model of which the baselines see 2e-8](bugs/source-outside-the-image.md) was predicted to 5.3e-4, and its run warned. Every predicted chunk of the soaks was right, packed or plain. |
+| P39 Residuals | **broken** | bbe25a9 | A residual can miss 1e-6 with no warning if [the baselines that see its model are left out](bugs/source-outside-the-image.md)‡. Every major cycle that the soaks compared was right. |
+| P3 Complete means durable; P96 Refusals are documented | **broken** | bbe25a9 | [A node that misreads a sound store](bugs/misreading-api-calls-sound-data-damaged.md) still refuses a tile to plain HTTP with 500, though `skyfacet verify` now passes. The snapshot of P8 breaks P3 too. |
+| P8 Accepted data stay; P56 204 means durable | **broken** | bbe25a9 | [A snapshot from just before a crash](bugs/snapshot-after-the-last-count.md) can lose writes‡. Every chunk that was read back after the soaks and the power cuts was the same, and every final scrub was clean. |
+| P16 Old disks catch up | **broken** | bbe25a9 | That snapshot is not noticed‡, and [a member that missed a restore](bugs/member-that-missed-a-restore-never-joins.md) took its old disk for current. Old and empty disks of nodes, etcd and Ceph did no harm in the soaks. |
+| P82 Ceph survives two losses | **broken** | bbe25a9 | That snapshot can undo writes on Ceph if another machine fails too‡, and the cause of [a stop at a silent machine](bugs/forgotten-fence-is-never-lifted.md) is not proved. Seed 7305 lost two of four machines at once seven times, and no data. |
+| P15 Faults cost only time; P17 Saved data are never lost; P57 Requests are safe to repeat | **broken** | bbe25a9 | [A deletion on a connection that stayed open](bugs/refused-delete-happens-later.md) happened after its sender had given up and seen the data still there. The snapshot of P8 breaks P17 too. None of the 28 late commands of seeds 7300 and 7301, which were closed or fenced, changed anything. |
+| P5 Runs resume and complete; P18 Accepted runs complete; P84 Upgrades | **broken** | bbe25a9 | [An upgrade from 30df955 failed a saved self-calibration](bugs/upgrade-fails-a-saved-selfcal.md), and [some of its sparse dumps are refused together](bugs/earlier-versions-split-files-refused.md)‡. Its complete invert, paused invert and open ingest gave right images. Every run of the soaks completed unless it was cancelled. |
+| P9 Progress never goes back; P19 States never go back | **broken** | bbe25a9 | A complete run was running at 3% [after the catalog was restored](bugs/restore-takes-progress-back.md), and said why. Neither went back in a soak or after a power cut. |
+| P10 Progress never overstates | **broken** | bbe25a9 | A paused run still reported 57% five seconds after [both copies of its checkpoints were damaged](bugs/progress-overstates.md), and seed 7300 met the same. Otherwise the store always covered it. |
+| P32 Damaged chunks | **broken** | bbe25a9 | A run [waits for an object that always fails on S3](bugs/bad-sector-hangs-run.md)‡. On a folder, a damaged chunk failed its run by name, and sending it again after the seal mended it. |
+| P47 Stokes parameters and flags | **broken** | bbe25a9 | [A missing chunk of an MSv4's flags](bugs/msv4-missing-chunk.md) can go unnoticed‡, and [a copy of an exported set](bugs/selection-of-an-exported-set.md) can keep the export's flags and weights‡. Random Stokes parameters matched direct sums. |
+| P51 Selections; P61 Many senders | **broken** | bbe25a9 | [An interpolated and changed copy](bugs/overlapping-files-count-twice.md) counts twice‡, as does [a shifted one with no pointing](bugs/beam-at-phase-centre.md)‡. Random selections matched direct sums, and four senders in a random order gave the right image. |
+| P70 `MODEL_DATA` is old or new; P71 Corrected data change in one step | **broken** | bbe25a9 | [A program that takes no locks](bugs/set-open-elsewhere.md)‡ and [a distant joined set](bugs/part-of-a-joined-set.md)‡ can leave a set unreadable. The columns were all old or all new after every killed export and power cut. |
+| P74 Other programs' formats | **broken** | bbe25a9 | Where [two solutions are equally near](bugs/h5parm-ties-go-the-other-way.md), DP3 chose the other one, and the images differed by 0.18. Neither choice is wrong, but they do not agree. Five other comparisons were within 7.5e-7. |
+| P87 No user stops the others | **broken** | bbe25a9 | This rests on `SECURITY.md`, which still admits that a user with no quota can fill the store, and that several together can fill an API. Those were not tried. Under the attacks of `benchmarks.hostile` an honest invert took 3.7 s, against 2.2 s alone. |
+| P90 Revoking | **broken** | bbe25a9 | [A restore brings back removed users and tokens](bugs/restore-brings-back-admins.md)‡. Otherwise revoked tokens were refused in time, 51 times under the faults of seed 7300. |
+| P2 Each chunk counted once; P4 Nothing served before its commit; P20 Predicted chunks never change; P21 Statuses are never cached; P37 Finished steps never change; P63 Pausing | kept | bbe25a9 | The judge held every manifest, tile, predicted chunk and status of the soaks against what had been sent and answered before. |
+| P22 Zombies change nothing; P23 Clocks do not matter; P24 A node's disk is not needed; P25 A whole restart resumes; P27 Processes are restarted; P28 Outages are waited out; P30 Only a guilty run fails; P75 Reads are checked; P79 Caches; P81 The catalog never forgets | kept | bbe25a9 | The soaks woke deposed leaders, set clocks wrong, spoilt disks and caches, killed workers again and again, rolled back one etcd member, and restarted everything. No run failed, and every node was whole at the end. The scripts of a frozen fork server and of a restore with a slow clock printed OK at bbe25a9. |
+| P40 Restored images; P48 Samples off the grid; P49 Any grouping into chunks; P50 Spectra; P54 Regrouped copies | kept | bbe25a9 | The soaks' images, predictions and copies matched the oracle, with compact and wide chunks, uneven windows and samples off the grid. |
+| P58 Sealing; P59 Abandoning; P65 Needed things are not deleted; P66 Deleting, and names used again; P67 The sweeper takes only orphans; P89 Only owners change things | kept | bbe25a9 | The soaks used names again and mixed nothing, their seals were exact, and all that their users kept could be read at the end. Seed 7300 had 119 trespasses, and all were refused. |
+| P62 Changed files are ingested anew; P69 `DATA` is never changed; P98 Jobs exit 0 only when complete | kept | bbe25a9 | Jobs outlasted the soaks' faults, each image was of its file as it stood, and `DATA` stayed the same. At bbe25a9 Ctrl-C left a run going, and an export to a hard-linked copy spared the original. |
+| P41 Faults change no decision; P42 Solving and correcting; P43 Self-calibration leaves the data alone; P44 Branches | kept | bbe25a9 | In seed 7303 gains and corrected images were right, and a branch began from exactly its parent's model. Runs under faults agreed with their calm twins to 9.3e-7, except those whose directions depended on the facets. A self-calibration whose first cycle diverged completed at bbe25a9. |
+| P76 A wrong store | kept | 8504488 | It was broken at bbe25a9 by [the read under a mended mount](bugs/mended-mount-calls-a-sound-object-lost.md). After the fix, its script mended the mount 40 times and got no 500. Unmounted stores and old copies lost nothing in the soaks. |
+| P29 Partitions are routed around | kept | bbe25a9 | Two new runs completed during each of the 24 lasting faults of seeds 7302 and 7306, in 5 to 59 s. Among them were partitions, old stores and spoilt writes. |
+| P12 A slow facet worker stalls nobody | kept | 8504488 | Two new runs completed in 14 s beside a facet worker at a tenth of its speed. |
+| P26 A leader is replaced; P102 The client tries another node | kept | bbe25a9 | Another node led 2.7 s after the leader was killed and 3.2 s after it was frozen, and the client left a frozen node after 3.0 s. The script of [a forgotten worker](bugs/ray-forgets-a-surviving-worker.md) missed its race once, and then printed OK. |
+| P7 Overload is refused politely; P11 Memory is bounded | kept | bbe25a9 | Of 912 runs that were offered, the 291 that were accepted were right. All 835 refusals were 429 with `Retry-After`, and no process passed its budget. The images were small. |
+| P13 Skewed data keep gridders busy; P14 The exchange is cheap to schedule | kept | bbe25a9 | This was checked only at a small size. With a density ratio of 15,000, the least busy of four gridders used at least 67% of the time of the busiest. Scheduling took 13 to 16% of the CPU time with 4 facets, and 25% with 64. |
+| P31 Damaged checkpoints; P33 Missing inputs; P35 One run stops no other | kept | bbe25a9 | One damaged copy cost nothing, and with both `lost_progress` was exact. A run waited for missing chunks while another completed, and ended 3 s after they were back. No unreadable record was tried. |
+| P34 Waiting for memory; P101 Runs that cannot fit | kept | bbe25a9 | An image of 6,144 pixels was refused with a figure of 1,162 MiB. With that it was accepted, waited while the memory was away, held nobody up, and completed. |
+| P36 Draining | kept | bbe25a9 | A node that was drained and killed under a run cost no unit, a drain of the last node got 409, and the script of two drains printed OK. |
+| P38 Weights and the PSF; P46 Conventions and headers; P53 Hard skies and wide fields | kept | bbe25a9 | 81 images with random options were within 1.8e-7 of direct sums, and 46 headers were right. Fields of 40 and 63 degrees were within 1.0e-7, and one of 83 was refused. |
+| P45 Source lists; P52 Another centre; P55 Foreign models | kept | bbe25a9 | Six lists, and five images and four predictions about other centres, were within 2.1e-7 of direct sums. Each of 31 foreign models was converted rightly or refused. |
+| P60 Resumed ingests; P72 Exports to the wrong set; P73 FITS and Zarr exports | kept | bbe25a9 | A killed ingest resumed only from the same data, and 11 exports to changed sets were refused. No FITS file was torn by eight interruptions or two power cuts, and Zarr replaced no folder. |
+| P64 Cancelling; P68 `delete --older-than`; P85 Owners take turns; P86 Quotas | kept | bbe25a9 | Endless minor cycles ended 0.1 s after a cancel, and a small run took 1 s beside them. Quotas gave 403 and 429, and the deletion took only its caller's ended runs. The owners' weights were not measured. |
+| P77 A full store; P78 The directory store syncs | kept | bbe25a9 | On a full disk uploads got 503, while reading and deleting went on. Seven power cuts under the service lost none of 703 acknowledged chunks. |
+| P80 `scrub` and `verify`; P83 Backups | kept | bbe25a9 | Missing chunks, a damaged chunk and a damaged tile each gave exit 1. A backup that was made under a run restored all that had been sealed or complete, and the scripts of undone and repeated restores printed OK. |
+| P88 Tokens are needed; P91 Every port is locked; P92 Secrets; P93 TLS; P94 No user's path is opened; P95 Control characters | kept | bbe25a9 | All 126 requests without a valid token got 401, and all 16 sockets of `up` were on loopback. No secret was in 218 files or 23 command lines, and wrong certificates were refused. No process touched a file that 369 requests named, and no control character reached another user. Of a site's ports only SeaweedFS's were probed. |
+| P97 Bad input to commands; P99 Commands with no service; P100 `up` cleans up | kept | bbe25a9 | Each of 53 bad commands got one sentence. Two commands outlived the one that had started their cluster, and `up` restarted killed supervisors and left no process behind. |
 
 ## Earlier checks
+
+The counts of broken promises are not strictly comparable, since each check had other tools and knew of other bugs. A *campaign* is `python -m tests.faults campaign`.
 
 | commits | faults | runs | worst error | what was found |
 |---|---|---|---|---|
 | ae0c5b4 to 33a2a3f | 195 | 314 | 1.7e-7 | Workers wrote to an old copy of the store, and a result was lost (fixed by d402a12). A spoilt, hedged put damaged a tile on Ceph (7a12735). The campaign's judge did not know the step `outliers`. |
 | 79bfc32 | 98 | 146 | 1.9e-7 | One soak lost objects. The test was wrong: it made a folder call itself remote, which turned off the workers' check of the store's mark. |
 | 9320938 | 97 | 159 | 1.9e-7 | With that check kept on, a change that was reviewed independently, the same seed was clean. The Ceph soak was cut short, because the recorder kept reading a listed put that had never finished. |
-| 079fca2 and 7d933f7 | 140 | 281 | 1.7e-7 | No breach on folders or Ceph. Reading the code found four bugs, which are fixed: [a chunk destroyed by a slow node](bugs/slow-spoilt-put-replaces-a-chunk.md), [a false restore](bugs/false-restore.md), [a copy counted twice](bugs/copy-without-contents-counts-twice.md) and [a cancelled copy that was sealed](bugs/cancelled-regrouping-seals-its-copy.md). Three more soaks and a campaign gave no verdict, at a load average of over 400. |
+| 079fca2 and 7d933f7 | 140 | 281 | 1.7e-7 | 30 promises were broken. The soaks met no new breach on folders or Ceph. Reading the code found four bugs, which are fixed: [a chunk destroyed by a slow node](bugs/slow-spoilt-put-replaces-a-chunk.md), [a false restore](bugs/false-restore.md), [a copy counted twice](bugs/copy-without-contents-counts-twice.md) and [a cancelled copy that was sealed](bugs/cancelled-regrouping-seals-its-copy.md). [A repair of SeaweedFS failed after a full disk](bugs/seaweed-repair-after-a-full-disk.md), which was fixed later. Three more soaks and a campaign gave no verdict, at a load average of over 400. |
+| 95dbbcc to 2ef13c1 | 171 | 392 | 1.6e-7 | 20 promises were broken, all by known issues, and seven soaks broke only P10. A developer ran three of them. Of 153 scripts of known bugs, 152 printed OK, and the other's [last clause is wrong](bugs/bad-sector-hangs-run.md). |
+| 1ba19d1 | 146 | 210 | 2.6e-7 | Eight soaks made 48,345 requests. Of the promises, 22 were broken, 66 were kept and 14 were not checked. |
+| 49b4279 | 81 | 90 | 3.0e-7 | The soaks made 21,931 requests, and broke only P10. |
+| 0d22eb2 | 30 | 31 | 1.5e-7 | These are the figures of seed 6601, on Ceph, which broke only P10. Seed 6600 stopped on the bug that ac47667 fixed, and seed 6602 did not finish. |
+| 107ac8a | 80 | 80 | 3.0e-7 | Seeds 7100 to 7102 met no breach. Further work found that [antennas were checked in only one chunk](bugs/antennas-checked-in-one-chunk.md), and that [Ray forgot a surviving worker](bugs/ray-forgets-a-surviving-worker.md). |
+| b46a35e | 151 | 149 | 2.3e-7 | Eight soaks made 46,854 requests. Of the promises, 63 were kept and 39 were broken: 21 by the known issues or by the one new find, [a node that misreads](bugs/misreading-api-calls-sound-data-damaged.md), and 18 by other independent testers' finds. The soaks broke P3, P10 and P96. |
 
-Each also saw the open breach of P10. Two alarms of the campaigns at 30df955 were settled. In seed 9201 the test was wrong: a woken upload had mended the planted damage, so the scrub rightly found none.
+The first four also saw the open breach of P10. Four faults of the SeaweedFS soak at 079fca2 were not healed in time, because the test did not restart a gateway that had exited before etcd was back.
+
+**The limits of the check at b46a35e.** The cores were crowded, so its soaks completed few runs. Seed 7206 passed its limit of 500 s after the faults. Its two unfinished runs had been submitted after the last fault and were still advancing, so they have no verdict.
+Five alarms were mistakes of new scripts, which were mended and run with new seeds. `benchmarks.overload` exited 1 on a documented 412, which the client repeated. Some known issues were shown only by their tests, and one try of the script of the forgotten worker missed its race.
+Separate machines, large images, a full Ceph, and S3 under faults were not tried.
+
+**Two alarms of the campaigns at 30df955** were settled. In seed 9201 the test was wrong: a woken upload had mended the planted damage, so the scrub rightly found none.
 `tests/audit/test_operators.py` shows that no other miss is excused. Seed 9203 was overload: four long self-calibrations kept moving, and completed rightly up to 28 s after the limit, which is unchanged.
 
-**One finding at 079fca2 was [fixed only after this audit](bugs/seaweed-repair-after-a-full-disk.md).** SeaweedFS could not copy a volume that was being written when its disk filled, so `site repair` failed after another disk was lost. It said so, and no object was lost.
-Four more faults of that soak were not healed in time, because the test did not restart a gateway that had exited before etcd was back.
-
-## The check at 2ef13c1
-
-Each seed ran once, with a token for each user, while other tests ran on the same cores. A developer ran the first three soaks, with the same recorder and judge, and the independent review ran the rest.
-
-| seed | commit | store, nodes and faults | faults | runs | worst error | outcome |
-|---|---|---|---|---|---|---|
-| 6200 | 95dbbcc | a folder with caches, 6 nodes, every kind | 29 | 27 | 1.4e-7 | No breach. |
-| 6201 | 95dbbcc | a folder, 4 nodes, the known faults | 23 | 27 | 9.4e-8 | P10. |
-| not recorded | fb53889 | Ceph, 4 nodes, the store's faults and the known ones | 19 | 84 | 1.6e-7 | No breach. |
-| 6300 | 2ef13c1 | a folder with caches, 6 nodes, every kind | 29 | 69 | 1.5e-7 | No breach. |
-| 6301 | 2ef13c1 | a folder, 4 nodes, the known faults | 26 | 76 | 9.7e-8 | P10, in two runs. |
-| 6302 | 2ef13c1 | Ceph, 4 nodes, the store's faults and the known ones | 20 | 82 | 1.5e-7 | P10, in one run. |
-| 6306 | 2ef13c1 | a folder, 4 nodes, kills, pauses and crashes at commits, with a bright source outside the image | 25 | 27 | 9.5e-8 | No breach. |
-
-Each breach of P10 was the known one, in a run that had had both copies of a checkpoint damaged. Those at 2ef13c1 came within 8 s of the damage. Every run completed unless it was cancelled, and no acknowledged chunk was lost.
-The scripts of the four bugs above printed OK, and so did that of [a store swapped under a worker](bugs/store-swapped-under-a-worker.md).
-Of the 138 scripts of known bugs that need no site, 137 printed OK. The other is `second-look/bad-sector-in-a-chunk`, whose [last clause is wrong](bugs/bad-sector-hangs-run.md). The 15 that need a site printed OK.
-
-**Have the judges gone blind?** An invert now stores several plans, and may drop a `coarse-` step and [make its image again](bugs/source-outside-the-image.md).
-
-- The outside judge and `tests/audit` take each step's plan from the catalog, so several plans hide nothing from them. Seeds 6300 to 6302 made every kind of comparison that seeds 6112, 6150 and 6160 made in the last check.
-  They held progress against the store 2,514 times in 227 runs, of which 1,327 were for inverts. The earlier three did so 1,478 times in 90 runs. The witness of `tests/faults` had gone blind, and is mended.
-- No run of those three soaks repeated an image. So seed 6306 had 48 antennas, and a source outside the image of about 22 times its peak. 14 of its 27 runs repeated an image, and the unchanged judge found every result right, and no progress that fell or overstated.
-  Two of its checks apply only to inverts of one step, and so pass over such runs: the count of samples off the grid, and one of its two checks that nothing is served early.
-- The project's own campaigns have no data that are meant to cause a repeat. `tests/coordinator/test_cancelling.py` has one repeat lose its coordinator.
-
-## Verdicts
-
-"Kept" means only that no breach was found. A change that landed after the commit in a row has not been checked here. The broken rows rest on the known issues and their tests, since only P10 was broken in a soak.
-
-| promises | verdict | at | evidence |
-|---|---|---|---|
-| P1 Images within 1e-6; P6 Predicted chunks whole or absent | **broken** | 2ef13c1 | Every result of the soaks was right. [A result under about 1e-5 of its input](bugs/source-outside-the-image.md) can miss 1e-6, and so can an image of noise that hides a source outside. [An outlier on its threshold](bugs/outliers-depend-on-memory.md) can fall on either side. |
-| P3 Complete means durable; P8 Accepted data stay; P16 Old disks catch up; P17 Saved data are never lost; P56 204 means durable | **broken** | 2ef13c1 | [A snapshot from just before a crash](bugs/snapshot-after-the-last-count.md), of a lone etcd member, or of an OSD when others fail too. Older disks and old copies of the store did no harm in the soaks. |
-| P9 Progress never goes back; P19 States never go back | **broken** | 2ef13c1 | Both [go back after the catalog is restored](bugs/restore-takes-progress-back.md). Neither did in a soak. |
-| P10 Progress never overstates | **broken** | 2ef13c1 | It [overstates until damage to both copies of a checkpoint is found](bugs/progress-overstates.md), as seeds 6301 and 6302 saw. |
-| P15 Faults cost only time; P57 Requests are safe to repeat | **broken** | 2ef13c1 | [A command that a proxy keeps alive](bugs/refused-delete-happens-later.md) can happen late. No late command of the soaks changed anything. |
-| P18 Accepted runs complete; P32 Damaged chunks | **broken** | 2ef13c1 | A run [waits for an object that always fails on S3](bugs/bad-sector-hangs-run.md), where it should fail and name it. On Ceph it can wait for an object that has sound copies, beside one that has none. |
-| P42 Solving and correcting | **broken** | 2ef13c1 | [An earlier version's gains](bugs/unsolved-window-corrected.md) can correct a window that was left out. Corrected residuals and exports were right in the soaks. |
-| P47 Stokes parameters and flags | **broken** | 2ef13c1 | [A missing chunk of an MSv4's flags](bugs/msv4-missing-chunk.md), and [a partly rewritten column](bugs/correction-keyword-outlives-its-data.md) in a set that an earlier version exported to. |
-| P51 Selections; P61 Many senders | **broken** | 2ef13c1 | [An interpolated copy, or an averaged one that an earlier version ingested](bugs/overlapping-files-count-twice.md), counts twice, as does [a shifted one with no pointing](bugs/beam-at-phase-centre.md). |
-| P70 `MODEL_DATA` is old or new; P71 Corrected data change in one step | **broken** | 2ef13c1 | [A program that takes no locks](bugs/set-open-elsewhere.md), and [a distant joined set](bugs/part-of-a-joined-set.md). Exports beside a program that takes locks did no harm. |
-| P2 Each chunk counted once; P4 Nothing served before its commit; P5 Runs resume and complete; P20 Predicted chunks never change; P21 Statuses are never cached; P22 Zombies change nothing; P23 Clocks do not matter; P24 A node's disk is not needed; P25 A whole restart resumes; P26 A leader is replaced; P27 Processes are restarted; P28 Outages are waited out; P30 Only a guilty run fails; P31 Damaged checkpoints; P37 Finished steps never change; P38 Weights and the PSF; P39 Residuals; P40 Restored images; P43 Self-calibration leaves the data alone; P46 Conventions and headers; P48 Samples off the grid; P49 Any grouping into chunks; P50 Spectra; P53 Hard skies and wide fields; P54 Regrouped copies; P58 Sealing; P59 Abandoning; P63 Pausing; P64 Cancelling; P66 Deleting, and names used again; P67 The sweeper takes only orphans; P69 `DATA` is never changed; P75 Reads are checked; P76 A wrong store; P77 A full store; P79 Caches; P81 The catalog never forgets; P96 Refusals are documented | kept | 2ef13c1 | The soaks, and the scripts of their bugs that need no site. The time for minor cycles to stop was not measured again. |
-| P29 Partitions are routed around; P33 Missing inputs; P34 Waiting for memory; P35 One run stops no other; P44 Branches; P55 Foreign models; P60 Resumed ingests; P68 `delete --older-than`; P72 Exports to the wrong set; P74 Other programs' formats; P78 The directory store syncs; P84 Upgrades; P85 Owners take turns; P86 Quotas; P92 Secrets; P93 TLS; P95 Control characters; P101 Runs that cannot fit | kept | 2ef13c1 | The scripts of their bugs printed OK. Some of what broke P29, P33 and P86 at 079fca2 had no script, and those fixes were not tried here beyond the project's tests. Faults that last were tried only at 079fca2. |
-| P87 No user stops the others | kept | 2ef13c1 | The scripts of its bugs printed OK. `benchmarks.hostile` was not run again, since [the stalls that it showed](bugs/flood-of-connections-stalls-requests.md) were fixed. |
-| P82 Ceph survives two losses | kept | 2ef13c1 | Seed 6302, with one machine of Ceph lost at a time. [A silent machine](bugs/forgotten-fence-is-never-lifted.md) once stopped the store, and its cause is not proved. |
-| P83 Backups | kept | 2ef13c1 | The scripts of its bugs printed OK. |
-| P36 Draining | kept | 95dbbcc | Seed 6200 drained a node. |
-| P7 Overload is refused politely; P11 Memory is bounded | kept | 079fca2 | `benchmarks.overload`: all 528 accepted runs of 40 users were right, all 600 refusals had `Retry-After`, and no process passed its budget. The images were small. |
-| P12 A slow facet worker stalls nobody | kept | 079fca2 | Two new runs completed in 13 s beside a facet worker at a tenth of its speed. |
-| P13 Skewed data keep gridders busy; P14 The exchange is cheap to schedule | kept | 079fca2 | At a small size only. With a density ratio of 15,000, each of four gridders used 0.6 or 0.7 s. Scheduling took 12% of the CPU time with 4 facets, and 19% with 64. |
-| P45 Source lists | kept | 2ef13c1 | Seven runs' lists, summed directly, were within 1.7e-7 of their models: spectra, multiscale, a pole, a rectangle, another centre and self-calibration. Each could be given back as a model. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
-| P52 Another centre | kept | 2ef13c1 | Images and predictions about five centres, out to the opposite point of the sky, were within 2.1e-7 of direct sums. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
-| P62 Changed files are ingested anew | kept | 2ef13c1 | A job imaged a file as it stood after each of a series of edits, exports and renamings. |
-| P73 FITS and Zarr exports | kept | 2ef13c1 | Twelve exports were killed while writing, and one met a limit on size. Folders that were empty, full, linked or made meanwhile were left alone. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
-| P88 Tokens are needed | kept | 2ef13c1 | All 1,296 requests to 72 paths without a valid token got 401. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
-| P91 Every port is locked | kept | 2ef13c1 | All 16 sockets of `up` were on loopback. A site's ports were not probed again; `tests/site/test_strangers.py` does that. That count is of 079fca2, and the check of `up` passed at 2ef13c1. |
-| P94 No user's path is opened | kept | 2ef13c1 | No process of `up`, under strace, touched a user's file during ingests, exports and 660 requests that named one. Those figures are of 079fca2, and the same check passed at 2ef13c1. |
-| P99 Commands with no service | kept | 079fca2 | Two commands outlived the one that had started their cluster, whether it ended, was interrupted or was killed. Their images were right, and no process was left. |
-| P41 Faults change no decision; P65 Needed things are not deleted; P80 `scrub` and `verify`; P89 Only owners change things; P90 Revoking; P97 Bad input to commands; P98 Jobs exit 0 only when complete; P102 The client tries another node | kept | 9320938 | The campaign. Ctrl-C during a job was tried only for P99. |
-| P100 `up` cleans up | kept | 8581662 | The campaign on `up`. |
+**The judges were checked at 2ef13c1**, after an invert began to store several plans and to [make its image again](bugs/source-outside-the-image.md). The outside judge and `tests/audit` take each step's plan from the catalog, so that hides nothing from them. The witness of `tests/faults` had gone blind, and is mended.
+In seed 6306, 14 of 27 runs repeated an image, and the unchanged judge found every result right. Two of its checks pass over such runs: the count of samples off the grid, and one of its two checks that nothing is served early. The project's own campaigns had no data that were meant to cause a repeat.
+The audit's readings of changed tests are on the pages of their bugs: [a flood of connections](bugs/flood-of-connections-stalls-requests.md), [a late snapshot](bugs/snapshot-after-the-last-count.md), [a swapped store](bugs/store-swapped-under-a-worker.md), [outliers](bugs/outliers-depend-on-memory.md) and [a source outside the image](bugs/source-outside-the-image.md).
