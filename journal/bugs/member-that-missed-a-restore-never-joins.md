@@ -1,6 +1,6 @@
 # A member that missed a restore may never join
 
-Scripts: `member-that-missed-a-restore-never-joins`. State: open.
+Scripts: `member-that-missed-a-restore-never-joins`, `member-strands-in-the-earlier-restore`. State: open.
 
 Found by: an independent tester of the fixes.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the fixes.
 **Test.** `tests/site/test_backup.py::test_a_member_that_missed_a_restore_is_found_old_without_the_restorer` is expected to fail.
 
 **Cost.** None.
+
+**A second way.** If backups are restored on two members, and the first one's folder is not removed as the runbook says, a third member can copy the earlier restore before the later one wins. It then stays in that dead cluster. The remedy is the same.
