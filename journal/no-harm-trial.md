@@ -85,3 +85,8 @@ error to 0.01, and took one more read, or 0.06 more if thinned. Seed 404 went fr
 
 **Tried and dropped.** Making the model afresh after slight errors were found doubled its flux on seven and nine antennas. Raising `_MIN_RESPONSE` to 0.5 removed the
 halo that slow errors leave on such arrays in one case of eight. That halo held up to 42% of the true flux, until [the final clean began again](bugs/invented-diffuse-source.md).
+
+## After the last fix
+
+An independent tester ran 60 new seeds from 200000 at `1e9caf1`, and one came to harm. Seed 200001 has 12 compact antennas and a source on the edge, and is thinned. Its error went from 32.8 to 35.5 sigmas, its fluxes from 19% to 43% off, and its position from 0.01 to 0.33 beams.
+Those fluxes and that position are worse than any in the table above. Of 81 more seeds with a far source and 30 to 40 degrees of error, two came to harm at 30 degrees: 211704, whose fluxes are 49% off instead of 32%, and 210489, in position only. All three did the same at `107ac8a`.

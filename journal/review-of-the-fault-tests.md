@@ -164,5 +164,7 @@ An independent review repeated both runs, and agrees that the old test was wrong
 
 `test_only_fences_keep_late_commands_from_taking_effect[closed-connections]` failed at bbe25a9, because its planted bug did not show. It ran one episode, and any change to the system draws that episode anew.
 The bug showed in 8 of the first 10. The test now runs eight episodes from the same seed. With the fences none may have a violation, and each planted bug must show in at least four.
+An independent review agrees that the old test was wrong, and that the new one is as strict. Each planted bug shows in seven.
 
 In the same run a Ceph site failed to start, and a test of the page gave up. The whole machine had stood still for two minutes, in which no process wrote a file. The page's test had a limit of 30 s, and now has the usual one.
+It also stops the limits from following the view before it types them, since a tile that arrives could overwrite a field. The review saw that nothing then checked that typing a limit stops that, so one test now does.

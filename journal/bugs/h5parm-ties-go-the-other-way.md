@@ -1,6 +1,6 @@
 # A sample midway between two solutions took another than in DP3
 
-Scripts: `h5parm-ties-go-the-other-way`, `h5parm-ties-differ-after-other-averaging`. State: fixed.
+Scripts: `h5parm-ties-go-the-other-way`, `h5parm-ties-differ-after-other-averaging`. State: partly fixed.
 
 Found by: an independent tester of the clients and connectors.
 
@@ -17,4 +17,5 @@ And DP3 6.6 gives an exact tie to the lower solution, as Skyfacet did, but to th
 
 **What is left.** DP3's own choice changes with `timeslotsperparmupdate` and with its selection, so no rule agrees with all its runs. It also counts the dumps that it inserts in a gap, which Skyfacet does not.
 An independent tester of the fixes also moved an average's times by under a microsecond from DP3's own grid, on which DP3 looks gains up, and the two then chose differently (0.18 in the image).
-In all these cases either solution is as near as the other, so neither answer is the wrong one.
+In all these cases either solution is as near as the other, so neither answer is the wrong one, but the promise to agree with DP3 is not kept.
+`tests/formats/test_h5parm.py::test_a_tie_is_broken_on_an_even_grid_whatever_the_rounding_of_a_time` is expected to fail.

@@ -14,7 +14,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.formats.h5parm import H5parm, write_h5parm
+from skyfacet.formats.h5parm import H5parm, _nearest, write_h5parm
 from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.chain import BandpassBins
@@ -67,6 +67,16 @@ def test_gains_that_do_not_fit_are_refused_before_hdf5_begins(tmp_path, monkeypa
     with pytest.raises(BadInputError, match="No space"):
         write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS, "run")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/h5parm-ties-go-the-other-way.md"
+)
+def test_a_tie_is_broken_on_an_even_grid_whatever_the_rounding_of_a_time():
+    """DP3 looks gains up at the first time plus a multiple of the interval."""
+    solutions, even = 5e9 + 8.0 * np.arange(4), 5e9 + np.array([4.0, 20.0])
+    rounded = even + np.array([0, 1e-6])
+    assert _nearest(solutions, rounded).tolist() == _nearest(solutions, even).tolist()
 
 
 def test_times_that_a_copy_has_rounded_still_have_their_gains():

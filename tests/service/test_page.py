@@ -260,6 +260,9 @@ def test_each_curve_gives_its_shade_without_fetching_anything(service):
             page.get_by_label("Curve").select_option(curve)
             wait_for(lambda s=shade: abs(colour_at(page, 500, 400)[0] - 255 * s) <= 1, curve)
         assert not requests
+        (follow := page.get_by_label("Follow the view")).check()
+        page.get_by_label("Low", exact=True).fill("0")
+        expect(follow).not_to_be_checked()
 
 
 def test_the_uv_coverage_is_that_of_the_unflagged_samples(service, tmp_path):
