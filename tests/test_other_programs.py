@@ -331,6 +331,32 @@ def test_samples_midway_between_solutions_take_the_same_as_in_dp3(tmp_path, nudg
     assert_we_apply_it_as_dp3_does(shell, "even.h5", "apply.correction=amplitude000", ms=ms.name)
 
 
+@pytest.mark.parametrize("step", [7.996617, 1.00139, 10.0139])
+@pytest.mark.parametrize("has_gap", [False, True])
+def test_such_samples_take_dp3s_solution_although_times_wander_or_skip(tmp_path, step, has_gap):
+    simulation = Simulation("demo", 5, **ARRAY | {"antennas": 4, "dumps": 403, "channels": 2})
+    write_simulation(simulation, ms := tmp_path / "uneven.ms")
+    rng, slots = np.random.default_rng(0), np.arange(403) + 7 * has_gap * (np.arange(403) > 50)
+    times = 5e9 + step * slots + rng.choice([0, 1e-6, -1e-6, 1e-3], len(slots)) * (slots > 0)
+    with edit(ms) as main:
+        main.putcol("TIME", times[np.unique(main.getcol("TIME"), return_inverse=True)[1]])
+        main.putcol("INTERVAL", np.full(main.nrows(), step))
+    axes = {"time": 5e9 + step / 4 * np.arange(-1.0, 1650, 2), "freq": [1e9]}
+    axes["ant"] = list(simulation.contents.antennas)
+    values = rng.uniform(1, 2, [*map(len, axes.values())])
+    file = h5parm(str(tmp_path / "g.h5"), readonly=False)
+    file.makeSolset("sol000").makeSoltab(
+        "amplitude", "amplitude000", list(axes), list(axes.values()), None, values, values > 0
+    )
+    file.close()
+    applying = "apply.parmdb=g.h5", "apply.correction=amplitude000"
+    dp3(tmp_path, f"msin={ms}", "msout=", "msout.datacolumn=BY_DP3", *APPLY, *applying)
+    ours, theirs = open_chunked_file(ms, gains=tmp_path / "g.h5"), open_chunked_file(ms, "BY_DP3")
+    for here, there in zip(all_chunks(ours), all_chunks(theirs), strict=True):
+        scale = np.abs(there.visibilities).max()
+        assert np.abs(here.visibilities - there.visibilities).max() < 1e-6 * scale
+
+
 def test_we_apply_losotos_clocks_and_ionosphere_as_dp3_does(shell):
     names, rng = SIMULATION.contents.antennas, np.random.default_rng(0)
     file = h5parm(str(shell.folder / "delays.h5"), readonly=False)

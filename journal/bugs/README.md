@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 299 bugs, 270 are fixed, 26 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 299 bugs, 271 are fixed, 25 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -274,7 +274,7 @@ Of 299 bugs, 270 are fixed, 26 partly fixed and 3 open. [The known issues](../..
 | [An OSD that the monitors did not know deleted its own sound disk](old-lone-monitor-wipes-newer-osds.md) | fixed |
 | [Flags did not overrule the cycles in a settings file](flags-do-not-overrule-a-selfcals-settings.md) | fixed |
 | [An H5parm gave gains to the dumps that were not solved on](h5parm-corrects-unsolved-times.md) | fixed |
-| [A sample midway between two solutions took another than in DP3](h5parm-ties-go-the-other-way.md) | **partly fixed** |
+| [A sample midway between two solutions took another than in DP3](h5parm-ties-go-the-other-way.md) | fixed |
 | [An MSv4 whose partitions were symbolic links gave its old image after it was flagged](linked-partition-is-stale.md) | fixed |
 | [A source list's spectra gave Q, U and V other values than in DP3](listed-spectra-of-quv-differ-from-dp3.md) | fixed |
 | [An MSv4's UVW were turned from B1950 although they were in J2000](msv4-uvw-frame-ignored.md) | fixed |

@@ -14,7 +14,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError
-from skyfacet.formats.h5parm import H5parm, _nearest, write_h5parm
+from skyfacet.formats.h5parm import H5parm, write_h5parm
 from skyfacet.formats.ms import Correction
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.chain import BandpassBins
@@ -69,14 +69,45 @@ def test_gains_that_do_not_fit_are_refused_before_hdf5_begins(tmp_path, monkeypa
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/h5parm-ties-go-the-other-way.md"
-)
-def test_a_tie_is_broken_on_an_even_grid_whatever_the_rounding_of_a_time():
+def write_counting_gains(path, dumps, seconds):
+    """Write gains that count their intervals from 1, and return each dump's."""
+    contents = replace(CONTENTS, times=(dumps[0], dumps[-1]), dumps=tuple(dumps.tolist()))
+    intervals = GainSolveSetup.of(Calibration(seconds=seconds), [contents]).intervals
+    starts = [start for start, _ in intervals.times]
+    table = GainTable(intervals, row)
+    table.evaluate = lambda times, frequencies, _: np.broadcast_to(
+        np.searchsorted(starts, times, "right")[:, None, None], (len(times), len(frequencies), 3)
+    )
+    write_h5parm(path, table, CENTRE, CHANNELS, "run", dumps)
+    return np.searchsorted(starts, dumps, "right")
+
+
+def gains_on_a_grid(path, times, step):
+    file = H5parm(path, CONTENTS.antennas, CENTRE, lambda: times[0], step)
+    return file.gains(times, CHANNELS[0], np.ones(len(times), int), "X")[:, 0].tolist()
+
+
+def test_a_tie_is_broken_on_an_even_grid_whatever_the_rounding_of_a_time(tmp_path):
     """DP3 looks gains up at the first time plus a multiple of the interval."""
-    solutions, even = 5e9 + 8.0 * np.arange(4), 5e9 + np.array([4.0, 20.0])
-    rounded = even + np.array([0, 1e-6])
-    assert _nearest(solutions, rounded).tolist() == _nearest(solutions, even).tolist()
+    write_counting_gains(path := tmp_path / "g.h5", 5e9 + 8.0 * np.arange(4), 0)
+    for rounding in (0, 1e-6, -1e-6):
+        assert gains_on_a_grid(path, 5e9 + np.array([4.0, 20 + rounding]), 16) == [2, 3]
+
+
+@pytest.mark.parametrize("rounding", [2e-6, -2e-6])
+def test_no_dump_is_within_rounding_of_another_intervals_gains(tmp_path, rounding):
+    dumps = 5e9 + 8.0 * np.arange(4) + [0, 0, 0, rounding]
+    wanted = write_counting_gains(tmp_path / "g.h5", dumps, 24).tolist()
+    for moved in (-1e-3, 1e-3):
+        assert gains_on_a_grid(tmp_path / "g.h5", dumps + moved, 8) == wanted == [1, 1, 1, 2]
+
+
+def test_a_dump_keeps_its_own_gains_in_an_earlier_file_that_left_it_no_margin(tmp_path):
+    write_counting_gains(path := tmp_path / "g.h5", 5e9 + np.array([8, 24 - 2e-6]), 0)
+    with h5py.File(path, "a") as file:
+        file.attrs.pop("skyfacet_has_margins", None)
+    dumps = 5e9 + np.array([0, 8, 16 - 4e-6, 24 - 2e-6])
+    assert gains_on_a_grid(path, dumps, 8) == [1, 1, 1, 2]
 
 
 def test_times_that_a_copy_has_rounded_still_have_their_gains():

@@ -6,7 +6,7 @@ holds only Stokes parameters.
 
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from functools import reduce
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -35,15 +35,12 @@ class WithGains(VisibilityReader):
         self.has_corrected_data = file.has_corrected_data
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
-        self._gains = H5parm(gains, field.antennas, centre, self._all_times)
-        self._dumps: list[float] = []
+        self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)
 
-    def _all_times(self) -> list[float]:
-        if not self._dumps:
-            parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
-            times = (np.unique(self._file.times(key, rows)) for key, rows in parts if len(rows))
-            self._dumps = reduce(np.union1d, times).tolist()
-        return self._dumps
+    @cached_property
+    def _start(self) -> float:
+        parts = ((key, self.rows(key, s)) for key in self.setups for s in self.segments(key))
+        return min(float(self._file.times(key, rows).min()) for key, rows in parts if len(rows))
 
     def samples(
         self,

@@ -35,7 +35,9 @@ MAX_GAINS = 2**27
 _GAINS_AT_ONCE = 2**21
 _DAY = 86400.0
 _DP3_BLOCK = 200  # dumps, by its default for timeslotsperparmupdate
+_DP3_TOLERANCE = 0.01  # seconds, by its default for timetolerance
 _CENTRE = "POINTING"
+_HAS_MARGINS = "skyfacet_has_margins"  # no dump that was solved on is nearly midway between times
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
 _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solved channels
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
@@ -89,6 +91,7 @@ def write_h5parm(
     room = 20 * math.prod(shape) + 2 * sum(each.nbytes for each in axes.values()) + 2**20
     with atomic_output(path, replace=True) as draft, _created(draft, room) as file:
         file.attrs[marks.RUN_ATTRIBUTE] = np.bytes_(run)
+        file.attrs[_HAS_MARGINS] = 1
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
         notes = {_UNSOLVED: table.limits.unsolved, _TRIMMED: table.limits.trimmed}
@@ -131,13 +134,13 @@ def _samples_of(spans: Sequence[Span]) -> Floats:
     """Choose points along an axis, such that the nearest to any value lies in that value's span.
 
     The middles will do if the spans are even. After a gap or a short span, both ends are needed.
+    A value must be clear of the border, since DP3 looks a time up only near where it is.
     """
     ends = np.array(spans)
     middles = ends.mean(axis=1)
     borders = (middles[1:] + middles[:-1]) / 2
-    return (
-        middles if ((ends[:-1, 1] < borders) & (borders < ends[1:, 0])).all() else np.unique(ends)
-    )
+    margins = np.minimum(borders - ends[:-1, 1], ends[1:, 0] - borders)
+    return middles if (margins > 2 * _DP3_TOLERANCE).all() else np.unique(ends)
 
 
 def _times(intervals: Sequence[Span], dumps: Floats) -> Floats:
@@ -256,7 +259,8 @@ class H5parm:
         antennas: The names of the data's antennas. Those that the file lacks are flagged.
         centre: The data's phase centre. Unless a direction is named, the nearest to it is taken, or
             in Skyfacet's own files the first, which holds for the whole field.
-        dumps: Gives the data's distinct times, ascending, if a sample is midway between solutions.
+        start: Gives the data's first time, if a sample is about midway between solutions.
+        interval: The length of their dumps in seconds, or 0 if it is not known.
     """
 
     def __init__(
@@ -264,13 +268,15 @@ class H5parm:
         text: str | Path,
         antennas: Sequence[str],
         centre: Direction,
-        dumps: Callable[[], Sequence[float]] = tuple,
+        start: Callable[[], float] = float,
+        interval: float = 0.0,
     ) -> None:
-        self._dumps = dumps
+        self._start, self._interval = start, interval
         path, _, names = (text, "", "") if Path(text).exists() else str(text).rpartition(":")
         self.path, self._antennas = Path(path or text).absolute(), antennas
         with _reading(self.path) as file:
             self.stamp = change_stamp(self.path)
+            self._has_margins = _HAS_MARGINS in file.attrs or marks.RUN_ATTRIBUTE not in file.attrs
             wanted = set(filter(None, names.split(",")))
             solutions = file[self._choose_set(file, wanted)]
             tables = self._choose_tables(solutions, wanted)
@@ -318,12 +324,12 @@ class H5parm:
         """
         is_known = not len(self._known) or np.isin(frequencies, self._known).any()
         has_gains = np.array(self._limits.allow(frequencies.tolist()))[channels] & is_known
-        first_channel, frequencies = frequencies[:1].tolist(), frequencies[channels]
+        first, frequencies = frequencies[0], frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:
             hand = term.feeds.index(_FEEDS[feed]) if term.feeds else 0
-            rows = _nearest(term.times, times, lambda: self._dumps()[::_DP3_BLOCK])
-            columns = _nearest(term.frequencies, frequencies, lambda: first_channel)
+            rows = _nearest(term.times, times, self._times_in_dp3)
+            columns = _nearest(term.frequencies, frequencies, lambda own: (own, own == first))
             places, values = term.antennas[antennas], np.empty(total.shape)
             for time in np.unique(rows).tolist():
                 solutions = _solutions(self.path, self.stamp, term.name, term.direction, time)
@@ -331,6 +337,16 @@ class H5parm:
             good = np.isfinite(values) & (places >= 0)[:, None]
             total *= _as_gains(term.kind, np.where(good, values, 0), frequencies) * good
         return total
+
+    def _times_in_dp3(self, times: Floats) -> tuple[Floats, NDArray[np.bool_]]:
+        """Return where DP3 looks these times up, on its even grid, and which begin its blocks."""
+        start, step = self._start(), self._interval
+        if not 0 < step < math.inf:
+            return times, times == start
+        blocks, places = np.divmod(np.rint((times - start) / step), _DP3_BLOCK)
+        even = start + blocks * _DP3_BLOCK * step + places * step  # rounded twice, as there
+        is_on_grid = np.abs(even - times) <= min(_DP3_TOLERANCE, step / 10)
+        return np.where(is_on_grid & self._has_margins, even, times), places == 0
 
     @property
     def chosen(self) -> list[tuple[str, int]]:
@@ -459,18 +475,24 @@ def _as_gains(kind: str, values: Floats, frequencies: Floats) -> NDArray[Any]:
 
 
 def _nearest(
-    axis: Floats, values: Floats, firsts: Callable[[], Sequence[float]] = tuple
+    axis: Floats,
+    values: Floats,
+    in_dp3: Callable[[Floats], tuple[Floats, NDArray[np.bool_]]] | None = None,
 ) -> NDArray[np.intp]:
     """Find the place of the nearest point of an axis to each value.
 
-    A tie goes to the lower, as in DP3, but for the `firsts` of the blocks that DP3 looks up.
+    For values that are about midway, `in_dp3` gives where DP3 looks them up, and which are the
+    first of its blocks. A tie goes to the upper point for those, and otherwise to the lower.
     """
     order = np.argsort(axis)
     above = np.minimum(np.searchsorted(axis[order], values), len(axis) - 1)
     lower, upper = order[np.maximum(above - 1, 0)], order[above]
-    excess = (values - axis[lower]) - (axis[upper] - values)  # exact, unlike a midpoint
-    if (ties := (excess == 0) & (lower != upper)).any():
-        excess[ties] = np.isin(values[ties], firsts())
+    low, high = axis[lower], axis[upper]
+    excess = (values - low) - (high - values)  # exact, unlike a midpoint
+    if in_dp3 and (close := np.abs(excess) < (high - low) / 10).any():
+        moved, firsts = in_dp3(values[close])
+        own = (moved - low[close]) - (high[close] - moved)
+        excess[close] = np.where(own == 0, firsts, own)
     return np.where(excess > 0, upper, lower)
 
 
