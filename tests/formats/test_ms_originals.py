@@ -1,9 +1,11 @@
 """What another program writes to an exported set is read as it stands, and is never lost."""
 
 import dataclasses
+import json
 import os
 import shutil
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -493,6 +495,86 @@ def test_correcting_another_column_of_one_field_leaves_the_others_their_original
     update(path, "WEIGHT_SPECTRUM = 7")
     write_corrected_column(path, correction(path, 2, field=1))
     assert set(np.unique(weights_read(path, field=0))) == {0, 7}
+
+
+@pytest.mark.parametrize("spectrum", [True, False])
+@pytest.mark.parametrize("order", [("DATA", "OTHER", "DATA"), ("OTHER", "DATA", "OTHER")])
+def test_exports_of_two_columns_start_from_the_same_weights_and_flags(path, spectrum, order):
+    with edit(path) as main:
+        main.removecols([] if spectrum else ["WEIGHT_SPECTRUM"])
+    for name in ("OTHER", "CORRECTED_DATA"):
+        add_column(path, name, 2 * column(path, "DATA"))
+    raw, untouched = weights_read(path), shutil.copytree(path, path.with_name("untouched.ms"))
+    for level, source in enumerate(order, 2):
+        alone = shutil.copytree(untouched, path.with_name(f"{level}.ms"))
+        for each in (path, alone):
+            write_corrected_column(each, correction(each, level, source=source))
+        for name in ("WEIGHT_SPECTRUM", "FLAG", "SKYFACET_ORIGINAL_FLAG"):
+            np.testing.assert_array_equal(column(path, name), column(alone, name))
+        for name in ("DATA", "OTHER", "SKYFACET_ORIGINAL_CORRECTED_DATA"):
+            np.testing.assert_array_equal(weights_read(path, name), raw)
+        np.testing.assert_array_equal(weights_read(path, "CORRECTED_DATA"), weights_stored(path))
+
+
+@pytest.mark.parametrize("value", ["OTHER", "CORRECTED_DATA"])
+def test_an_older_column_has_the_originals_until_its_values_change(path, value):
+    add_column(path, "OTHER", 2 * column(path, "DATA"))
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 2))
+    update(path, f"OTHER = {value} where ROWID() == 77")  # which is not among those probed
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, "OTHER"):  # whatever the resolution of the clock
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    wanted = raw if value == "OTHER" else weights_stored(path)
+    np.testing.assert_array_equal(weights_read(path, "OTHER"), wanted)
+
+
+@pytest.mark.parametrize("spectrum", [True, False])
+def test_data_keep_their_weights_when_a_column_made_from_an_export_is_exported(tmp_path, spectrum):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    with edit(path) as main:
+        main.removecols([] if spectrum else ["WEIGHT_SPECTRUM"])
+    add_column(path, "OTHER", 2 * column(path, "DATA"))
+    raw = [weights_read(path, field=field) for field in (0, 1)]
+    write_corrected_column(path, [correction(path, 20, field) for field in (0, 1)])
+    add_column(path, "PEELED", column(path, "CORRECTED_DATA") - 1)
+    scaled = weights_read(path, "PEELED", 1)
+    for level in (21, 22):
+        write_corrected_column(path, correction(path, level, 1, source="PEELED"))
+        np.testing.assert_array_equal(weights_read(path, "PEELED", 1), scaled)
+        for name, field in product(("DATA", "OTHER"), (0, 1)):
+            np.testing.assert_array_equal(weights_read(path, name, field), raw[field])
+
+
+NO_RECORD_OF_IT = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/export-of-another-column-scales-twice.md",
+)
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+@pytest.mark.parametrize(
+    "name", ["DATA", "corrected DATA", pytest.param("THIRD", marks=NO_RECORD_OF_IT)]
+)
+def test_older_columns_have_the_originals_after_an_earlier_versions_export(path, has_record, name):
+    for each in ("OTHER", "THIRD"):
+        add_column(path, each, 2 * column(path, "DATA"))
+    wanted = weights_read(path)
+    write_corrected_column(path, correction(path, 2, source="OTHER"))
+    with edit(path) as main:
+        record = json.loads(main.getcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT"))
+        record["sources"]["0"].pop("older", None)
+        main.putcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT", json.dumps(record))
+    if not has_record:
+        forget_the_record(path)
+    if name == "corrected DATA":  # in a copy that happened to write the data first
+        update(path, "DATA = CORRECTED_DATA")
+        name, wanted = "DATA", weights_stored(path)
+        with table(str(path), ack=False) as main:
+            for file in swap.manager_files(main, "DATA"):
+                os.utime(file, ns=(0, 0))
+    np.testing.assert_array_equal(weights_read(path, name), wanted)
 
 
 @pytest.mark.parametrize("hands", ["RR LL", "XX YY XY YX"])

@@ -164,7 +164,7 @@ def write_corrected_column(
             pairs = zip(fields, corrections, strict=True)
             old.record(draft, {f.number: f.source if given.gains else None for f, given in pairs})
             if sources:
-                record_weights(main, draft, sources)
+                record_weights(main, draft, sources, old)
         others = sorted({name for each in fields for name in each.outdated} - {old.name})
         return replace(writer.report, kept=old.kept_as, outdated=tuple(others))
 
@@ -177,7 +177,8 @@ def _checked_field(main: Table, correction: Correction) -> _Field:
     originals, outdated = weight_columns(main, source, target.field), list[str]()
     if not correction.gains and originals.are_originals:
         correction = replace(correction, gains=gains_of_one)
-        outdated = corrected_columns(main, source, target.field)
+        for each in data_columns(main):
+            outdated += corrected_columns(main, each, target.field)
     return _Field(target.field, target, correction, source, originals, outdated)
 
 

@@ -10,6 +10,8 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import cache, partial
+from itertools import product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,7 +22,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import identity, read_setup
-from skyfacet.formats.ms.swap import Draft, manager_files, numbered
+from skyfacet.formats.ms.swap import Draft, is_temporary, manager_files, numbered
 from skyfacet.formats.ms.tables import (
     Table,
     data_columns,
@@ -80,23 +82,31 @@ class WeightColumns(NamedTuple):
 def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     """Choose the weights and flags for one field of a data column.
 
-    The originals are for the column that the last export corrected, and each serves only as long as
-    no other program has written what replaced it. Everything else gets the standard columns.
+    The originals are for the column that the last export corrected, and for those that were there
+    before it. Each serves only as long as no other program has written what replaced it.
+    Everything else gets the standard columns.
     """
     if main.partnames() != [main.name()]:
         return _weight_columns_of_parts(main, column, field)
     if GAIN_FLAG not in main.colnames():
         return WeightColumns()
     if not (record := _record_of(main, GAIN_FLAG)):
+        sources = (name for name in data_columns(main) if corrected_columns(main, name))
+        if (name := next(sources, column)) != column and _is_older_data(main, column, field):
+            read = _unrecorded_weight_columns(main, name)
+            return WeightColumns() if read.rewritten else read
         return _unrecorded_weight_columns(main, column)
     source = record["sources"].get(str(field)) or record["sources"].get(_OTHER_FIELDS)
     late = _late_flags(main, record)
+    older = None
     if source and source["column"] != column:
-        return WeightColumns(late=late)
-    kept = (source or {}).get("kept", ORIGINAL_WEIGHTS)
+        older = _older_column(main, source, column, field)
+        if not older:
+            return WeightColumns(late=late)
+    kept = (older or source or {}).get("kept", ORIGINAL_WEIGHTS)
     weights = kept in (ORIGINAL_WEIGHTS, _NO_SPECTRUM, *main.colnames()) and _own_weights(main)
     rewritten: tuple[int, ...] | None = ()
-    changed = _changed_share(main, source) if source else None
+    changed = _changed_share(main, source) if source and not older else None
     if changed is not None:
         if _has_row_checksums(main, record["sources"], field):
             rewritten = _rows_unlike_their_checksums(main, column, field)
@@ -143,7 +153,7 @@ def joint_originals(main: Table, sources: Sources) -> WeightColumns:
     return joint
 
 
-def record_weights(main: Table, draft: Draft, sources: Sources) -> None:
+def record_weights(main: Table, draft: Draft, sources: Sources, replaced: "DataColumn") -> None:
     """Record a draft's finished weights and flags, which were made from these `sources`."""
     draft.sync()
     originals = joint_originals(main, sources)
@@ -165,17 +175,23 @@ def record_weights(main: Table, draft: Draft, sources: Sources) -> None:
         unknown[_OTHER_FIELDS]["times"] = None
     earlier = _record_of(main, GAIN_FLAG).get("sources", unknown)
     has_originals = ORIGINAL_WEIGHTS in main.colnames()
+    moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
+    are_moved = originals.spectrum == WEIGHTS or originals.rewritten
+    renamed = {ORIGINAL_WEIGHTS: moved} if are_moved else {}
+    for field, older in _older_columns(main, sources, replaced, renamed).items():
+        own[str(field)]["older"] = older
     if originals.spectrum != WEIGHTS:
         for field, (_, read) in sources.items():
             own[str(field)]["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else read.spectrum
     elif set(earlier) - set(own) and _own_weights(main):
         # The other fields' weights are scaled, and their originals get a number.
-        moved = numbered(main, ORIGINAL_WEIGHTS) if has_originals else _NO_SPECTRUM
-        for each in earlier.values():
-            if each.get("kept", ORIGINAL_WEIGHTS) == ORIGINAL_WEIGHTS:
-                each["kept"] = moved
+        for source in earlier.values():
+            for each in (source, *source.get("older", {}).values()):
+                if each.get("kept", ORIGINAL_WEIGHTS) == ORIGINAL_WEIGHTS:
+                    each["kept"] = moved
     else:
-        earlier = {key: each | {"kept": ORIGINAL_WEIGHTS} for key, each in earlier.items()}
+        anew = {"kept": ORIGINAL_WEIGHTS, "older": {}}
+        earlier = {key: each | anew for key, each in earlier.items()}
     record = {
         "sources": earlier | own,
         "has_originals": has_originals
@@ -192,6 +208,68 @@ def record_weights(main: Table, draft: Draft, sources: Sources) -> None:
         },
     }
     draft.table.putcolkeyword(draft.names[GAIN_FLAG], _RECORD, json.dumps(record))
+
+
+def _older_columns(
+    main: Table, sources: Sources, replaced: "DataColumn", renamed: Mapping[str, str]
+) -> dict[int, dict[str, Any]]:
+    """Describe each field's other data columns whose weights the export keeps, by their new names.
+
+    Args:
+        main: The set, as it is before the export.
+        sources: What is exported.
+        replaced: The column that is written.
+        renamed: The new names of any columns of weights that were kept earlier.
+    """
+    names: dict[str, str | None] = {name: name for name in data_columns(main)}
+    names |= {"MODEL_DATA": None, replaced.name: replaced.kept_as}
+    if replaced.kept_as in names:
+        names[replaced.kept_as] = numbered(main, replaced.kept_as)
+    found, whole = {field: dict[str, Any]() for field in sources}, cache(partial(checksum, main))
+    for (field, (source, its)), (name, new) in product(sources.items(), names.items()):
+        if name == source or not new or is_temporary(name):
+            continue
+        with suppress(BadInputError, RuntimeError):  # what cannot be read needs no weights
+            read = weight_columns(main, name, field)
+            is_dropped = read.spectrum == WEIGHTS != its.spectrum or (
+                its.unflag and not read.unflag
+            )
+            if not (is_dropped or read.rewritten):
+                found[field][new] = {
+                    "column": new,
+                    "probes": _probes(main, name, field),
+                    "times": _file_times(main, name),
+                    "checksum": whole(name),
+                    "kept": {WEIGHTS: ORIGINAL_WEIGHTS, **renamed}.get(
+                        read.spectrum, read.spectrum
+                    ),
+                }
+    return found
+
+
+def _older_column(
+    main: Table, source: dict[str, Any], column: str, field: int
+) -> dict[str, Any] | None:
+    """Find the record of a column that was there before an export, if it has not changed since."""
+    if "older" not in source:  # an earlier version recorded none
+        return source if _is_older_data(main, column, field) else None
+    if not (older := source["older"].get(column)):
+        return None
+    changed = _changed_share(main, older)
+    is_same = changed is None or (not changed and older["checksum"] == checksum(main, column))
+    return dict(older) if is_same else None
+
+
+def _is_older_data(main: Table, column: str, field: int) -> bool:
+    """Return whether this is DATA, was not corrected, and by its files predates the export."""
+    if column != "DATA" or corrected_columns(main, column, field):
+        return False
+    exported = max(_file_times(main, GAIN_FLAG), default=0)
+    if max(_file_times(main, column), default=exported + 1) > exported:
+        return False
+    ours = (name for name in data_columns(main) if _CORRECTED_FROM in main.getcolkeywords(name))
+    is_corrected = _probes(main, column, field) in (_probes(main, name, field) for name in ours)
+    return not is_corrected and _has_kept_its_times(main, exported)
 
 
 class DataColumn:
