@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 300 bugs, 271 are fixed, 26 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 301 bugs, 272 are fixed, 26 partly fixed and 3 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -335,3 +335,4 @@ Of 300 bugs, 271 are fixed, 26 partly fixed and 3 open. [The known issues](../..
 | [A read that was under way when a mount was mended called a sound object lost](mended-mount-calls-a-sound-object-lost.md) | fixed |
 | [A read of an object with no sound copy kept a sound one beside it unreadable](unfound-read-takes-every-osds-lead.md) | fixed |
 | [An export of a second column scaled the weights twice](export-of-another-column-scales-twice.md) | **partly fixed** |
+| [A selection from several files left out all but the first](spw-of-several-files-drops-a-file.md) | fixed |

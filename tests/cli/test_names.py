@@ -2,6 +2,7 @@
 
 import shutil
 from dataclasses import replace
+from itertools import product
 from unittest import mock
 
 import numpy as np
@@ -12,6 +13,7 @@ from skyfacet.api.schemas import RunObservation
 from skyfacet.cli import files
 from skyfacet.client import Client, ingest
 from skyfacet.client.primary_beam import beam_named
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.ms import MeasurementSet, swap, write_corrected_column, write_simulation
@@ -69,6 +71,38 @@ def test_a_branch_takes_its_parents_observation_for_a_set_that_still_has_its_sam
     with edit(path) as main:
         main.putcol("DATA", 2 * main.getcol("DATA"))
     assert files.observation_names(["obs.ms"], None, None, preferred=[first]) != [first]
+
+
+@pytest.mark.parametrize(
+    ("selection", "hertz", "seconds", "count"),
+    [
+        (Selection(), 2e3, 1e5, 1),
+        (Selection(windows=(0,)), 0, 1e5, 1),
+        (Selection(windows=(0,)), 2e3, 1e5, 2),
+        (Selection(windows=(1,), dumps=(1, 3)), 0, 1e5, 2),
+        (Selection(dumps=(1, 3)), 5e7, 0, 1),
+        (Selection(dumps=(0, 10**4)), 0, 1e5, 1),
+    ],
+)
+def test_a_job_counts_windows_and_dumps_in_each_of_its_files(
+    service, tmp_path, selection, hertz, seconds, count
+):
+    def selected(names):
+        samples = set()
+        for contents in map(service.client.contents, names):
+            first, last = selection.times_of(contents)
+            dumps = [each for each in contents.dumps if first <= each <= last]
+            samples.update(product(dumps, selection.channels_of(contents)))
+        return samples
+
+    for night in (0, 1):
+        bands = [Setup(np.linspace(low, low + 1e7, 4) + night * hertz) for low in (1e9, 2e9)]
+        with edit(build(tmp_path / f"{night}.ms", bands)) as main:
+            main.putcol("TIME", main.getcol("TIME") + night * seconds)
+    names = files.observation_names(["0.ms", "1.ms"], None, None, selection=selection)
+    assert len(names) == count
+    if selection:
+        assert selected(names) == selected([name_of("0.ms"), name_of("1.ms")])
 
 
 def test_a_made_up_name_that_holds_other_data_is_passed_over(service, tmp_path):

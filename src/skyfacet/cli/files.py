@@ -15,6 +15,8 @@ import typer
 
 from skyfacet.cli.service import connect
 from skyfacet.client import Client, display
+from skyfacet.data.merging import groups_for
+from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import stokes_name, stokes_sibling_names
 from skyfacet.errors import (
     AlreadyIngestedError,
@@ -89,11 +91,12 @@ def observation_names(
     stokes: str | None = None,
     gains: str | None = None,
     preferred: Sequence[str] = (),
+    selection: Selection = EVERYTHING,
 ) -> list[str]:
     """Return the observations that a job's arguments name, first ingesting any that are files.
 
-    All the files together make one observation. A file that exists wins over an observation
-    of that name, which anybody may have chosen.
+    The files make one observation, unless the `selection` would then mean other windows or dumps.
+    A file that exists wins over an observation of that name, which anybody may have chosen.
     `gains` is an H5parm, which is applied as the files are ingested.
     An observation that is `preferred` stands for the files if it has exactly their samples.
     """
@@ -111,9 +114,10 @@ def observation_names(
             raise BadInputError("--column and --field are for files: give them to `ingest`.")
         return list(arguments)
     files = open_recordings(list(map(Path, paths)), column, field, stokes or "I", gains=gains)
-    name = _ingest_once(files, preferred)
+    groups = groups_for(selection, [each.description for each in files])
+    names = [_ingest_once([files[place] for place in group], preferred) for group in groups]
     say_which_column(files, column)
-    return [name, *(each for each in arguments if each not in paths)]
+    return [*names, *(each for each in arguments if each not in paths)]
 
 
 def files_among(arguments: Sequence[str]) -> list[str]:

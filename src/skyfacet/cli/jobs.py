@@ -136,7 +136,7 @@ def invert(
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
     h5parm = applied if applied and "." in applied else None  # no run's id has a dot
-    names = files.observation_names(names, column, field, stokes, h5parm)
+    names = files.observation_names(names, column, field, stokes, h5parm, selection=selection)
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names, stokes), primary_beam)
         image = sizing.geometry(client, names, size, scale, stokes, height)

@@ -94,7 +94,7 @@ def selfcal(
         with connect() as client:
             parent = cycles.parent_named(client, origin)
             its_data = [each.name for each in client.status(parent.run).observations]
-    names = files.observation_names(names, column, field, preferred=its_data)
+    names = files.observation_names(names, column, field, preferred=its_data, selection=selection)
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names), primary_beam)
         if to_ms:

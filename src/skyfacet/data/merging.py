@@ -1,10 +1,13 @@
 """How the files of one observation are put together: sub-bands, stretches of time, or both."""
 
 import math
+from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
 from skyfacet.data.coverage import Coverage, joined, shared_frequency
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
 from skyfacet.errors import BadInputError
 
@@ -121,6 +124,33 @@ class FileSetDescription:
                 f"{which} has some of the times and baselines of another file, at "
                 f"{shared / 1e6:.6g} MHz, so they would be counted twice: leave one of them out."
             )
+
+
+def groups_for(selection: Selection, files: Sequence[FileSetDescription]) -> list[list[int]]:
+    """Divide files among observations, so that a selection's numbers are each file's own.
+
+    Returns:
+        The places of each observation's files. There is only one, if that selects the same samples.
+    """
+    groups = defaultdict[object, list[int]](list)
+    for place, each in enumerate(file.contents for file in files):
+        groups[selection.windows and each.windows, selection.dumps and each.dumps].append(place)
+    if len(groups) > 1 and _selects_the_same_if_joined(selection, files):
+        return [[*range(len(files))]]
+    return list(groups.values())
+
+
+def _selects_the_same_if_joined(selection: Selection, files: Sequence[FileSetDescription]) -> bool:
+    whole, chosen = files[0], set(selection.windows or ())
+    for file in files[1:]:
+        whole, numbers = whole.merged(file, is_accepted=True)
+        if any((old in chosen) != (new in chosen) for old, new in numbers.items()):
+            return False
+    if not selection.dumps:
+        return True
+    span = slice(*selection.dumps)
+    dumps = set(whole.contents.dumps[span])
+    return all(dumps & {*each.contents.dumps} == {*each.contents.dumps[span]} for each in files)
 
 
 def _window_numbers(known: tuple[Window, ...], new: tuple[Window, ...]) -> dict[int, int]:
