@@ -274,6 +274,30 @@ def test_facets_and_checkpoints_change_nothing(monkeypatch) -> None:
     np.testing.assert_allclose(*found, atol=1e-4)
 
 
+@pytest.mark.parametrize(("seed", "wanted", "radii"), [(0, 3, ()), (1, 4, (30,)), (2, 2, (9, 45))])
+def test_the_directions_do_not_depend_on_the_facets(seed, wanted, radii) -> None:
+    """The model is crowded, and its brightest sources lie across the borders of facets."""
+    random, pixels, found = np.random.default_rng(seed), np.zeros((128, 128), np.float32), []
+    for y in range(7, 120, 19):
+        for x in range(7, 120, 19):
+            shape = 1 + 9 * (64 in (y, x)), (3, 3)
+            pixels[y - 1 : y + 2, x - 1 : x + 2] = random.uniform(0, *shape)
+    for facets in (1, 4, 9):
+        cluster = cluster_of(facets, noise=0.01, antennas=8, dumps=2, channels=4)
+        pixel, model, gains = cluster.simulation.image.pixel, cluster.model(pixels), None
+        for chunk in cluster.chunks:
+            uvw, frequencies = chunk.sampling.uvw, chunk.sampling.frequencies
+            chunk.visibilities[:] += reference.predict(uvw, frequencies, pixels, pixel)
+        regions = tuple(SkyCircle(f"r{r}", 5 * pixel, -3 * pixel, r * pixel) for r in radii)
+        refinement = Refinement(directions=wanted, regions=regions)
+        solver = cluster.solver(Calibration(), refinement=refinement)
+        found.append([])
+        for _ in range(2):
+            gains = cluster.run(Solve(model=model, solver=solver, gains=gains))
+            found[-1].append({d.name: d.patches for d in cluster.gains(gains).directions})
+    assert len(found[0][0]) > 1 and found[0] == found[1] == found[2]
+
+
 def test_a_table_with_bands_cannot_be_refined() -> None:
     cluster = cluster_of()
     model = cluster.model(cluster.simulation.model(*WHOLE))

@@ -48,10 +48,14 @@ from skyfacet.science.calibration.directions import Chain, Direction
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
 from skyfacet.science.calibration.patches import (
+    MARGIN,
+    Candidates,
     Patch,
     PatchFitter,
     Place,
+    brightest_of,
     cosines_of,
+    squares_of,
     with_new_directions,
 )
 from skyfacet.science.calibration.refinement import (
@@ -97,7 +101,8 @@ class _RefinedShard(NamedTuple):
     tiles: list[Ref]
     statistics: list[RefinementStatistics]
     refitted: list[Patch]  # of the directions that there were
-    offered: list[Patch]  # for new ones
+    in_regions: list[Patch]  # these two are for new ones
+    candidates: Candidates
     bandpasses: tuple[Ref, ...] = ()  # the old and the new; these three come from the last facet
     outside: tuple[Direction, ...] = ()
     bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
@@ -148,6 +153,8 @@ class ChainRefinement:
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
         names = {each.name for each in self.table.directions}
         self.new_regions = [each for each in settings.regions if each.name not in names]
+        chosen = sum(each.is_automatic for each in self.table.directions)
+        self.lacking = max(settings.directions - chosen, 0)
         room = sum(not each.inside for each in self.table.directions) < MAX_OUTSIDE
         self.searches = (settings.search and room) or any(map(self.is_outside, self.new_regions))
 
@@ -193,9 +200,11 @@ class ChainRefinement:
             or not each.name.startswith((BRIGHT_PREFIX, OUTSIDE_PREFIX))
         ]
         directions = [directions[column - 1] for column in columns]
-        offered = [patch.scaled(scale) for shard in shards for patch in shard.offered]
-        faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         image, wanted = self.job.layout.image, self.settings.directions
+        offered = brightest_of([shard.candidates for shard in shards], self.lacking, image)
+        offered += [patch for shard in shards for patch in shard.in_regions]
+        offered = [patch.scaled(scale) for patch in offered]
+        faintest = unit * MIN_DIRECTION_SNR * good / (total.snrs_per_jansky or 1e-300)
         dominant = DOMINANT_SHARE * power**0.5
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
@@ -450,7 +459,7 @@ class _FacetSums:
         beside = outside.apparent_flux(self._sample(), image, points, source.l, source.m)
         return bool(source.flux(band, np.array(band)).mean() < _MAX_REMNANT * beside)
 
-    def _patches(self) -> tuple[list[Patch], list[Patch]]:
+    def _patches(self) -> tuple[list[Patch], list[Patch], Candidates]:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
         refinement, facet, model = self._refinement, self._facet, self._refinement.model
         rows, columns = region = facet.job.layout.facet_region(facet.index)
@@ -464,16 +473,17 @@ class _FacetSums:
             for y, x in known
             if rows.start <= y < rows.stop and columns.start <= x < columns.stop
         ]
-        wanted = refinement.settings.directions - sum(
-            d.is_automatic for d in self._table.directions
-        )
         regions = [each for each in refinement.new_regions if not refinement.is_outside(each)]
-        if wanted <= 0 and not regions:
-            return refitted, []
-        pixels, corner = facet.read(model, region, "model"), (rows.start, columns.start)
-        offered = [patch for each in regions for patch in fitter.in_region(pixels, corner, each)]
-        wanted += len(offered) * (wanted > 0)
-        return refitted, offered + fitter.brightest(pixels, corner, max(wanted, 0))
+        offered, layout = [], facet.job.layout
+        for each in regions[facet.index :: layout.facet_count]:
+            squares = squares_of(each, model.geometry, layout.facet_size)
+            parts = ((facet.read(model, (y, x), "model"), (y.start, x.start)) for y, x in squares)
+            offered += fitter.in_region(parts, each)
+        if not refinement.lacking:
+            return refitted, offered, Candidates()
+        pixels = self._read_padded(*(range(e.start - MARGIN, e.stop + MARGIN) for e in region))
+        corner = rows.start, columns.start
+        return refitted, offered, fitter.brightest(pixels, corner, refinement.lacking, regions)
 
     def _ordinary_form(self) -> TaylorTerms:
         """Return the ordinary polynomial in which `_read_model` gives the model's spectra."""
@@ -484,16 +494,19 @@ class _FacetSums:
 
     def _read_model(self, place: Place, reach: int) -> Floats:
         model = self._refinement.model
-        size = model.geometry.size
-        y, x = (slice(max(each - reach, 0), min(each + reach + 1, size)) for each in place)
-        planes = [
-            self._facet.read(model, (y, x), "model", each) for each in (0, *model.term_planes)
-        ]
+        y, x = (range(each - reach, each + reach + 1) for each in place)
+        planes = [self._read_padded(y, x, plane=each) for each in (0, *model.term_planes)]
         if model.terms and not model.terms.is_ordinary:
             conversion = model.terms.conversion_to(self._ordinary_form(), self._table.band)
             planes[1:] = np.tensordot(conversion, planes[1:], 1)
-        margins = [(max(reach - each, 0), max(each + reach + 1 - size, 0)) for each in place]
-        return np.pad(np.array(planes, float), [(0, 0), *margins])
+        return np.array(planes, float)
+
+    def _read_padded(self, *sides: range, plane: int = 0) -> NDArray[np.floating]:
+        """Return [y, x] pixels of the model, with zeros for those beyond its edges."""
+        model, size = self._refinement.model, self._refinement.model.geometry.size
+        y, x = (slice(max(each.start, 0), min(each.stop, size)) for each in sides)
+        margins = [(max(-each.start, 0), max(each.stop - size, 0)) for each in sides]
+        return np.pad(self._facet.read(model, (y, x), "model", plane), margins)
 
 
 def _coarse_image(

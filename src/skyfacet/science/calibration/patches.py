@@ -2,15 +2,22 @@
 
 A source stays in the model, and the points only carry the effect of its own gains. So they need
 match it to no better than a fraction of a percent.
+
+Which patches are chosen must not depend on the facets. So whether a pixel is a compact source is
+judged by its surroundings alone, each facet offers as many as are wanted of the whole image, and
+one facet searches all of a region.
 """
 
+import heapq
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
+from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
 import scipy
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.polynomial import Polynomial
 from numpy.typing import NDArray
 
@@ -23,6 +30,11 @@ REACH = 8
 """A patch is this many pixels to each side of its middle, which holds a point between pixels.
 Patches may overlap, but none has its middle within another."""
 
+_ROUNDS = 3  # of the search for peaks, each of which can reach two patches' half-widths further
+
+MARGIN = 2 * REACH * _ROUNDS
+"""The pixels this near to one decide whether it is the middle of a compact source."""
+
 MAX_PATCHES = 8
 """The most patches that share the gains of one direction."""
 
@@ -33,9 +45,12 @@ _MAX_POINTS = 6
 _TOLERANCE = 0.01  # of the norm of a patch
 _SMOOTHING = 1.2  # pixels: a model means nothing on finer scales, which no baseline sees
 _MAX_TRIALS = 12
-_PIXELS_TO_SEARCH = 20_000
+_SIDE_OF_SEARCH = 512  # pixels
+_SIDE = 2 * REACH + 1
 
 Place = tuple[int, int]
+Peak = tuple[float, int, int]
+"""Minus the value of a pixel, and then its y and x, so that the highest sort first."""
 Reader = Callable[[Place, int], Floats]
 """A function that reads the model within some reach of a (y, x), as [1 + term, y, x]. The first
 plane is the whole band's."""
@@ -52,6 +67,13 @@ class Patch(NamedTuple):
     def scaled(self, factor: float) -> "Patch":
         points = (each.scaled(factor) for each in self.points)
         return self._replace(flux=factor * self.flux, points=tuple(points))
+
+
+class Candidates(NamedTuple):
+    """What one facet offers for directions that are chosen by their brightness."""
+
+    peaks: Sequence[Peak] = ()  # its highest, whether or not they are of compact sources
+    sources: Sequence[tuple[Peak, Patch]] = ()  # the first that are
 
 
 class PatchFitter:
@@ -90,33 +112,89 @@ class PatchFitter:
         )
         return Patch(flux, place, points, region)
 
-    def brightest(self, pixels: NDArray, corner: Place, count: int) -> list[Patch]:
-        """Fit the brightest compact sources in some [y, x] pixels, except those that are taken."""
-        found = []
-        for place in _peaks(pixels, corner, 3 * count, self._taken, lambda y, x: True):
-            around = self._read(place, 2 * REACH)[0]
-            flux = around[REACH:-REACH, REACH:-REACH].sum()
-            around[REACH:-REACH, REACH:-REACH] = 0
-            y, x = np.unravel_index(around.argmax(), around.shape)
-            around[max(y - 2, 0) : y + 3, max(x - 2, 0) : x + 3] = 0  # it may be another point
-            if abs(around.sum()) < _MAX_SURROUNDINGS * flux:
-                found.append((-flux, place))
-        return [self.fit(place) for _, place in sorted(found)[:count]]
+    def brightest(
+        self, pixels: NDArray, corner: Place, lacking: int, regions: Sequence[SkyCircle] = ()
+    ) -> Candidates:
+        """Fit the brightest compact sources of a facet, except those that are taken.
 
-    def in_region(self, pixels: NDArray, corner: Place, region: SkyCircle) -> list[Patch]:
-        """Fit the brightest sources of a region that lie in some [y, x] pixels."""
+        Args:
+            pixels: The facet's [y, x], and `MARGIN` more on every side.
+            corner: The (y, x) in the image of the facet's own first pixel.
+            lacking: How many more directions are wanted in the whole image.
+            regions: Those that are getting directions of their own, and so are left out.
+        """
+        top, left = corner[0] - MARGIN, corner[1] - MARGIN
+        most_peaks, most_sources = _search_limits(lacking, self._image)
+        found = _peaks(pixels, [(y - top, x - left) for y, x in self._taken])
+        ranked = sorted((-float(pixels[y, x]), top + y, left + x) for y, x in found)
+        free = (peak for peak in ranked if not any(self._within(r, *peak[1:]) for r in regions))
+        peaks = list(islice(free, most_peaks))
 
-        def within(y: NDArray, x: NDArray) -> NDArray[np.bool_]:
-            l, m = cosines_of(self._image, y, x)
-            return np.hypot(l - region.l, m - region.m) <= max(region.radius, 2 * self._image.pixel)
+        def is_compact(peak: Peak) -> bool:
+            return _is_compact(pixels[_around((peak[1] - top, peak[2] - left), 2 * REACH)])
 
-        places = _peaks(pixels, corner, MAX_PATCHES, (), within)
+        compact = islice(filter(is_compact, peaks), most_sources)
+        return Candidates(peaks, [(peak, self.fit(peak[1:])) for peak in compact])
+
+    def in_region(self, parts: Iterable[tuple[NDArray, Place]], region: SkyCircle) -> list[Patch]:
+        """Fit the brightest sources of a region, none of them in another's patch.
+
+        The `parts` must cover the region. Each is some [y, x] pixels, and the (y, x) of the first.
+        """
+        found = np.empty((3, 0))  # minus the value, y and x of the brightest pixels, in order
+        for pixels, corner in parts:
+            y, x = np.nonzero(pixels > 0)
+            own = np.array([-pixels[y, x], y + corner[0], x + corner[1]], float)
+            found = np.hstack([found, own[:, self._within(region, *own[1:])]])
+            found = found[:, np.lexsort(found[::-1])[: MAX_PATCHES * _SIDE**2]]
+        places: list[Place] = []
+        for row, column in found[1:].T.astype(int).tolist():
+            if len(places) < MAX_PATCHES and not _overlaps((row, column), places):
+                places.append((row, column))
         return [self.fit(place, region.name) for place in places]
+
+    def _within(self, region: SkyCircle, y: Any, x: Any) -> Any:
+        l, m = cosines_of(self._image, y, x)
+        return np.hypot(l - region.l, m - region.m) <= _radius_of(region, self._image)
+
+
+def _radius_of(region: SkyCircle, image: ImageGeometry) -> float:
+    return max(region.radius, 2 * image.pixel)
+
+
+def squares_of(region: SkyCircle, image: ImageGeometry, side: int) -> list[tuple[slice, slice]]:
+    """Return [y, x] slices that cover a region, each within one square of a grid of this `side`."""
+
+    def cuts(cosine: float) -> list[slice]:
+        middle = image.size / 2 + cosine / image.pixel
+        reach = _radius_of(region, image) / image.pixel + 1
+        first, stop = max(int(middle - reach), 0), min(int(middle + reach) + 1, image.size)
+        starts = range(first - first % side, stop, side) if first < stop else ()
+        return [slice(max(each, first), min(each + side, stop)) for each in starts]
+
+    return [(y, x) for y in cuts(region.m) for x in cuts(-region.l)]
 
 
 def cosines_of(image: ImageGeometry, y: Any, x: Any) -> tuple[Any, Any]:
     """Return the (l, m) of pixels, which need not be whole numbers."""
     return (image.size / 2 - x) * image.pixel, (y - image.size / 2) * image.pixel
+
+
+def _search_limits(lacking: int, image: ImageGeometry) -> tuple[int, int]:
+    """Return how many of the whole image's highest peaks are tried, and how many are used.
+
+    Far down that list, what seems compact is mostly artefacts. A larger image has more extended
+    sources to pass over. More are used than directions are lacking, since some will share one.
+    """
+    return 3 * lacking * math.ceil(image.size / _SIDE_OF_SEARCH), 2 * lacking
+
+
+def brightest_of(offers: Sequence[Candidates], lacking: int, image: ImageGeometry) -> list[Patch]:
+    """Return those of all the facets' sources that a single facet would have offered."""
+    most_peaks, most_sources = _search_limits(lacking, image)
+    peaks = islice(heapq.merge(*(each.peaks for each in offers)), most_peaks)
+    sources = dict(source for each in offers for source in each.sources)
+    return [sources[each] for each in peaks if each in sources][:most_sources]
 
 
 def with_new_directions(
@@ -129,7 +207,8 @@ def with_new_directions(
 ) -> list[Direction]:
     """Return the known directions, and then new ones, from the patches that all the facets offer.
 
-    A source that is close to a brighter one joins its direction.
+    The brightest are taken in turn until there are enough directions. One that is close to a
+    brighter one joins its direction.
 
     Args:
         known: The directions that there are already.
@@ -141,14 +220,14 @@ def with_new_directions(
         image: The model's pixels.
     """
     directions, brightest = {each.name: each for each in known}, dict[str, float]()
-    for patch in sorted(patches, key=lambda each: (not each.region, -each.flux, each.place)):
+    for patch in sorted(patches, key=lambda p: (not p.region, -p.flux, p.place, p.region)):
         automatic = [each for each in directions.values() if each.is_automatic]
         near = (d.name for d in automatic if math.dist(d.patches[0], patch.place) <= _NEIGHBOURING)
         name = patch.region or next(near, None) or unused_name(BRIGHT_PREFIX, directions)
         if patch.region:
             fits = patch.flux > _FAINTEST_IN_REGION * brightest.setdefault(name, patch.flux)
         else:
-            fits = patch.flux > faintest and (name in directions or len(automatic) < wanted)
+            fits = patch.flux > faintest and len(automatic) < wanted
         l, m = cosines_of(image, *patch.place)
         own = directions.get(name, Direction(name, l, m, ()))
         taken = [place for each in directions.values() for place in each.patches]
@@ -171,23 +250,47 @@ def _overlaps(place: Place, others: Sequence[Place]) -> bool:
     return any(max(abs(place[0] - y), abs(place[1] - x)) <= REACH for y, x in others)
 
 
-def _peaks(
-    pixels: NDArray, corner: Place, count: int, taken: Sequence[Place], allowed: Callable
-) -> Iterator[Place]:
-    """Yield the (y, x) in the image of the brightest pixels, none in another's patch."""
-    y, x = np.nonzero(pixels > 0)
-    values, y, x = pixels[y, x], y + corner[0], x + corner[1]
-    order = np.flatnonzero(np.broadcast_to(allowed(y, x), y.shape))
-    order = order[np.argsort(-values[order], kind="stable")[:_PIXELS_TO_SEARCH]]
-    y, x = y[order], x[order]
-    for index in range(len(taken) + count):
-        if not len(y):
-            return
-        place = taken[index] if index < len(taken) else (int(y[0]), int(x[0]))
-        if index >= len(taken):
-            yield place
-        apart = np.maximum(abs(y - place[0]), abs(x - place[1])) > REACH
-        y, x = y[apart], x[apart]
+def _around(place: Place, reach: int) -> tuple[slice, ...]:
+    return tuple(slice(max(each - reach, 0), max(each + reach + 1, 0)) for each in place)
+
+
+def _peaks(pixels: NDArray, taken: list[Place]) -> list[Place]:
+    """List the bright [y, x] pixels that are in no other's patch, nor in the `MARGIN`.
+
+    Each round finds those that outshine what the earlier rounds have left of their own patches.
+    """
+    left, found = pixels.copy(), []
+    for _ in range(_ROUNDS):
+        for place in taken:
+            left[_around(place, REACH)] = 0
+        taken = list(_local_maxima(left))
+        found += taken
+    rows, columns = (range(MARGIN, each - MARGIN) for each in pixels.shape)
+    return [(y, x) for y, x in found if y in rows and x in columns]
+
+
+def _local_maxima(pixels: NDArray) -> Iterator[Place]:
+    """Yield each positive [y, x] pixel that has a whole patch, and is the first brightest in it."""
+    inner, step = pixels[REACH:-REACH, REACH:-REACH], REACH + 1
+    patches = sliding_window_view(pixels, (_SIDE, _SIDE))
+    for first in range(0, len(inner), step):  # a square this small holds no more than one
+        strip = np.pad(inner[first : first + step], [(0, 0), (0, -inner.shape[1] % step)])
+        squares = strip.reshape(len(strip), -1, step).swapaxes(0, 1).reshape(-1, len(strip) * step)
+        lit = np.flatnonzero(squares.max(axis=1) > 0)
+        y, x = np.divmod(squares[lit].argmax(axis=1), step)
+        y, x = y + first, x + lit * step
+        own = patches[y, x].reshape(-1, _SIDE**2).argmax(axis=1) == _SIDE**2 // 2
+        yield from zip((y[own] + REACH).tolist(), (x[own] + REACH).tolist(), strict=True)
+
+
+def _is_compact(pixels: NDArray) -> bool:
+    """Return whether the patch in the middle of some [y, x] pixels has little flux around it."""
+    around = pixels.astype(float)
+    flux = around[REACH:-REACH, REACH:-REACH].sum()
+    around[REACH:-REACH, REACH:-REACH] = 0
+    y, x = np.unravel_index(around.argmax(), around.shape)
+    around[max(y - 2, 0) : y + 3, max(x - 2, 0) : x + 3] = 0  # it may be another point
+    return bool(abs(around.sum()) < _MAX_SURROUNDINGS * flux)
 
 
 def _fit_points(planes: Floats, tolerance: float) -> tuple[Floats, Floats]:
