@@ -1,19 +1,26 @@
-# An upgrade from 30df955 fails some self-calibrations that were under way
+# An upgrade from 30df955 failed some self-calibrations that were under way
 
-Scripts: `upgrade-fails-a-saved-selfcal`. State: open.
+Scripts: `upgrade-fails-a-saved-selfcal`. State: fixed.
 
 Found by: an independent tester of the operator's tools.
 
-**How it shows.** A self-calibration of data that need no gains is drained on 30df955 while it cleans without gains. After the upgrade it fails with "Another version of Skyfacet began this run: submit it again."
+**How it showed.** A self-calibration of data that need no gains was drained on 30df955 while it cleaned without gains. After the upgrade it failed with "Another version of Skyfacet began this run: submit it again."
 Replaying other runs of 30df955 showed the same for an upgrade during the final clean. No wrong answer was seen, and no data are harmed.
 
 **Cause.** A workflow is replayed against the steps on record, and this version has two that 30df955 lacked. `residual-uncalibrated-0` begins cleaning alone from an image with its outliers, and `outliers` looks for sky among them.
 A run that has passed the place of either has another type of step there. Runs of 079fca2, 1ba19d1 and 107ac8a have both steps.
 
-**Why it is not fixed.** Other new steps are left out of an earlier version's run by a field of its workflow, or could be left out where the record shows that the run went on without them.
-But these two keep a line or a flare from being erased. A run that skipped them would complete on this version with that error and no warning, and a failure that says what to do is safer.
-A right fix would discard the steps from that place on and make them again, which a replay cannot yet do. That was not tried.
+Those two keep a line or a flare from being erased, so a run must not skip them.
 
-**Test.** `tests/workflows/test_comparison.py::test_a_run_that_30df955_began_to_clean_without_gains_goes_on` is expected to fail.
+**Fix.** A run that cleans, and whose record does not fit its workflow, begins again from its first step, and warns that it has. That takes one fenced commit, when the step under way ends.
+No step on record is changed. The agenda counts the abandoned ones, and the new ones are numbered after them, so a late commit of an old step is still refused.
+Progress is null until it has been regained, as after a lost checkpoint. The abandoned results are kept until the run is deleted, since a branch may be waiting to copy them.
 
-**What to do.** Let self-calibrations finish before you upgrade from 30df955, or submit them again afterwards.
+Going on from the place where the record differs was considered, and not built. The earlier version may have deleted images that the new steps need, and the steps after that place hold names that the new ones would take.
+
+**Test.** `tests/state/test_beginning_again.py`. It replaces the expected failure, which asked that a replay accept the old record. A replay still refuses that, as two tests in `test_cycles.py` demand, and the commit now deals with it.
+
+**Cost.** Such a run does all its work again, as it did when it was submitted again by hand, and a limit on reads counts afresh. Its abandoned results count against its owner's quota, beyond what it reserved.
+A run's agenda has the new field `abandoned`, and an earlier version would misread a run that has begun again.
+
+**What is left.** A run begins again only once, so that no fault of a workflow can make it loop. A second such upgrade during the same run still fails it, with a sentence that says to submit it again.

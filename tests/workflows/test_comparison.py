@@ -7,7 +7,6 @@ from typing import Any
 
 import pytest
 
-from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Input
 from skyfacet.science.calibration.safeguards import reason_to_roll_back
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, UNCALIBRATED
@@ -46,15 +45,6 @@ def is_cleaning_alone(state: Stepped) -> bool:
     passes = [each.operation for each in kept if each.kind == "image"]
     untouched = not any(each.gains or each.outliers for each in passes)
     return bool(passes) and untouched and "gains" not in state.run.agenda.aliases
-
-
-@pytest.mark.xfail(raises=ConflictError, reason="journal/bugs/upgrade-fails-a-saved-selfcal.md")
-def test_a_run_that_30df955_began_to_clean_without_gains_goes_on():
-    state = begun("whole")
-    while state.name != "residual-uncalibrated-1":
-        state = end(state, phase_rms=1, phase_significance=1)
-    theirs = [each for each in state.finished if each.name != "residual-uncalibrated-0"]
-    assert state.workflow.replay(theirs).forecast
 
 
 def test_a_run_ends_without_gains_if_the_first_major_cycle_of_cleaning_alone_diverges():

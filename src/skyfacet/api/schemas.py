@@ -618,7 +618,7 @@ class RunStatus(ResponseBody):
     state: Literal["queued", "running", "complete", "failed", "cancelled"]
     progress: float | None = Field(
         description="0 to 1, durable work only. It never goes backwards. It is null while work "
-        "that was reported, and that the store then lost, is being redone."
+        "that was reported, and was then lost to damage or an upgrade, is being redone."
     )
     priority: Priority = "normal"
     paused: bool = Field(default=False, description="If so, the state is queued.")

@@ -32,6 +32,7 @@ from skyfacet.errors import (
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
+    AbandonedSteps,
     Agenda,
     Checkpoint,
     LivePassProgress,
@@ -63,6 +64,10 @@ ADMINS_RESERVE = 0.5
 NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
 
+_BEGUN_AGAIN = (
+    "Another version of Skyfacet began this run with other steps, so it has begun again from its "
+    "first step."
+)
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
 
@@ -100,7 +105,7 @@ class FencedRun:
         self.record_bytes = 0  # as that commit wrote it
         self.store, self._runs = runs.store, runs
         self._fence = fence
-        self._step = run.steps_done
+        self._step = run.agenda.step_number
         self._off_grid: int | None = None
 
     def start(self) -> bool:
@@ -217,7 +222,10 @@ class FencedRun:
         Returns:
             The objects that can no longer be reached, for `delete`.
         """
-        before, finished = self.run, agenda.steps[self._step]
+        before, finished = self.run, agenda.steps[self.run.steps_done]
+        abandoned = before.agenda.abandoned
+        held = agenda.held_bytes + abandoned.held_bytes
+        agenda = replace(agenda, abandoned=abandoned, held_bytes=held)
         is_last = agenda.done == len(agenda.steps)
 
         def change(run: Run) -> Run:
@@ -226,8 +234,12 @@ class FencedRun:
                 run, agenda=agenda, checkpoints={}, lost_progress=0.0, stored_bytes=stored
             )
             run = _with_warnings(run, agenda.warnings)
-            if not is_last:
-                return _with_progress(run, run.overall_progress(0))
+            if not is_last:  # one that began again may have yet to regain its progress
+                return (
+                    _with_saved_share(run, 0)
+                    if abandoned.count
+                    else _with_progress(run, run.overall_progress(0))
+                )
             run = replace(
                 run, progress=1.0, statistics=finished.statistics, off_grid=self._off_grid
             )
@@ -240,6 +252,26 @@ class FencedRun:
             with suppress(UnavailableError, DamagedError):  # the sweep will find them
                 kept = set(self._runs.referenced_objects(self.run))
                 return [ref for ref in self._runs.referenced_objects(before) if ref not in kept]
+        return list(refs_in(before.checkpoints))
+
+    def begin_again(self, finished: Step, first: Agenda) -> list[Ref]:
+        """End the step, set all the run's steps aside, and go back to its `first` agenda.
+
+        Its progress is not reported until it has been regained. Returns objects for `delete`.
+        """
+        before, old = self.run, self.run.agenda
+        results = [(s.name, s.manifest) for s in (*old.steps[:-1], finished) if s.manifest]
+        expired = tuple(ref for name, ref in results if name in old.expired)
+        manifests = tuple(ref for _, ref in results)
+        abandoned = AbandonedSteps(self._step + 1, manifests, expired, old.held_bytes)
+        agenda = replace(first, abandoned=abandoned, held_bytes=old.held_bytes)
+
+        def change(run: Run) -> Run:
+            still_true = tuple(each for each in run.warnings if each not in old.warnings)
+            run = replace(run, agenda=agenda, checkpoints={}, warnings=still_true)
+            return _with_saved_share(_with_warnings(run, [_BEGUN_AGAIN, *agenda.warnings]), 0)
+
+        self._commit(change, {step_key(before.id, self._step): encode(finished)})
         return list(refs_in(before.checkpoints))
 
     def warn(self, warning: str) -> None:
@@ -271,7 +303,7 @@ class FencedRun:
             raise RunEndedError from None
         if run.state not in ACTIVE:
             raise RunEndedError
-        if run.steps_done != self._step:
+        if run.agenda.step_number != self._step:
             raise StepEndedError
         return run, version
 

@@ -239,6 +239,19 @@ class Forecast(NamedTuple):
 
 
 @dataclass(frozen=True)
+class AbandonedSteps:
+    """The steps that another version took, before a run had to begin again. Nothing builds on them.
+
+    Their results are kept with the run, since a branch may be waiting to copy them.
+    """
+
+    count: int = 0  # their records come before those of the run's present steps
+    manifests: tuple[Ref, ...] = ()
+    expired: tuple[Ref, ...] = ()  # those of them whose images have been deleted
+    held_bytes: int = 0
+
+
+@dataclass(frozen=True)
 class Agenda:
     """The steps that a run's workflow has chosen so far, and a forecast of the rest."""
 
@@ -250,6 +263,12 @@ class Agenda:
     aliases: dict[str, str] = field(default_factory=dict)  # such as `model`, for the latest one
     warnings: tuple[str, ...] = ()
     held_bytes: int = 0  # what the finished steps count for against a quota
+    abandoned: AbandonedSteps = AbandonedSteps()
+
+    @property
+    def step_number(self) -> int:
+        """The number of the step under way, among all that the run has ever taken."""
+        return self.abandoned.count + self.done
 
     def with_sample_named(self) -> "Agenda":
         """Rename the dirty image of a sample, which earlier versions called that of the data."""
@@ -308,7 +327,7 @@ class Run:
     finished: float | None = None
     error: str | None = None
     warnings: tuple[str, ...] = ()
-    lost_progress: float = 0.0  # the part of `progress` whose saved work the store has damaged
+    lost_progress: float = 0.0  # the part of `progress` whose saved work must be done again
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
     dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids

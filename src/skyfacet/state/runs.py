@@ -238,8 +238,8 @@ class _StepsGoneError(NotFoundError, UnreadableError):
     """The run was deleted just after its record had been read."""
 
 
-def _decode_steps(entries: Mapping[str, Entry], id: str, count: int) -> tuple[Step, ...]:
-    keys = [step_key(id, number) for number in range(count)]
+def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tuple[Step, ...]:
+    keys = [step_key(id, number) for number in numbers]
     if not all(key in entries for key in keys):
         raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
     return tuple(decode(Step, entries[key].value) for key in keys)
@@ -355,17 +355,17 @@ class Runs:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
         run = decode(Run, record)
         agenda = run.agenda
-        if count := run.steps_done - bool(run.step.manifest):
+        if numbers := range(agenda.abandoned.count, agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
-            agenda = replace(agenda, steps=(*read(run.id, count), run.step))
+            agenda = replace(agenda, steps=(*read(run.id, numbers), run.step))
         return replace(run, agenda=agenda.with_sample_named())
 
-    def _read_earlier_steps(self, id: str, count: int) -> tuple[Step, ...]:
+    def _read_earlier_steps(self, id: str, numbers: range) -> tuple[Step, ...]:
         """Read a run's finished steps from the catalog.
 
         They can be cached, because they never change and an id is never used again.
         """
-        return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, count)
+        return _decode_steps(self.catalog.scan(f"steps/{id}/"), id, numbers)
 
     def versioned_or_placeholder(self, id: str) -> tuple[Run, int]:
         """Return a run and its version, with a placeholder if its record is unreadable.
@@ -560,7 +560,8 @@ class Runs:
         This is the one rule for keeping things. A commit frees what is no longer reachable, a sweep
         deletes what never was, and deleting a run deletes all that is.
         """
-        named = [*(ref for step in run.steps for ref in self._artifacts(run, step)), *refs_in(run)]
+        named = [ref for step in run.steps for ref in self._artifacts(run, step)]
+        named += [*self._abandoned_artifacts(run), *refs_in(run)]
         return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
 
     def needed_objects(self, run: Run) -> list[Ref]:
@@ -594,6 +595,12 @@ class Runs:
             yield from indices
         if step.manifest:
             yield from refs_in(self._manifest(run, step.name))
+
+    def _abandoned_artifacts(self, run: Run) -> Iterator[Ref]:
+        abandoned = run.agenda.abandoned
+        for ref in abandoned.manifests:
+            found = decode(Manifest, read(self.store, ref))
+            yield from refs_in(replace(found, image=None) if ref in abandoned.expired else found)
 
     def unswept(self) -> list[str]:
         """List the ended runs that may have left unreferenced objects in the store."""
@@ -631,6 +638,7 @@ class Runs:
         named = list(refs_in(run))
         with suppress(DamagedError):  # an earlier try has got as far as the manifests
             named += refs_in([self._manifest(run, s.name) for s in run.steps if s.manifest])
+            named += self._abandoned_artifacts(run)
         own = [ref.key for ref in named if ref.key.startswith(folder(run.id))]
         documents = {ref.key for ref in refs_in(run)}
         delete_many(self.store, (key for key in own if key not in documents))

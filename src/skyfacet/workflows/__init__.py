@@ -15,7 +15,7 @@ from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import RunDocuments, Workflow
+from skyfacet.workflows.base import OtherStepsError, RunDocuments, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.image import Image
@@ -59,9 +59,18 @@ def workflow_of(store: Store, run: Run) -> Workflow:
 def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
     """Commit the step under way, and with it the step that the workflow wants next.
 
+    A run that cleans begins again, once, if another version has taken other steps than this one
+    would. No other workflow's steps have changed, and some give out results that must not change.
+
     Returns:
         The objects that the run no longer names, for `FencedRun.delete`.
     """
     finished = fenced.finished_step(manifest, statistics)
     workflow = workflow_of(fenced.store, fenced.run)
-    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress))
+    try:
+        agenda = workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress)
+    except OtherStepsError:
+        if fenced.run.agenda.abandoned.count or not isinstance(workflow, Clean):
+            raise
+        return fenced.begin_again(finished, workflow.agenda(()))
+    return fenced.complete(agenda)

@@ -29,6 +29,10 @@ _NOT_YET = Ref("", 0, "")
 _OTHER_VERSION = "Another version of Skyfacet began this run: submit it again."
 
 
+class OtherStepsError(ConflictError):
+    """The steps on record are not those that this version's workflow takes."""
+
+
 @dataclass(eq=False)
 class StepOutcome:
     """One step of a run as its workflow sees it: the operation, and its result if it
@@ -110,7 +114,7 @@ class StepHistory:
             type(operation).__name__,
             series,
         ):
-            raise ConflictError(_OTHER_VERSION)
+            raise OtherStepsError(_OTHER_VERSION)
         self.outcomes.append(outcome := StepOutcome(name, operation, data, series, chance, record))
         if not (record and isinstance(operation, Invert | Average) and operation.precision):
             return outcome
@@ -177,7 +181,7 @@ class Workflow(ABC):
         history = StepHistory(finished)
         self.steps(history)
         if len(history.outcomes) < len(finished):
-            raise ConflictError(_OTHER_VERSION)
+            raise OtherStepsError(_OTHER_VERSION)
         return history
 
     def agenda(self, finished: Sequence[Step], progress: float = 1.0) -> Agenda:
