@@ -1,6 +1,6 @@
 # An export flagged sky beyond its run's uv limits
 
-Scripts: `export-keeps-interference-at-the-uv-limit`, `solve-flags-sky-below-its-min-uv`. State: fixed.
+Scripts: `export-keeps-interference-at-the-uv-limit`. State: fixed.
 
 Found by: a lead of an independent tester.
 
@@ -17,5 +17,4 @@ Found by: a lead of an independent tester.
 **Review.** An independent tester of the fixes showed that the first form of this fix left interference just beyond a limit, which an image takes in because it judges whole cells. The exported data's image was 16 times as noisy as the run's.
 The export now allows a cell's diagonal beyond each limit, and the test demands exactly that.
 
-The same tester saw a `solve --min-uv --outliers` flag 42 of 8,803 sound samples below its limit. That is left so, and its script still prints BUG. A solve's limit is of its gains alone, its own residual image rejects those samples, and the export
-promises to give that image. The guide had claimed more, and is corrected.
+The same tester saw [a solve's export flag sky below its own limit](solve-flags-sky-below-its-min-uv.md).

@@ -46,7 +46,10 @@ def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
     assert hit[lengths < least].any() and hit[lengths > most].any()
     np.testing.assert_array_equal(marked(), hit)
     limits = {f"min_{unit}": least, f"max_{unit}": most}
-    if unit == "uv":  # an image takes whole cells, of which there are 156 across
+    if unit == "uv":
+        solved = marked(calibration={"min_uv": least})
+        np.testing.assert_array_equal(solved, hit & (least <= lengths))
+        # An image takes whole cells, of which there are 156 across.
         diagonal = 2**0.5 / (156 * simulation.image.pixel)
         exactly, within = within, (least - diagonal <= lengths) & (lengths <= most + diagonal)
         assert (hit & within & ~exactly).any() and (hit & ~within).any()

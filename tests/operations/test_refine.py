@@ -166,6 +166,28 @@ def test_outliers_are_rejected_and_the_weights_stay() -> None:
 
 
 @pytest.mark.parametrize("refinement", [None, CHAIN])
+def test_a_solves_image_keeps_the_outliers_below_its_min_uv(refinement) -> None:
+    """They may be sky that the model lacks. Here they are both samples and whole rows."""
+    cluster, random = cluster_of(noise=0.1), np.random.default_rng(1)
+    least = 0.05 / cluster.simulation.image.pixel
+    for chunk in cluster.chunks:
+        metres, (rows, _) = np.hypot(*chunk.sampling.uvw[:, :2].T), chunk.sampling.shape
+        is_short = np.outer(metres, chunk.sampling.frequencies / SPEED_OF_LIGHT) < least
+        is_hit = (random.random(is_short.shape) < 0.02) | (random.random((rows, 1)) < 0.02)
+        chunk.visibilities[is_hit & is_short.all(axis=1, keepdims=True)] += 100
+    model = cluster.model(cluster.simulation.model(*WHOLE))
+    solver = cluster.solver(Calibration(min_uv=least), refinement=refinement)
+
+    def image(**settings) -> np.ndarray:
+        workflow = Calibrate(data=DATA, model=model, solvers=(solver,), residual=True, **settings)
+        return cluster.pixels(cluster.run(workflow.replay(()).forecast[0].operation))
+
+    whole = image()
+    assert reference.error(image(outliers=6), whole) > 0.5
+    assert reference.error(image(outliers=6, min_uv=least), whole) < 1e-6
+
+
+@pytest.mark.parametrize("refinement", [None, CHAIN])
 def test_outliers_stay_out_of_the_gains(refinement) -> None:
     cluster = cluster_of(noise=0.1, interference=0.02, gain_phase=1)
     model, true = cluster.model(cluster.simulation.model(*WHOLE)), cluster.simulation.gains()

@@ -103,7 +103,8 @@ def with_outliers_marked(
     name = destination.observation
     last = api.last_pass(run.id, name)
     rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes}
-    subtraction = Subtraction(last.image, table, last.outliers, **rule)
+    min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
+    subtraction = Subtraction(last.image, table, last.outliers, min_uv=min_uv, **rule)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     weighting = TypeAdapter(Weighting).validate_python(run.provenance.settings.get("weighting", {}))
     selector = ChunkSelector(selection, api.contents(name))

@@ -139,9 +139,13 @@ class ResidualAndSolve(Residual):
     MAKES = ("image", "gains")
 
     solver: Solver
+    min_uv: float = 0.0  # as for `Subtraction`
 
     def result_bytes(self, data: Dataset) -> int:
         return super().result_bytes(data) + self.solver.table_bytes
+
+    def subtraction(self, job: Job, store: Store) -> Subtraction:
+        return replace(super().subtraction(job, store), min_uv=self.min_uv)
 
     def grid(self, unit: Unit) -> Gridding:
         sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction), unit.bundles)

@@ -230,6 +230,7 @@ class WorkflowBuilder:
             model=self.documents.image("model", model),
             solvers=tuple(refiners if gains and refiners else [solver, *refiners]),
             outliers=new.outliers,
+            min_uv=new.calibration.min_uv,
             residual=new.residual,
             gains=gains,
             measures_scale=bool(gains and refiners),

@@ -28,6 +28,7 @@ class Calibrate(Workflow):
     residual: bool = False  # in the last pass, with the gains that it begins with
     gains: Input | None = None  # for the first pass
     outliers: float = 0.0
+    min_uv: float = 0.0  # of the solves, below which the image keeps its outliers
     measures_scale: bool = False  # first, as it must if no plain solve precedes the refinements
 
     def steps(self, history: StepHistory) -> None:
@@ -42,7 +43,7 @@ class Calibrate(Workflow):
         scaled = replace(self.solvers[-1], scale=scale)
         last = kind(model=model, solver=scaled, gains=gains, outliers=outliers)
         if isinstance(last, ResidualAndSolve):
-            last = replace(last, precision=self.data.precision)
+            last = replace(last, precision=self.data.precision, min_uv=self.min_uv)
         solve = history.run("image" if self.residual else "gains", last, self.data)
         if solve.finished and not has_enough_unflagged_gains(solve.statistics):
             advice = (

@@ -50,6 +50,8 @@ class Subtraction:
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
     only_outliers: bool = False  # it is the other residuals that are set to 0
+    min_uv: float = 0.0
+    """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
     by_parts: bool = False
     """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
 
@@ -105,6 +107,12 @@ class Subtraction:
                 own = residuals, weights, sky, corrected, heard
                 observe(ResidualRows(number, block.sampling, *own))
             if found:
+                if self.min_uv:
+                    samples = found.samples | (found.rows[:, None] & (weights > 0))
+                    metres = np.hypot(*block.sampling.uvw[:, :2].T)
+                    lengths = np.outer(metres, block.sampling.frequencies / SPEED_OF_LIGHT)
+                    samples &= lengths >= self.min_uv
+                    found = found._replace(samples=samples, rows=np.zeros_like(found.rows))
                 residuals[(found.samples | found.rows[:, None]) != self.only_outliers] = 0
                 counts = found.samples.sum(axis=1)
                 counts[found.rows] += np.count_nonzero(weights[found.rows], axis=1)
