@@ -137,7 +137,7 @@ def test_a_site_that_is_started_as_documented(tmp_path, forged, monkeypatch, kin
             monkeypatch.setenv(name, value)
         store = open_store(site.site.store.url(site.keys))
         accepted = next(store.keys("observations/"))
-        ours = site.keys, Keys(site.nodes[0].directory / "run/keys")
+        ours = site.keys, Keys(site.nodes[0].directory / "skyfacet-run/keys")
 
         processes = site.processes()
         ports = ports_of(processes)
@@ -178,7 +178,7 @@ def test_a_local_cluster(tmp_path, forged):
             if (url := f"http://{host}:{number}") in cluster.urls:
                 assert_api_demands_token(url, cluster.token)
             else:
-                ours = [Keys(home / "nodes/node0/run/keys")]
+                ours = [Keys(home / "nodes/node0/skyfacet-run/keys")]
                 assert_demands_certificate((host, number), ours, forged)
 
         assert_no_secret_is_shown(processes, [cluster.token, (home / "engine-secret").read_text()])

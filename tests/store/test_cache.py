@@ -116,6 +116,14 @@ def test_only_an_unused_observation_makes_way_for_another(tmp_path: Path) -> Non
     assert held(tmp_path) == 6 * ON_DISK
 
 
+def test_a_users_own_files_are_never_evicted(tmp_path: Path) -> None:
+    (own := tmp_path / "night-1" / "part.ms").parent.mkdir()
+    own.write_bytes(bytes(3 * ON_DISK))
+    os.utime(own.parent, (0, 0))
+    assert [hits(CacheFolder(tmp_path, 3 * ON_DISK)) for _ in range(2)] == [0, 3]
+    assert own.exists()
+
+
 def test_it_leaves_room_on_its_disk(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(cache, "MIN_FREE_SHARE", 1)
     assert [hits(CacheFolder(tmp_path, None)) for _ in range(2)] == [0, 0]

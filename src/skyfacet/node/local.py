@@ -110,6 +110,7 @@ def run_local(home: Path, settings: LocalSettings, on_ready: Callable[[list[str]
     home = home.absolute()
     address_file = home / "cluster.json"
     refusal = f"A cluster is already up in {home}: use it, stop it, or set another SKYFACET_HOME."
+    _require_no_foreign_files(home)
     with lock_folder(home, refusal), ExitStack() as stack:
         address_file.unlink(missing_ok=True)
         stopping = stack.enter_context(adopt_and_kill_descendants())
@@ -189,7 +190,7 @@ class _Supervisors:
                 managed.match_launch_spec(launch)
         kill_unmanaged_children(self.managed_processes)
         if time.monotonic() - self._trimmed > _TRIM_SECONDS:
-            trim_logs(self.home / "logs")
+            trim_logs(managed.log_path for managed in self.managed_processes)
             self._trimmed = time.monotonic()
 
     def stop(self) -> None:
@@ -337,6 +338,19 @@ def _choose_node_resources(settings: LocalSettings, runs: Runs) -> tuple[int, in
         return cores, gridder, facet
     cores = settings.cores_per_node or max(cores * gridder // needed, 1)
     return cores, *memory_caps(memory, cores, needed, settings.facet_memory)
+
+
+def _require_no_foreign_files(home: Path) -> None:
+    """Refuse a home in which another program's file has a name that a cluster would write."""
+    for name in ("cluster.json", "ports.json"):
+        try:
+            found = json.loads((home / name).read_text())
+        except (OSError, ValueError):  # it is absent, or was damaged
+            continue
+        match found:
+            case {"urls": _} | [int(), *_]:
+                continue
+        raise BadInputError(f"{home / name} is not Skyfacet's: set another SKYFACET_HOME.")
 
 
 def _earlier_ports(path: Path) -> list[int]:

@@ -1,6 +1,7 @@
 """Logs of processes that run for months, kept within bounds."""
 
 import os
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -8,19 +9,23 @@ LARGEST_LOG = 4 * 2**20
 MAX_LOGS = 400
 
 
-def trim_logs(folder: Path) -> None:
-    """Delete all but the newest files, and cut each large one to its last part.
+def trim_logs(logs: Iterable[Path], folder: Path | None = None) -> None:
+    """Cut each large log to its last part, and delete all but the newest files of a folder.
 
-    Writers append to files that they keep open, so a file is cut in place.
+    Writers append to files that they keep open, so a file is cut in place. Nothing else is
+    touched, since a user's own files may lie beside the logs.
+
+    Args:
+        logs: Those of the managed processes, which are few, and stay open however quiet.
+        folder: One that holds only Ray's logs, of which each worker leaves some.
     """
     with suppress(OSError):  # whatever went wrong with a log, the node must carry on
-        files = {path: path.stat() for path in folder.rglob("*") if path.is_file()}
-        newest_first = sorted(files, key=lambda path: -files[path].st_mtime)
-        for path in newest_first[MAX_LOGS:]:
-            if path.parent != folder:  # those at the top are few, and stay open however quiet
-                path.unlink()
-        for path in newest_first[:MAX_LOGS]:
-            if files[path].st_size > LARGEST_LOG:
+        found = [path for path in folder.rglob("*") if path.is_file()] if folder else []
+        found.sort(key=lambda path: -path.stat().st_mtime)
+        for path in found[MAX_LOGS:]:
+            path.unlink()
+        for path in (*logs, *found[:MAX_LOGS]):
+            if path.is_file() and path.stat().st_size > LARGEST_LOG:
                 _keep_tail(path, LARGEST_LOG // 2)
 
 

@@ -63,7 +63,7 @@ class ManagedProcess:
         self.name = name
         self.failures = 0  # in quick succession
         self.answered = False  # the present process has shown a sign of life
-        self._log_path = logs / f"{name}.log"
+        self.log_path = logs / f"{name}.log"
         self._environment = environment
         self._new_health_check = new_health_check or (lambda: lambda: True)
         self._patience = patience
@@ -106,7 +106,7 @@ class ManagedProcess:
             pause = min(_FIRST_PAUSE * 2 ** min(self.failures, 10), _LONGEST_PAUSE)
             self._not_before = time.monotonic() + pause
             self.failures += 1
-            log.warning("%s %s; see %s", self.name, trouble, self._log_path)
+            log.warning("%s %s; see %s", self.name, trouble, self.log_path)
         if launch is None or self._process is not None:
             return
         rested = time.monotonic() >= self._not_before
@@ -130,8 +130,8 @@ class ManagedProcess:
 
     def _start(self, launch: LaunchSpec) -> None:
         self._health_check = self._new_health_check()
-        self._log_path.parent.mkdir(parents=True, exist_ok=True)
-        with self._log_path.open("ab") as output:
+        self.log_path.parent.mkdir(parents=True, exist_ok=True)
+        with self.log_path.open("ab") as output:
             self._process = subprocess.Popen(
                 command_that_dies_with_parent(launch.command),
                 env={**self._environment, **launch.variables},

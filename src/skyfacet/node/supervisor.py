@@ -127,6 +127,7 @@ class Supervisor:
             "redis", logs, for_api, lambda: self._redis_answers, patience=12.0
         )
         self._managed = (self._coordinator, self._raylet, self._head, self._redis, self._api)
+        self.log_paths = [managed.log_path for managed in self._managed]
         self._status, self._tended = NodeProcessStatus(), time.monotonic()
         self._leaderless = self._starting = 0.0  # seconds since it last had a healthy coordinator
 
@@ -365,8 +366,7 @@ def _supervise(
         if membership.term and membership.term.fence != fence:
             fence, changed = membership.term.fence, now
         if now - trimmed > _TRIM_SECONDS:
-            with suppress(OSError):
-                trim_logs(folders.logs)
+            trim_logs(supervisor.log_paths, folders.logs / "ray")
             trimmed = now
         stopping.wait(_STARTING_TICK_SECONDS if now - changed < _HASTE_SECONDS else _TICK_SECONDS)
     supervisor.stop()  # before the lease is released
@@ -374,13 +374,13 @@ def _supervise(
 
 @contextmanager
 def _locked_scratch_folders(scratch: Path) -> Iterator[engine.RayFolders]:
-    """Lock and empty the node's scratch folder, and yield its subfolders.
+    """Lock the node's scratch folder, and yield its subfolders.
 
-    Earlier logs are kept.
+    What an earlier node left is deleted, except for its logs.
     """
     scratch = scratch.absolute()
     with lock_folder(scratch, f"Another node is using {scratch}: give this one its own folder."):
-        run = scratch / "run"
+        run = scratch / "skyfacet-run"  # a name that no folder of the user's has
         shutil.rmtree(run, ignore_errors=True)
         run.mkdir(mode=0o700)
         handle = os.open(run, os.O_DIRECTORY)

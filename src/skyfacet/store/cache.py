@@ -311,8 +311,9 @@ class CacheFolder:
             file.truncate()
 
     def _count(self) -> dict[str, int]:
+        """Add up each group's entries. Whatever else is here is a user's, and is never evicted."""
         sizes = Counter[str]()
-        for path in self._root.glob("*/*"):
+        for path in self._root.glob("*-*/" + "[0-9a-f]" * 40 + "*"):
             with suppress(FileNotFoundError):
                 sizes[path.parent.name] += path.stat().st_size
         return sizes
