@@ -12,6 +12,7 @@ from skyfacet.scheduler.placement import (
     FacetMemoryDemand,
     admit_runs,
     assign_facets_to_workers,
+    can_start_run,
     leader_worker_to_spare,
 )
 from skyfacet.simulate import Simulation
@@ -167,3 +168,20 @@ def test_64_facets_on_32_nodes_stay_within_their_plan(size, leader_has_facets):
     plan = make_plan(simulation.image, simulation.footprints(), resources, PlanOptions(facets=64))
     demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, range(64), {})
     assert placed_alone(demand, 32, 9500 * MIB) == (plan.facet_worker_bytes, leader_has_facets)
+
+
+@pytest.mark.parametrize("small", [False, True])
+def test_a_suspect_waits_to_be_alone_as_any_run_waits_for_memory(small) -> None:
+    suspect, quick = replace(wanting(1), alone=True, small=small), replace(wanting(1), small=True)
+    queue = {"active": wanting(0, {A: 1}), "suspect": suspect, "large": wanting(1), "quick": quick}
+    admission = admit_runs(queue, [A, B])
+    assert (list(admission.homes), admission.blocked) == ([] if small else ["quick"], ["suspect"])
+    assert not can_start_run(suspect, [queue["active"]], [A, B])  # so that one makes way in time
+    assert can_start_run(suspect, [], [A, B])
+
+
+def test_nothing_overtakes_a_suspect_that_waits_only_for_small_runs_or_is_on_trial() -> None:
+    suspect, quick = replace(wanting(1), alone=True), replace(wanting(1), small=True)
+    waiting = {"active": quick.housed({A: [0]}), "suspect": suspect, "quick": quick}
+    assert not admit_runs(waiting, [A, B]).homes
+    assert list(admit_runs({"suspect": suspect, "quick": quick}, [A, B]).homes) == ["suspect"]

@@ -145,9 +145,17 @@ def can_start_run(
     the memory.
     """
     return (
-        owner_may_start_run(demand, active)
-        and assign_facets_to_workers(demand, active, workers) is not None
+        owner_may_start_run(demand, active) and _homes_beside(demand, active, workers) is not None
     )
+
+
+def _homes_beside(
+    demand: FacetMemoryDemand, others: Collection[FacetMemoryDemand], workers: Collection[Worker]
+) -> Homes | None:
+    """Place a run's facets. A suspect that has yet to start has no room beside any other run."""
+    if demand.alone and others and not demand.held:
+        return None
+    return assign_facets_to_workers(demand, others, workers)
 
 
 def owner_may_start_run(demand: FacetMemoryDemand, active: Collection[FacetMemoryDemand]) -> bool:
@@ -195,21 +203,20 @@ def admit_runs(
         if not demand.homeless or (not demand.held and demand.small in barred):
             continue
         others = [other for name, other in demands.items() if name != run and other.held]
-        exclusive = others and any(each.alone for each in (demand, *others))
-        if not demand.held and exclusive:
+        if not demand.held and any(other.alone for other in others):
             break
         if not demand.held and not owner_may_start_run(demand, others):
             if _places_free(demand, others) <= 0:
                 blocked.append(run)
                 barred.add(demand.small)
-        elif found := assign_facets_to_workers(demand, others, workers):
+        elif found := _homes_beside(demand, others, workers):
             homes[run] = found
             demands[run] = demand.housed(found)
         elif assign_facets_to_workers(demand, (), workers):
             blocked.append(run)
             large = [other for other in others if not other.small]
             waits_for_large = not (
-                demand.held or demand.small or assign_facets_to_workers(demand, large, workers)
+                demand.held or demand.small or _homes_beside(demand, large, workers)
             )
             barred |= {False} if waits_for_large else {False, True}
     return Admission(homes, _choose_run_to_suspend(demands, workers, overdue), blocked)
