@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 302 bugs, 275 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 305 bugs, 278 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -337,3 +337,6 @@ Of 302 bugs, 275 are fixed, 26 partly fixed and 1 open. [The known issues](../..
 | [An export of a second column scaled the weights twice](export-of-another-column-scales-twice.md) | **partly fixed** |
 | [A selection from several files left out all but the first](spw-of-several-files-drops-a-file.md) | fixed |
 | [A solve's export flagged sky below its `--min-uv`](solve-flags-sky-below-its-min-uv.md) | fixed |
+| [A branch gave its parent's dirty image, although its settings differed](branch-copies-a-dirty-image-of-other-settings.md) | fixed |
+| [A home or scratch folder lost the user's own files](home-or-scratch-destroys-a-users-files.md) | fixed |
+| [A run that waited to be tried alone shut small runs out](suspected-run-blocks-the-queue.md) | fixed |

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from skyfacet.api.schemas import Parent
+from skyfacet.api.schemas import Parent, RunOptions
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
 from skyfacet.science.calibration import Flag
@@ -371,6 +371,28 @@ def test_a_branch_copies_only_a_psf_that_was_made_without_gains(monkeypatch, max
     monkeypatch.setattr(Runs, "get", lambda *_: parent)
     branch = case.service.workflow(**case.request, parent=Parent(run=parent.id, cycle=1))
     assert ("psf" in branch.copies) == copied
+
+
+@pytest.mark.parametrize(
+    ("settings", "copied"),
+    [
+        ({}, {"psf", "dirty", "thin-dirty"}),
+        ({"strategy": Strategy(max_reads=7, outliers=0)}, {"psf"}),
+        ({"thinning": 3}, {"psf", "dirty"}),
+        ({"options": RunOptions(accuracy=1e-7)}, set()),
+    ],
+)
+def test_a_branch_copies_only_images_that_it_would_make_alike(monkeypatch, settings, copied):
+    case = Case(3, BRIGHT, **THINNED | {"channels": 256}, degrees=20)
+    request = case.request | {"strategy": Strategy(max_reads=7)}
+    parent = case.service.unfinished("image", **request)
+    monkeypatch.setattr(Runs, "get", lambda *_: parent)
+    request |= settings
+    if most := request.pop("thinning", None):
+        monkeypatch.setattr("skyfacet.service.workflows.MAX_THINNING", most)
+    branch = case.service.workflow(**request, parent=Parent(run=parent.id, cycle=1))
+    assert branch.thinned
+    assert branch.copies.keys() - {"model-1", "gains-1"} == copied
 
 
 def test_a_model_from_the_sample_is_averaged_over_the_band_as_the_image_is():

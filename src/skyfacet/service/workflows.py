@@ -401,7 +401,9 @@ class WorkflowBuilder:
         if stages and all(each.calibration.cautious for each in new.cycles):
             comparison = replace(stages[-1], series=UNCALIBRATED)
         copies = (
-            self._steps_copied_from_parent(new, parent, str(first - 1), clean) if parent else {}
+            self._steps_copied_from_parent(new, parent, str(first - 1), clean, thinned)
+            if parent
+            else {}
         )
         has_room = (max_reads or math.inf) >= READS_WITH_DIRTY
         whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
@@ -553,12 +555,13 @@ class WorkflowBuilder:
         return Input(None, manifest).read(self._context.store).gains if manifest else None
 
     def _steps_copied_from_parent(
-        self, new: NewSelfcal, parent: Run, series: str, clean: Clean
+        self, new: NewSelfcal, parent: Run, series: str, clean: Clean, thinned: Dataset | None
     ) -> dict[str, tuple[Copy, Dataset]]:
         """Return the steps that copy a parent run's results, up to the end of one cycle, into a
         branch.
 
-        Other weights need their own density, PSF and dirty image. The model and gains still hold.
+        A density, PSF or dirty image is copied only if the branch would make the same. The model
+        and gains hold whatever its settings are.
         """
         if parent.kind != "selfcal":
             raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
@@ -598,11 +601,20 @@ class WorkflowBuilder:
         if gains := _last_gains(parent, series):
             copies[f"gains-{series}"] = copy(gains, "gains", "solve")
         earlier = workflow_of(self._context.store, parent)
-        same_bands = isinstance(earlier, Clean) and earlier.band_edges == clean.band_edges
-        for step in sound if before.weighting == new.weighting else ():
+        assert isinstance(earlier, SelfCalibrate)
+        same = {"density": before.weighting == new.weighting}
+        same["psf"] = (
+            same["density"]
+            and earlier.band_edges == clean.band_edges
+            and before.options.accuracy <= new.options.accuracy
+        )
+        same["dirty"] = same["psf"] and earlier.outliers == new.strategy.outliers
+        samples = {each and each.observation.id for each in (earlier.thinned, thinned)}
+        same[THIN_DIRTY] = same["dirty"] and len(samples) == 1
+        for step in sound:
             if step.name == "psf" and ("gains" in step.inputs or not step.reads_data):
                 continue  # it lacks the samples that gains flagged, as an older run's copy may
-            if step.name == "density" or (step.name in ("psf", "dirty", THIN_DIRTY) and same_bands):
+            if same.get(step.name):
                 copies[step.name] = copy(step, step.makes[0], step.kind)
         return copies
 
