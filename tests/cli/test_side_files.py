@@ -2,14 +2,16 @@
 
 import shutil
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 from astropy.io import fits
 
 from skyfacet.cli import app, side_files
+from skyfacet.client import Client
 from skyfacet.data.sky import ImageGeometry, Pointing
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import marks
 from skyfacet.formats.fits import write_image
 from skyfacet.formats.gains import plot_gains
@@ -100,6 +102,28 @@ def test_only_the_replaced_runs_own_files_are_moved_away(tmp_path, capsys):
     assert left == {"sky.fits", "sky-residual.fits", "sky-model.fits", EARLIER, *strangers}
     remarks = capsys.readouterr().err.splitlines()
     assert {line.split()[0] for line in remarks} == {str(tmp_path / each) for each in strangers}
+
+
+@pytest.mark.parametrize("is_ours", [True, False])
+def test_the_named_output_does_not_stay_unmentioned_beside_a_series(tmp_path, capsys, is_ours):
+    image(sky := tmp_path / "sky.fits", "old", "image")
+    if not is_ours:
+        fits.setval(sky, "ORIGIN", value="WSClean")
+    with side_files.replacing_earlier(sky, "new", []):
+        image(tmp_path / "sky-MFS-image.fits", "new", "MFS-image")
+    assert (sky.exists(), (tmp_path / EARLIER / sky.name).exists()) == (not is_ours, is_ours)
+    assert str(sky) in "".join(capsys.readouterr())
+
+
+@pytest.mark.parametrize("state", ["running", "paused", "cancelled", "failed"])
+def test_an_unfinished_runs_gains_are_written_only_if_they_are_named(tmp_path, monkeypatch, state):
+    monkeypatch.setattr(Client, "status", lambda *_: SimpleNamespace(state=state))
+    monkeypatch.setattr(Client, "gains_info", lambda *_: None)
+    monkeypatch.setattr("skyfacet.client.results.export_h5parm", lambda *given: [given[-1]])
+    client, path = Client.__new__(Client), tmp_path / "g.h5"
+    assert client.export_gains("run", path, "gains-1") == [path]
+    with pytest.raises(ConflictError, match="no final gains"):
+        client.export_gains("run", path)
 
 
 def test_side_files_that_their_owner_has_edited_are_never_lost(tmp_path):

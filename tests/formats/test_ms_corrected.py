@@ -145,6 +145,40 @@ def test_an_export_without_gains_takes_back_the_weights_and_flags_of_one_with(tm
     assert_corrected(path, MIXED, originals, [3])
 
 
+@pytest.mark.parametrize("level", [0, 3])
+def test_a_column_is_refused_while_another_export_has_taken_its_flags_back(tmp_path, level):
+    path = build(tmp_path / "a.ms", fields=2, blemished=False)
+    write_corrected_column(path, [correction(path, 2, field) for field in (0, 1)])
+    for _ in range(2):
+        write_corrected_column(path, correction(path, level, 0, "OTHER"))
+        with pytest.raises(BadInputError, match="took back flags that CORRECTED_DATA needs"):
+            MeasurementSet(path, "CORRECTED_DATA", 0)
+    MeasurementSet(path, "CORRECTED_DATA", 1)
+    MeasurementSet(path, "OTHER", 0)
+    write_corrected_column(path, correction(path, 2, 0))
+    MeasurementSet(path, "CORRECTED_DATA", 0)
+
+
+@pytest.mark.parametrize(("first", "outdated"), [(2, ()), (20, ("CORRECTED_DATA",))])
+def test_a_column_that_keeps_its_flags_is_read_and_named_if_its_weights_change(
+    tmp_path, first, outdated
+):
+    path = build(tmp_path / "a.ms", blemished=False)
+    write_corrected_column(path, correction(path, first))
+    assert write_corrected_column(path, correction(path, 2, column="OTHER")).outdated == outdated
+    MeasurementSet(path, "CORRECTED_DATA")
+
+
+def test_the_guides_commands_restore_weights_that_had_no_spectrum(tmp_path, monkeypatch):
+    originals = cells(path := build(tmp_path / "obs.ms", MIXED, blemished=False))
+    write_corrected_column(path, correction(path, 2))
+    guide = (Path(__file__).parents[2] / "docs/formats.md").read_text()
+    [commands] = [each for each in guide.split("```") if "!SKYFACET_GAIN_FLAG" in each]
+    monkeypatch.chdir(tmp_path)
+    exec(commands.removeprefix("python"), {})
+    np.testing.assert_equal(cells(path), originals)
+
+
 def test_a_residual_of_corrected_data_keeps_their_weights_and_flags(tmp_path):
     path = build(tmp_path / "a.ms", MIXED, blemished=False)
     write_corrected_column(path, correction(path, 2))

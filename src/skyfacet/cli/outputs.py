@@ -10,7 +10,7 @@ from typing import Annotated, Any
 import typer
 
 from skyfacet.client import Client
-from skyfacet.client.display import progress_bar
+from skyfacet.client.display import print_kept, progress_bar
 
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
@@ -82,7 +82,7 @@ def write_ms(client: Client, run: str, patterns: list[Path], column: str | None)
         kept = client.export_to_ms(run, paths, update, column)
     for path in paths:
         print(f"Wrote {column} in {path}.")
-        _say_kept(column, kept[path])
+        print_kept(column, kept[path])
 
 
 def check_corrected_output(
@@ -97,34 +97,11 @@ def write_corrected(
     client: Client, run: str, patterns: list[Path], column: str | None, **choices: Any
 ) -> None:
     """Write a run's corrected data. `choices` are those of `Client.export_corrected`."""
+    from skyfacet.client.corrected import print_reports
+
     column = column or "CORRECTED_DATA"
     reports = client.export_corrected(run, expand_patterns(patterns), column, **choices)
-    status = client.status(run)
-    if status.kind == "selfcal" and not status.chief_gains:
-        print("Self-calibration found no gains that were worth applying, so they are all 1.")
-    for path, report in reports.items():
-        print(f"Wrote {column} in {path}, from {report.source}.")
-        _say_kept(column, report.kept)
-        if report.usable:
-            print(
-                "FLAG and WEIGHT_SPECTRUM now suit that column, and their originals are in "
-                f"SKYFACET_ORIGINAL_*. Newly flagged: {report.flagged / report.usable:.1%}, "
-                "as outliers or for lack of a gain."
-            )
-        for name in report.outdated:
-            print(f"They no longer suit {name}: export its gains again before you image it.")
-    chain = client.gains_info(run).chain if status.chief_gains else None
-    outside = sum(not each.inside for each in chain.directions) if chain else 0
-    if outside and choices.get("peel", True):
-        print(
-            f"Bright sources outside the image ({outside}) were subtracted from {column}: "
-            "`skyfacet export --no-peel` keeps them."
-        )
-
-
-def _say_kept(column: str, kept: str | None) -> None:
-    if kept:
-        print(f"The earlier {column} may be another program's, so it is kept as {kept}.")
+    print_reports(client, run, column, reports, choices.get("peel", True))
 
 
 def expand_patterns(patterns: list[Path]) -> list[Path]:

@@ -165,7 +165,7 @@ def export(
         # With -o, a product that is no table of gains names the image, and not the gains.
         applied = product if product in status.gain_tables or not output else None
         if table or plot:
-            client.gains_info(run, product)  # to be refused before any image is written
+            client.check_gains(run, product)  # to be refused before any image is written
         if to_ms and applied and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
         if output and not product and status.cycles and status.state == "complete":

@@ -82,7 +82,8 @@ def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> I
 
     Those that Skyfacet wrote for a run whose files have just been replaced are moved to a folder,
     unless they are inputs. None is deleted: a file keeps its mark when its owner edits it, and its
-    run may be gone. Any others are left, and named.
+    run may be gone. Any others are left, and named. So it is with `image` itself, if the run wrote
+    a series of images in its place.
     """
     if image is None:
         yield
@@ -90,14 +91,15 @@ def replacing_earlier(image: Path | None, run: str, inputs: Sequence[Path]) -> I
     from skyfacet.formats.marks import mark_of
     from skyfacet.formats.output import reporting_write_errors
 
-    before = {path: (path.lstat(), mark_of(path)) for path in found_beside(image)}
+    there = [each for each in (image, *found_beside(image)) if each.exists()]
+    before = {path: (path.stat(), mark_of(path)) for path in there}
     earlier = {mark.run} if (mark := mark_of(image)) else set()
     # Another program's file may have a copy of the header of one of ours.
-    counts = Counter([mark, *(own for _, own in before.values())])
+    counts = Counter(own for _, own in before.values())
     yield
     left = {}
     for path, (status, mark) in before.items():
-        if path.exists() and path.lstat().st_ino == status.st_ino:
+        if path.exists() and path.stat().st_ino == status.st_ino:
             left[path] = mark
         elif mark:
             earlier.add(mark.run)

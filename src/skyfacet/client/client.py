@@ -421,6 +421,7 @@ class Client(Jobs):
         """
         from skyfacet.formats.output import gains_format
 
+        self.check_gains(run, product)
         path = Path(path)
         if gains_format(path) == "zarr":
             from skyfacet.formats.gains import write_gains
@@ -430,6 +431,16 @@ class Client(Jobs):
         from skyfacet.client.results import export_h5parm
 
         return export_h5parm(self, run, product, path)
+
+    def check_gains(self, run: str, product: str | None = None) -> None:
+        """Raise unless a run has this table of gains, or if none is named, its final one."""
+        status = self.status(run)
+        self.gains_info(run, product)
+        if not product and status.state != "complete":
+            raise ConflictError(
+                f"Run {run} is {status.state}, so it has no final gains: name one that is "
+                "complete, or one of its tables with --product."
+            )
 
     def _discard(self, run: str) -> None:
         """Cancel and delete a run that was only a means to an end, if the service allows."""

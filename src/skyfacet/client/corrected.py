@@ -1,7 +1,7 @@
 """Writing a run's corrected or residual visibilities to the Measurement Sets that it read."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass, replace
 from functools import partial
@@ -13,6 +13,7 @@ from pydantic import TypeAdapter
 
 from skyfacet.api.schemas import GainsInfo, RunStatus
 from skyfacet.client.api import Api
+from skyfacet.client.display import print_kept
 from skyfacet.client.parallel import in_threads
 from skyfacet.client.results import chunks_of_files, origin_of, source_files
 from skyfacet.data.chunks import Chunk, Sampling
@@ -24,6 +25,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     Correction,
+    CorrectionReport,
     Origin,
     check_correction,
     check_model_target,
@@ -131,6 +133,33 @@ def with_outliers_marked(
                 selected[place] = (left.visibilities == 0) & (left.weights > 0)
             selected &= _within_limits(weighting, last.image, imaged.sampling)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
+
+
+def print_reports(
+    api: Api, run: str, column: str, reports: Mapping[Path, CorrectionReport], peel: bool
+) -> None:
+    """Tell the user what an export of a run's corrected data did to each set."""
+    status = api.status(run)
+    if status.kind == "selfcal" and not status.chief_gains:
+        print("Self-calibration found no gains that were worth applying, so they are all 1.")
+    for path, report in reports.items():
+        print(f"Wrote {column} in {path}, from {report.source}.")
+        print_kept(column, report.kept)
+        if report.usable:
+            print(
+                "FLAG and WEIGHT_SPECTRUM now suit that column, and their originals are in "
+                f"SKYFACET_ORIGINAL_*. Newly flagged: {report.flagged / report.usable:.1%}, "
+                "as outliers or for lack of a gain."
+            )
+        for name in report.outdated:
+            print(f"They no longer suit {name}: export its gains again before you image it.")
+    chain = api.gains_info(run).chain if status.chief_gains else None
+    outside = sum(not each.inside for each in chain.directions) if chain else 0
+    if outside and peel:
+        print(
+            f"Bright sources outside the image ({outside}) were subtracted from {column}: "
+            "`skyfacet export --no-peel` keeps them."
+        )
 
 
 def gains_run_of(run: RunStatus) -> str | None:

@@ -83,6 +83,11 @@ def print_warnings(status: RunStatus) -> None:
         print(warning, file=sys.stderr)
 
 
+def print_kept(column: str, kept: str | None) -> None:
+    if kept:
+        print(f"The earlier {column} may be another program's, so it is kept as {kept}.")
+
+
 def print_json(answer: BaseModel | Sequence[BaseModel]) -> None:
     if isinstance(answer, Sequence):
         print(json.dumps([each.model_dump() for each in answer], indent=2))

@@ -91,16 +91,23 @@ class Run:
         A prediction goes to MODEL_DATA, unless a `column` is named. Any other run writes
         CORRECTED_DATA, with the weights and flags to match: see `Client.export_corrected`.
         """
+        from skyfacet.client.corrected import print_reports
+
         if self.status().kind == "predict" and not residual:
-            with display.progress_bar(f"Writing {column or 'MODEL_DATA'}") as update:
-                self.client.export_to_ms(self.id, path, update, column or "MODEL_DATA")
+            column = column or "MODEL_DATA"
+            with display.progress_bar(f"Writing {column}") as update:
+                kept = self.client.export_to_ms(self.id, path, update, column)
+            for name in kept.values():
+                display.print_kept(column, name)
             return
-        self.client.export_corrected(
+        column = column or "CORRECTED_DATA"
+        reports = self.client.export_corrected(
             self.id,
             path,
-            column or "CORRECTED_DATA",
+            column,
             residual=residual,
             scale_weights=scale_weights,
             peel=peel,
             flag_outliers=flag_outliers,
         )
+        print_reports(self.client, self.id, column, reports, peel)

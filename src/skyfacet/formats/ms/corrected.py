@@ -108,7 +108,7 @@ class CorrectionReport:
     usable: int = 0  # samples that were not flagged before, counting each correlation
     flagged: int = 0  # of those
     kept: str | None = None  # the new name of another program's column that was replaced
-    outdated: tuple[str, ...] = ()  # corrected columns whose weights and flags were taken back
+    outdated: tuple[str, ...] = ()  # corrected columns whose weights or flags were taken back
 
 
 class _Field(NamedTuple):
@@ -119,7 +119,7 @@ class _Field(NamedTuple):
     correction: Correction
     source: str
     originals: WeightColumns
-    outdated: list[str]  # the corrected columns whose weights and flags are taken back
+    others: list[str]  # the other columns that hold its corrected data
 
 
 def gains_of_one(sampling: Sampling) -> NDArray[np.complex64]:
@@ -164,9 +164,8 @@ def write_corrected_column(
             pairs = zip(fields, corrections, strict=True)
             old.record(draft, {f.number: f.source if given.gains else None for f, given in pairs})
             if sources:
-                record_weights(main, draft, sources, old)
-        others = sorted({name for each in fields for name in each.outdated} - {old.name})
-        return replace(writer.report, kept=old.kept_as, outdated=tuple(others))
+                record_weights(main, draft, sources, old, writer.unflagged)
+        return replace(writer.report, kept=old.kept_as, outdated=tuple(sorted(writer.outdated)))
 
 
 def _checked_field(main: Table, correction: Correction) -> _Field:
@@ -174,12 +173,13 @@ def _checked_field(main: Table, correction: Correction) -> _Field:
     source = _source_column(main, target, correction)
     _check_source(main, target, source, bool(correction.gains))
     assert target.field is not None
-    originals, outdated = weight_columns(main, source, target.field), list[str]()
+    originals, others = weight_columns(main, source, target.field), set[str]()
     if not correction.gains and originals.are_originals:
         correction = replace(correction, gains=gains_of_one)
-        for each in data_columns(main):
-            outdated += corrected_columns(main, each, target.field)
-    return _Field(target.field, target, correction, source, originals, outdated)
+    for each in data_columns(main):
+        others.update(corrected_columns(main, each, target.field))
+    others = {name for name in others - {correction.column} if not name.startswith("SKYFACET_")}
+    return _Field(target.field, target, correction, source, originals, sorted(others))
 
 
 def _swap(
@@ -318,6 +318,8 @@ class _Writer:
         self, main: Table, fields: Sequence[_Field], originals: WeightColumns | None, draft: Draft
     ) -> None:
         self.report = CorrectionReport(" and ".join(dict.fromkeys(each.source for each in fields)))
+        self.outdated = set[str]()  # the other corrected columns whose weights or flags change
+        self.unflagged = dict[int, list[str]]()  # by field, those of them that lose flags
         self._main, self._fields, self._originals, self._draft = main, fields, originals, draft
         _, target, correction, source, *_ = fields[0]
         self._column = correction.column
@@ -408,6 +410,12 @@ class _Writer:
         counted = ~labels["excluded"]
         self.report.usable += int(np.count_nonzero(~flags[counted]))
         self.report.flagged += int(np.count_nonzero(added[counted]))
+        if field.others:
+            if (cells["FLAG"] & ~(flags | added))[counted].any():
+                self.unflagged[field.number] = field.others
+            before = read_weights(view, WEIGHTS, data.shape)
+            if field.number in self.unflagged or not np.allclose(before, weights, 1e-6, 0, True):
+                self.outdated.update(field.others)
         cells |= {"FLAG": flags | added, GAIN_FLAG: added}
         return cells | {correction.column: data, WEIGHTS: weights}
 

@@ -98,6 +98,15 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
         return _unrecorded_weight_columns(main, column)
     source = record["sources"].get(str(field)) or record["sources"].get(_OTHER_FIELDS)
     late = _late_flags(main, record)
+    if (
+        source
+        and column in source.get("outdated", ())
+        and field in DataColumn(main, column).corrected
+    ):
+        raise BadInputError(
+            f"A later export to another column of {main.name()} took back flags that {column} "
+            "needs: export its gains again, or apply them to the original data with --gains."
+        )
     older = None
     if source and source["column"] != column:
         older = _older_column(main, source, column, field)
@@ -153,8 +162,17 @@ def joint_originals(main: Table, sources: Sources) -> WeightColumns:
     return joint
 
 
-def record_weights(main: Table, draft: Draft, sources: Sources, replaced: "DataColumn") -> None:
-    """Record a draft's finished weights and flags, which were made from these `sources`."""
+def record_weights(
+    main: Table,
+    draft: Draft,
+    sources: Sources,
+    replaced: "DataColumn",
+    unflagged: Mapping[int, list[str]],
+) -> None:
+    """Record a draft's finished weights and flags, which were made from these `sources`.
+
+    `unflagged` has the corrected columns of each field in which flags have been taken back.
+    """
     draft.sync()
     originals = joint_originals(main, sources)
     own: dict[str, dict[str, Any]] = {
@@ -179,7 +197,8 @@ def record_weights(main: Table, draft: Draft, sources: Sources, replaced: "DataC
     are_moved = originals.spectrum == WEIGHTS or originals.rewritten
     renamed = {ORIGINAL_WEIGHTS: moved} if are_moved else {}
     for field, older in _older_columns(main, sources, replaced, renamed).items():
-        own[str(field)]["older"] = older
+        outdated = {*earlier.get(str(field), {}).get("outdated", ()), *unflagged.get(field, ())}
+        own[str(field)] |= {"older": older, "outdated": sorted(outdated - {replaced.name})}
     if originals.spectrum != WEIGHTS:
         for field, (_, read) in sources.items():
             own[str(field)]["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else read.spectrum

@@ -72,6 +72,11 @@ class Partition:
             )
         return found
 
+    def has_column(self, column: str) -> bool:
+        """Return whether it has the data group that stands for a Measurement Set's column."""
+        groups: Any = _open(self.path).attrs["data_groups"]
+        return _GROUPS[column] in groups
+
     def array(self, name: str) -> zarr.Array:
         """Open a Zarr array by its role in the data group, or else by its path."""
         return zarr.open_array(self._folder(name), mode="r")

@@ -55,6 +55,7 @@ class ProcessingSet(VisibilityReader):
         self.path, self.column = path, column
         with translating_zarr_errors(path):
             self._partitions = partitions = Partition.find_all(path, column)
+            self.has_corrected_data = any(each.has_column("CORRECTED_DATA") for each in partitions)
             self._stamps = [self._file_stamp(each) for each in partitions]
             names = [each.values("field_name").tolist() for each in partitions]
             fields = number_distinct_names(name for own in names for name in own)

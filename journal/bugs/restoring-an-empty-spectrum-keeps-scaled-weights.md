@@ -1,0 +1,17 @@
+# The guide's command left the weights scaled if `WEIGHT_SPECTRUM` had been empty
+
+Scripts: `restoring-an-empty-spectrum-keeps-scaled-weights`. State: fixed.
+
+Found by: an independent tester of the clients and connectors.
+
+**How it showed.** A set had the column with no values in it, as CASA's fillers leave it. After an export and the guide's command for restoring the weights, they were still scaled, and other programs' image of `DATA` was off by 0.14.
+
+**Cause.** The kept column was empty too, and TaQL passes over cells that have no value.
+
+**Fix.** The guide's commands give such rows the values of `WEIGHT`, which no export changes. That serves for sets that earlier versions exported to as well. The script has the old command written into it, and so still prints BUG.
+
+**Test.** `tests/formats/test_ms_corrected.py::test_the_guides_commands_restore_weights_that_had_no_spectrum` runs the commands as the guide gives them.
+
+**Cost.** None.
+
+**What is left.** Nothing.

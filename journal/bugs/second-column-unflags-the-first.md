@@ -1,0 +1,18 @@
+# An export to a second column unflagged the uncorrected samples of the first
+
+Scripts: `second-column-unflags-the-first`. State: fixed.
+
+Found by: an independent tester of the clients and connectors.
+
+**How it showed.** Gains for half of the dumps were exported to `CORRECTED_DATA`, and then others to `OTHER_DATA`. The image of the first column changed by 0.87, without a word, since its uncorrected samples had lost their flags.
+
+**Cause.** A set has one column of flags, and each export takes back those of the last. Only a residual without gains said so, and a notebook printed no notice at all.
+
+**Fix.** An export that takes back any flag of a field records the other columns that hold its corrected data. Skyfacet refuses to read those until they are written again. Every export names the columns whose weights or flags it has changed, and a notebook prints what the command does.
+An export of the same gains, as for a residual, changes neither, and leaves the first column readable.
+
+**Test.** `tests/formats/test_ms_corrected.py::test_a_column_is_refused_while_another_export_has_taken_its_flags_back`, and the test after it.
+
+**Cost.** Two calibrations that flag different samples cannot both be imaged from one set's columns: image `DATA` with `--gains`. An export beside another corrected column reads the weights once more. Its record has the new field `outdated`.
+
+**What is left.** Other programs read every column with the set's flags, as formats.md says. So does Skyfacet where an earlier version made the second export, and in a deep copy of some rows.
