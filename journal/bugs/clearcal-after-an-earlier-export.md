@@ -20,5 +20,8 @@ Data that were given the corrected values of a solve for phases alone, which sca
 
 **What is left.** 30df955 left only the files' times as evidence. A plain copy in which they happen to fall in the order of an untouched set cannot be told from one. That matters if `DATA` was overwritten, and the corrected data no longer show it.
 
-**Why it stays open.** An independent tester found that it also matters if the copy wrote the weights last, and its corrected data are then reset or removed. The scaled weights pass for another program's, and the image was off by 0.14. One of 27 copies by `cp -r` fell in that order.
-We tried refusing all later weights that are the originals times a factor for each antenna. That mended the script, but refused a user's own later weights, which three tests demand to be read. `test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last` is expected to fail.
+**A copy that wrote its weights last.** An independent tester found that its scaled weights passed for another program's once its corrected data were reset or removed, and the image was off by 0.14. One of 27 copies by `cp -r` fell in that order.
+Such a set is now refused if its weights are the originals times a factor for each antenna: `test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last`. So is one in which another program wrote such weights, and the corrected column too.
+
+**Why it stays open.** If the corrected data are untouched, but are a residual of one correlation, they show no gains. We tried refusing later weights there too, but that refused a user's own, which three tests demand to be read.
+The two sets have the same times, and weights of the same form. `test_nor_are_they_if_its_corrected_data_are_a_residual_of_one_correlation` is expected to fail.

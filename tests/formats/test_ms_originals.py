@@ -371,8 +371,7 @@ def test_such_a_reset_is_refused_if_the_data_may_have_been_written(path, has_rec
         weights_read(path)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/clearcal-after-an-earlier-export.md")
-@pytest.mark.parametrize("how", ["TRUE", "removed"])
+@pytest.mark.parametrize("how", ["TRUE", "rownumber() < 30", "removed"])
 def test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_last(path, how):
     write_corrected_column(path, correction(path, 20))
     forget_the_record(path)
@@ -382,6 +381,21 @@ def test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_las
             os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
     with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
         weights_read(path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/clearcal-after-an-earlier-export.md"
+)
+def test_nor_are_they_if_its_corrected_data_are_a_residual_of_one_correlation(tmp_path):
+    path = build(tmp_path / "a.ms", [Setup(PLAIN.frequencies, "I", 1)], blemished=False)
+    wanted = weights_read(path)
+    peeling = partial(correction, peeling=lambda where: np.full(where.shape, 30j, np.complex64))
+    write_corrected_column(path, peeling(path, 20))
+    forget_the_record(path)
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, "WEIGHT_SPECTRUM"):
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
+    np.testing.assert_array_equal(weights_read(path), wanted)
 
 
 def test_data_that_were_given_corrected_phases_keep_the_flags_of_their_gains(path):

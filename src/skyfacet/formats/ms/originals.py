@@ -558,9 +558,13 @@ def _unrecorded_weight_columns(main: Table, column: str) -> WeightColumns:
     is_reset = not newer.isdisjoint(corrected)
     if shown.any_in_doubt(has_times and column in newer and not is_reset):
         # The corrected data have gone, or had a model subtracted from every correlation.
-        if (WEIGHTS in newer and not new_data) or not _weights_factor_by_antenna(main):
+        # Later weights may merely have been copied last, so only the second case believes them.
+        is_peeled = corrected and not (is_reset or shown.copied.any())
+        if (is_peeled and WEIGHTS in newer and not new_data) or not _weights_factor_by_antenna(
+            main
+        ):
             return WeightColumns()
-        if new_data or (shown.copied.any() and not is_reset):
+        if new_data or WEIGHTS in newer or (shown.copied.any() and not is_reset):
             raise _rows_in_doubt_error(main, column)
     elif shown.rewritten is None:
         return WeightColumns()
