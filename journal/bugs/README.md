@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 305 bugs, 278 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 310 bugs, 283 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -340,3 +340,8 @@ Of 305 bugs, 278 are fixed, 26 partly fixed and 1 open. [The known issues](../..
 | [A branch gave its parent's dirty image, although its settings differed](branch-copies-a-dirty-image-of-other-settings.md) | fixed |
 | [A home or scratch folder lost the user's own files](home-or-scratch-destroys-a-users-files.md) | fixed |
 | [A run that waited to be tried alone shut small runs out](suspected-run-blocks-the-queue.md) | fixed |
+| [An MSv4 with corrected data was imaged raw without the usual remark](msv4-corrected-group-goes-unmentioned.md) | fixed |
+| [The guide's command left the weights scaled if `WEIGHT_SPECTRUM` had been empty](restoring-an-empty-spectrum-keeps-scaled-weights.md) | fixed |
+| [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | fixed |
+| [A series of images left an earlier run's image under the name given to `-o`](series-leaves-the-named-output-stale.md) | fixed |
+| [An unfinished run's early gains were exported as its own](unfinished-run-exports-its-first-gains.md) | fixed |

@@ -54,6 +54,7 @@ A third review found that one huge sample hid any difference in the rest, since 
 The expected failure for an interpolated copy gave it the very values that `test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_repeats` gave to a window that must be accepted, so no code could pass both.
 The second window of that test now has noise of its own, as a correlator's has, and the data that it had before must be refused. Of the real sets, `lwa` and `uvceti` have several channels. An interpolation of each was recognised, and their odd channels were not taken for a copy of the even ones.
 
-**Why it stays open.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise,
-and no such data were at hand from which to set a looser limit. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` shows it, and is expected to fail. A copy that has
+**Why it stays open.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise.
+We tried looser limits, in steps of half a decade. A simulated copy in Dysco was recognised from 1e-3 or 3e-4 of the noise's power at 10 bits, and from 1e-2 at 8. But 3e-4 also refused two windows that a simulated FX correlator had made 0.005 of a channel apart,
+and 1e-2 refused those 0.02 apart, and a second window of four channels on a sky without noise. No limit parted the copies from those, so it stays as it was. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` shows it, and is expected to fail. A copy that has
 [lost its pointing](beam-at-phase-centre.md) is taken for another beam. A sliver of a recording that holds the middle of none of its averages can pass for dumps beside them.
