@@ -399,7 +399,8 @@ def lose_volume_disk(scene: Scene) -> str:
     time.sleep(3)
     scene.cluster.await_store()
     if scene.cluster.seaweed:
-        scene.cluster.administer_seaweed("repair")
+        filer = f"{scene.cluster.gateways[0].host.address}:8888"
+        scene.cluster.administer_seaweed("repair", filer, "--copies=2")
     return name
 
 

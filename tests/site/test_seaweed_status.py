@@ -36,7 +36,6 @@ def test_status_names_a_dead_server_a_missing_object_or_copy_and_a_lost_volume(
         for _ in range(30):
             open_store(site.seaweed.url(site.tls)).put(os.urandom(8).hex(), os.urandom(50_000))
 
-    monkeypatch.setattr(seaweed, "LOOKS", 0)  # no put will be under way
     with running:
         fill()
         wait_until(lambda: not problems())
@@ -48,10 +47,14 @@ def test_status_names_a_dead_server_a_missing_object_or_copy_and_a_lost_volume(
         earlier.rename(first.directory / "volume")
         first.start()
         wait_until(lambda: "lack a copy" in problems())
+        numbers = [file.stem.rpartition("_")[2] for file in first.directory.glob("volume/*.dat")]
+        mark = f"volume.mark -readonly -node {running.hosts[0]}:5301 -volumeId"
+        marks = (f"{mark} {number}" for number in numbers)  # as a nearly full disk does
+        seaweed._shell(f"{running.hosts[0]}:5300", site.tls.folder, "lock", *marks, "unlock")
+        assert "lack a copy" in problems()
         restart_with_empty_volumes(running.machines[:1])
         wait_until(lambda: "lack a copy" in problems())
         restart_with_empty_volumes(running.machines)
         wait_until(lambda: "No server has" in problems())
-        monkeypatch.setattr(seaweed, "repair", lambda *_: None)  # it is slow, and sees no volume
         with pytest.raises(UnavailableError, match="No server has"):
             site.seaweed.repair(site.tls)

@@ -99,7 +99,7 @@ def test_a_volume_server_is_replaced(cluster, disk):
     replaced.start()
     cluster.wait_until_whole()
     check(store, refs)
-    cluster.administer("repair")
+    cluster.administer("repair", cluster.filers[0], "--copies=2")
     refs += fill(store)
     other.wipe()
     empty_caches(cluster, store)
@@ -237,7 +237,7 @@ def test_a_volume_whose_index_met_a_full_disk_is_copied_with_all_that_it_acknowl
     for server in cluster.volumes:  # as `serve` does
         server.start()
     cluster.wait_until_whole()
-    cluster.administer("repair")
+    cluster.administer("repair", cluster.filers[0], "--copies=2")
     full.wipe()
     empty_caches(cluster, store)
     check(store, refs)

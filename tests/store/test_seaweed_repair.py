@@ -1,29 +1,124 @@
-"""How a repair reads SeaweedFS's reports. Real repairs are in `test_s3_store` and the campaigns."""
+"""A repair of SeaweedFS succeeds only once every object has its copies, and deletes no last one."""
 
-from itertools import cycle
+import os
+import shutil
+import uuid
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from skyfacet.site import seaweed
+from skyfacet.site import seaweed, seaweed_copies
+from skyfacet.state.backends import open_store
+from skyfacet.store import write
+from tests.support.servers import Seaweed, Server, wait_until
 
 
-def report(*volumes: int) -> str:
-    line = "volume {} b:8080: not resurrecting 1 needle(s) absent on c:8080\n"
-    return "Pass #1 (writable volumes)\n" + "".join(map(line.format, volumes))
+@pytest.fixture
+def cluster(tmp_path) -> Iterator[Seaweed]:
+    with Seaweed(tmp_path, volumes=3) as cluster:
+        yield cluster
 
 
-def repair_seeing(monkeypatch: pytest.MonkeyPatch, *reports: str) -> None:
-    answers = cycle(reports)
-    monkeypatch.setattr(seaweed, "_shell", lambda *_: next(answers))
-    monkeypatch.setattr(seaweed.time, "sleep", lambda _: None)
-    seaweed.repair("a:9333", Path("keys"))
+def fill(cluster: Seaweed, count: int = 40) -> list[str]:
+    store = open_store(cluster.url)
+    return [write(store, f"objects/{uuid.uuid4()}", os.urandom(10_000)).key for _ in range(count)]
 
 
-def test_puts_under_way_are_not_taken_for_lost_copies(monkeypatch):
-    repair_seeing(monkeypatch, report(1), report(4))
+def address(server: Server) -> str:
+    return str(server.arguments[3])
 
 
-def test_a_volume_that_is_always_behind_fails_the_repair(monkeypatch):
-    with pytest.raises(RuntimeError, match=r"Volumes \[7\]"):
-        repair_seeing(monkeypatch, report(1, 7), report(7, 4))
+def volume_files(server: Server) -> dict[int, Path]:
+    found = server.directory.glob("*skyfacet_*.dat")
+    return {int(file.stem.rpartition("_")[2]): file for file in found}
+
+
+def copies_on_disk(cluster: Seaweed, keys: list[str]) -> set[int]:
+    """Count the disks that have each object's bytes, without asking any volume server."""
+    store = open_store(cluster.url)
+    disks = [b"".join(map(Path.read_bytes, volume_files(at).values())) for at in cluster.volumes]
+    return {sum(data in disk for disk in disks) for data in (bytes(store.get(k)) for k in keys)}
+
+
+def shell(cluster: Seaweed, *commands: str) -> None:
+    seaweed._shell(cluster.masters, cluster.keys.folder, "lock", *commands, "unlock")
+
+
+def repair(cluster: Seaweed) -> None:
+    seaweed.repair(cluster.filers[0], cluster.masters, cluster.keys.folder, copies=2)
+
+
+def start_again(cluster: Seaweed, *servers: Server) -> None:
+    wait_until(lambda: cluster.volume_servers_known() == len(cluster.volumes) - len(servers))
+    for server in servers:
+        server.start()
+    cluster.wait_until_whole()
+
+
+def test_a_read_only_copy_that_is_behind_is_replaced(cluster):
+    keys = fill(cluster)
+    behind = max(cluster.volumes, key=lambda server: len(volume_files(server)))
+    with behind.rolled_back():
+        keys += fill(cluster)
+    start_again(cluster, behind)
+    mark = f"volume.mark -readonly -node {address(behind)} -volumeId"
+    shell(cluster, *(f"{mark} {number}" for number in volume_files(behind)))
+    repair(cluster)
+    assert copies_on_disk(cluster, keys) == {2}
+
+
+def test_a_third_copy_is_removed(cluster):
+    keys = fill(cluster)
+    away = max(cluster.volumes, key=lambda server: len(volume_files(server)))
+    away.kill()
+    wait_until(lambda: cluster.volume_servers_known() == 2)
+    repair(cluster)
+    keys += fill(cluster)
+    start_again(cluster, away)
+    repair(cluster)
+    assert copies_on_disk(cluster, keys) == {2}
+
+
+def test_no_copy_is_deleted_while_each_has_objects_that_another_lacks(cluster):
+    keys = fill(cluster)
+    source = max(cluster.volumes, key=lambda server: len(volume_files(server)))
+    number, file = max(volume_files(source).items(), key=lambda item: item[1].stat().st_size)
+    [third] = [server for server in cluster.volumes if number not in volume_files(server)]
+    pair = [server for server in cluster.volumes if server is not third]
+    third.kill()
+    for part in source.directory.glob(f"{file.stem}.*"):
+        shutil.copy(part, third.directory)
+    for server in pair:  # their volume of that number begins again
+        server.kill()
+        os.truncate(server.directory / file.name, 8)
+        os.truncate(server.directory / f"{file.stem}.idx", 0)
+    wait_until(lambda: cluster.volume_servers_known() == 0)
+    for server in pair:
+        server.start()
+    wait_until(lambda: cluster.volume_servers_known() == 2)
+    while file.stat().st_size == 8:
+        keys += fill(cluster, 5)
+    start_again(cluster, third)
+    mark = f"volume.mark -readonly -volumeId {number} -node"
+    shell(cluster, *(f"{mark} {address(server)}" for server in cluster.volumes))
+    with pytest.raises(RuntimeError, match=rf"No one server gives .* \[{number}\]"):
+        repair(cluster)
+    assert all(number in volume_files(server) for server in cluster.volumes)
+
+
+def test_an_object_that_is_being_deleted_is_not_taken_for_a_lost_copy(cluster, monkeypatch):
+    keys, servers = fill(cluster, 5), list(map(address, cluster.volumes))
+    with seaweed_copies.client(cluster.keys, 60) as http:
+        listed = list(seaweed_copies.files(http, f"https://{cluster.filers[0]}", "/buckets"))
+        [entry] = [each for each in listed if each["FullPath"].endswith(keys[0])]
+        [chunk] = entry["chunks"]
+        number = chunk["fid"]["volume_id"]
+        first = min(seaweed_copies.holdings(http, servers)[number])
+        http.delete(f"https://{first}/{chunk['file_id']}?type=replicate").raise_for_status()
+        assert seaweed_copies.survey(http, cluster.filers[0], servers)[number].lacking == {first: 1}
+
+        name = f"https://{cluster.filers[0]}{entry['FullPath']}"
+        http.delete(name, params={"skipChunkDeletion": "true"}).raise_for_status()
+        monkeypatch.setattr(seaweed_copies, "files", lambda *_: listed)
+        assert not seaweed_copies.survey(http, cluster.filers[0], servers)[number].lacking

@@ -243,6 +243,7 @@ class Seaweed:
     ) -> None:
         address = f"{HOST}:{reserve_port()}"
         self.keys = etcd.keys if etcd else make_keys(root)
+        self.masters = address
         self._common = f"--masters={address}", f"--keys={self.keys.folder}"
 
         def server(role: str, number: int, address: str, *options: str) -> Server:
@@ -255,7 +256,7 @@ class Seaweed:
             return f"{HOST}:{reserve_port()}"
 
         s3_ports = [reserve_port() for _ in range(gateways)]
-        self._filers = [fresh() for _ in range(gateways)]
+        self.filers = [fresh() for _ in range(gateways)]
         metadata = f"--etcd={etcd.addresses if etcd else ''}"
         self.master = server("master", 0, address, "--volume-mb=256")
         self.volumes = [
@@ -263,7 +264,7 @@ class Seaweed:
             for i in range(volumes)
         ]
         self.gateways = [
-            server("gateway", i, self._filers[i], f"--s3-port={s3_ports[i]}", metadata)
+            server("gateway", i, self.filers[i], f"--s3-port={s3_ports[i]}", metadata)
             for i in range(gateways)
         ]
         self.servers = [self.master, *self.volumes, *self.gateways]
@@ -277,7 +278,7 @@ class Seaweed:
             for server in self.servers:
                 server.start()
             self.wait_until_whole()
-            self.administer("prepare", "skyfacet", *self._filers)
+            self.administer("prepare", "skyfacet", *self.filers)
             wait_until(lambda: open_store(self.url).put("ready", b"yes") is None)
         return self
 

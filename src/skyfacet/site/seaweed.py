@@ -17,18 +17,24 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, NoReturn
 
+import httpx
 import tomli_w
 import typer
 from tenacity import retry, stop_after_delay, wait_fixed
 
 from skyfacet.certificates import Keys
+from skyfacet.site import seaweed_copies
+from skyfacet.site.seaweed_copies import Volume
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
-LOOKS = 10
+
+REPAIR_ROUNDS = 8
+"""Each round of a repair adds or removes one copy of every volume that needs it."""
 
 REBUILD_BYTES = 16 * 2**20
 """The free space that a volume server waits for, before it ends to have its indices rebuilt."""
@@ -167,37 +173,65 @@ def prepare(
 
 
 @app.command()
-def repair(masters: Masters, keys: KeysFolder) -> None:
+def repair(gateway: str, masters: Masters, keys: KeysFolder, copies: Copies) -> dict[int, Volume]:
     """Restore every object's copies, after a volume server has lost or rolled back its disk."""
+    # Left to itself, this deletes the smallest of too many copies, whatever only that one holds.
+    add_volumes = "volume.fix.replication -doDelete=false -apply"
     # Bringing back a deleted object's bytes wastes space, but no key names them.
-    catch_up = "volume.check.disk -slow -resurrectMissingNeedles -nonRepairThreshold=1 -apply"
-    _shell(masters, keys, "lock", "volume.fix.replication -apply", catch_up, "unlock")
-    # Those commands also succeed when they have declined to.
-    if behind := volumes_behind(masters, keys, "volume.fix.replication"):
+    add_needles = "volume.check.disk -slow -resurrectMissingNeedles -nonRepairThreshold=1 -apply"
+    with suppress(RuntimeError):  # as when they choose a full disk
+        _shell_once(masters, keys, "lock", add_volumes, add_needles, "unlock")
+    # They also decline to mend a copy that is read-only or was ever vacuumed.
+    servers = _volume_servers(masters, keys)
+    with seaweed_copies.client(Keys(keys), 60) as http:
+        volumes = seaweed_copies.survey(http, gateway, servers)
+        changed = set(volumes)
+        for _ in range(REPAIR_ROUNDS):
+            steps = _next_steps(http, servers, {each: volumes[each] for each in changed}, copies)
+            if not steps:
+                break
+            for number, step in steps.items():
+                # Each is tried once, since a later try might meet other copies than were surveyed.
+                if seaweed_copies.holdings(http, servers).get(number) == volumes[number].servers:
+                    with suppress(RuntimeError):  # the next survey shows what came of it
+                        _shell_once(masters, keys, "lock", step, "unlock")
+            surveyed = seaweed_copies.survey(http, gateway, servers, only=steps)
+            volumes = {each: volumes[each] for each in volumes.keys() - steps.keys()} | surveyed
+            changed = set(surveyed)
+    short = {n: each for n, each in volumes.items() if each.servers and len(each.whole) < copies}
+    if split := sorted(number for number in short if not short[number].whole):
         raise RuntimeError(
-            f"Volumes {sorted(behind)} still lack a copy: add a volume server, or empty the disk "
-            "of the one that is behind, and repair again."
+            f"No one server gives all the objects of volumes {split}: empty no disk, and see "
+            '"Replacing a volume server" in docs/storage.md.'
         )
+    if short:
+        raise RuntimeError(
+            f"Volumes {sorted(short)} still lack a copy: add a volume server that has room, and "
+            "repair again."
+        )
+    return volumes
 
 
-def volumes_behind(masters: str, keys: Path, *checks: str) -> set[int]:
-    """Return the volumes whose copies hold different objects, or that these further checks name.
+def _next_steps(
+    http: httpx.Client, servers: Sequence[str], volumes: Mapping[int, Volume], copies: int
+) -> dict[int, str]:
+    """Return a command for each volume that has too few whole copies, or one to spare."""
+    steps = {}
+    for number, volume in volumes.items():
+        others = [server for server in servers if server not in volume.servers]
+        if spare := volume.spare(copies):
+            steps[number] = f"volume.delete -volumeId {number} -node {spare}"
+        elif others and 0 < len(volume.whole) < copies:
+            target = max(others, key=lambda server: seaweed_copies.free_bytes(http, server))
+            places = f"-source {volume.whole[0]} -target {target}"
+            steps[number] = f"volume.copy -volumeId {number} {places}"
+    return steps
 
-    A put that is under way makes its volume's copies differ for a moment, so on a busy store some
-    volume differs at nearly every look. Only one that differs at every look lacks something.
-    """
-    behind = _look_at_volumes(masters, keys, *checks)
-    for _ in range(LOOKS):
-        if behind:
-            time.sleep(3)
-            behind &= _look_at_volumes(masters, keys, *checks)
-    return behind
 
-
-def _look_at_volumes(masters: str, keys: Path, *checks: str) -> set[int]:
-    report = _shell(masters, keys, "lock", *checks, "volume.check.disk -slow", "unlock")
-    trouble = r"volume (\d+).*(?:under replicated|divergence|not resurrecting|missed [1-9])"
-    return set(map(int, re.findall(trouble, report)))
+def _volume_servers(masters: str, keys: Path) -> list[str]:
+    """Return the addresses of those that have joined."""
+    listing = _shell(masters, keys, "volume.list -v 3")
+    return sorted(set(re.findall(r"DataNode (\S+:\d+)", listing)))
 
 
 def _sync_every_write(directory: Path) -> bool:
@@ -260,8 +294,7 @@ def _end_when_an_index_fails(directory: Path) -> None:
         os._exit(0)
 
 
-@patiently
-def _shell(masters: str, keys: Path, *commands: str, filer: str = "") -> str:
+def _shell_once(masters: str, keys: Path, *commands: str, filer: str = "") -> str:
     result = subprocess.run(
         [WEED, "shell", f"-master={masters}", f"-filer={filer}"],
         input="\n".join(commands),
@@ -275,6 +308,9 @@ def _shell(masters: str, keys: Path, *commands: str, filer: str = "") -> str:
     if result.returncode or "error:" in result.stdout:
         raise RuntimeError(f"weed shell failed at one of {commands}.")
     return result.stdout
+
+
+_shell = patiently(_shell_once)
 
 
 def _security(folder: Path) -> dict[str, str]:

@@ -6,18 +6,17 @@ rules for paths, such as a time to live. See journal/bugs/s3-thief-outlasts-new-
 """
 
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
-from urllib.parse import quote
 
 import httpx
 
 from skyfacet.certificates import Keys
 from skyfacet.site import seaweed
+from skyfacet.site.seaweed_copies import IS_FOLDER, entries, files
 
-_IS_FOLDER = 2**31  # in Go's file modes
 _VERSIONING = "Seaweed-X-Amz-Versioning"
 _PLAIN = {"Seaweed-X-Amz-Allow-Empty-Folders": "true"}
 _RULES = "/etc/seaweedfs/filer.conf"
@@ -60,10 +59,10 @@ def reset_buckets(http: httpx.Client, filers: Sequence[str], masters: str, keys:
                 seaweed._shell(masters, keys.folder, f"fs.meta.load {file}", filer=filer)
 
     filer = f"https://{filers[0]}"
-    for bucket in list(_entries(http, filer, "/buckets")):
+    for bucket in list(entries(http, filer, "/buckets")):
         path = bucket["FullPath"]
         name = path.removeprefix("/buckets/")
-        if name.startswith(".") or not bucket["Mode"] & _IS_FOLDER:
+        if name.startswith(".") or not bucket["Mode"] & IS_FOLDER:
             continue
         if _VERSIONING in (bucket["Extended"] or {}):
             write(name, _PLAIN | {_VERSIONING: "Suspended"})
@@ -71,26 +70,6 @@ def reset_buckets(http: httpx.Client, filers: Sequence[str], masters: str, keys:
                 print(f"The bucket {name} has versions of objects, so versioning is only suspended")
                 continue
         write(name, _PLAIN)
-
-
-def files(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
-    """Yield the filer's entry for every file below a folder."""
-    for entry in _entries(http, filer, folder):
-        if entry["Mode"] & _IS_FOLDER:
-            yield from files(http, filer, entry["FullPath"])
-        else:
-            yield entry
-
-
-def _entries(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
-    page: dict[str, Any] = {"ShouldDisplayLoadMore": True, "LastFileName": ""}
-    while page["ShouldDisplayLoadMore"]:
-        after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
-        answer = http.get(f"{filer}{quote(folder)}/", params=after, headers=as_json)
-        if answer.status_code == httpx.codes.NOT_FOUND:  # not made yet, or deleted meanwhile
-            return
-        page = answer.raise_for_status().json()
-        yield from page["Entries"] or []
 
 
 def _is_our_rule(rule: Mapping[str, Any]) -> bool:
@@ -104,7 +83,7 @@ def _saved_bucket(name: str, attributes: Mapping[str, str]) -> bytes:
     """Return what `fs.meta.save` would write of a bucket: a length, and a protobuf `FullEntry`."""
     now = int(time.time())
     entry = _field(1, name.encode()) + _field(2, True)
-    entry += _field(4, _field(2, now) + _field(3, _IS_FOLDER | 0o777) + _field(6, now))
+    entry += _field(4, _field(2, now) + _field(3, IS_FOLDER | 0o777) + _field(6, now))
     for key, value in attributes.items():
         entry += _field(5, _field(1, key.encode()) + _field(2, value.encode()))
     message = _field(1, b"/buckets") + _field(2, entry)

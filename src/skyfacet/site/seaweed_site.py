@@ -1,9 +1,7 @@
 """The `[seaweed]` table of a site's file: which machine runs which of SeaweedFS's servers."""
 
-import io
-from collections import Counter
-from collections.abc import Sequence
-from contextlib import redirect_stdout, suppress
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -13,8 +11,9 @@ import msgspec
 
 from skyfacet.certificates import Keys
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
-from skyfacet.site import seaweed, seaweed_settings
+from skyfacet.site import seaweed, seaweed_copies, seaweed_settings
 from skyfacet.site.etcd import Member
+from skyfacet.site.seaweed_copies import Volume
 from skyfacet.store.s3 import S3Store
 
 _LOST = "No server has SeaweedFS's volumes {}, which hold objects: check that each disk is mounted"
@@ -76,7 +75,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         filers = [f"{host}:{self.port + 2}" for host in self.gateways]
         masters = self._master_addresses
         try:
-            with _client(keys, 60) as http:
+            with seaweed_copies.client(keys, 60) as http:
                 seaweed_settings.remove_foreign_rules(http, filers[0])
                 seaweed.prepare(self.bucket, filers, masters, keys.folder, self.copies)
                 seaweed_settings.remove_identities(http, filers)
@@ -102,31 +101,34 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def problems(self, keys: Keys) -> list[str]:
         """Ask each server itself, and then compare the copies as `repair` does."""
         try:
-            with _client(keys, 10) as http:
+            with seaweed_copies.client(keys, 10) as http:
                 if found := self._absent_servers(http):
                     return found
-                copies = self._count_copies(http)
-            if lost := sorted(volume for volume in copies if not copies[volume]):
-                return [_LOST.format(lost)]
-            behind = {volume for volume in copies if copies[volume] < self.copies}
-            with redirect_stdout(io.StringIO()):
-                behind = behind or seaweed.volumes_behind(self._master_addresses, keys.folder)
-        except (httpx.HTTPError, OSError, RuntimeError) as error:
+                volumes = seaweed_copies.survey(http, self._filer, self._volume_addresses)
+        except (httpx.HTTPError, OSError) as error:
             return [f"SeaweedFS's copies cannot be checked: {error}"]
-        if behind:
-            return [f"SeaweedFS's volumes {sorted(behind)} lack a copy: run `skyfacet site repair`"]
+        if lost := self._lost(volumes):
+            return [_LOST.format(lost)]
+        if behind := sorted(
+            number
+            for number, volume in volumes.items()
+            if volume.servers and len(volume.whole) < self.copies
+        ):
+            return [f"SeaweedFS's volumes {behind} lack a copy: run `skyfacet site repair`"]
         return []
 
     def repair(self, keys: Keys) -> None:
         try:
-            seaweed.repair(self._master_addresses, keys.folder)
-            with _client(keys, 60) as http:
-                copies = self._count_copies(http)
+            volumes = seaweed.repair(self._filer, self._master_addresses, keys.folder, self.copies)
+            with seaweed_copies.client(
+                keys, 60
+            ) as http:  # one that is away may have what none of these has
+                seaweed_copies.holdings(http, self._volume_addresses)
         except RuntimeError as error:
             raise UnavailableError(str(error)) from None
         except httpx.HTTPError as error:
             raise UnavailableError(f"SeaweedFS's copies cannot be checked: {error}") from None
-        if lost := sorted(volume for volume in copies if not copies[volume]):
+        if lost := self._lost(volumes):
             raise UnavailableError(_LOST.format(lost))
 
     def reconcile(self, keys: Keys) -> None:
@@ -137,9 +139,9 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         the names in a volume that is only offline.)
         """
         self._reset_settings(keys)  # they went back too, and may be a thief's
-        filer = f"https://{self.gateways[0]}:{self.port + 2}"
+        filer = f"https://{self._filer}"
         lookup = f"https://{self.masters[0]}:{self.port}/dir/lookup"
-        with _client(keys, 60) as http:
+        with seaweed_copies.client(keys, 60) as http:
 
             @cache
             def servers(volume: int) -> list[str]:
@@ -153,7 +155,7 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 answers = (http.head(f"https://{place}/{chunk['file_id']}") for place in places)
                 return all(answer.status_code == 404 for answer in answers)
 
-            for entry in seaweed_settings.files(http, filer, f"/buckets/{self.bucket}"):
+            for entry in seaweed_copies.files(http, filer, f"/buckets/{self.bucket}"):
                 if any(map(is_gone, entry.get("chunks", []))):
                     print(f"Dropping {entry['FullPath']}, which was deleted after the backup")
                     http.delete(filer + entry["FullPath"]).raise_for_status()
@@ -176,19 +178,18 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             if f'"{host}:{self.port + 1}"' not in known.text
         ]
 
-    def _count_copies(self, http: httpx.Client) -> dict[int, int]:
-        """Count the servers that hold each volume in which an object is said to be.
+    def _lost(self, volumes: Mapping[int, Volume]) -> list[int]:
+        """Return the volumes that have lost every copy, of which only the objects' names tell."""
+        ours = (number for number in volumes if self.bucket in volumes[number].buckets)
+        return sorted(number for number in ours if not volumes[number].servers)
 
-        Only the objects' names still tell of a volume that has lost every copy.
-        """
-        filer = f"https://{self.gateways[0]}:{self.port + 2}"
-        files = seaweed_settings.files(http, filer, f"/buckets/{self.bucket}")
-        chunks = (chunk for file in files for chunk in file.get("chunks", []))
-        named, held = {chunk["fid"]["volume_id"] for chunk in chunks}, Counter[int]()
-        for host in self.volumes:
-            status = http.get(f"https://{host}:{self.port + 1}/status").raise_for_status().json()
-            held.update(volume["Id"] for volume in status["Volumes"] or [])
-        return {volume: held[volume] for volume in named}
+    @property
+    def _filer(self) -> str:
+        return f"{self.gateways[0]}:{self.port + 2}"
+
+    @property
+    def _volume_addresses(self) -> list[str]:
+        return [f"{host}:{self.port + 1}" for host in self.volumes]
 
     @property
     def _master_addresses(self) -> str:
@@ -204,10 +205,6 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """
         in_turn = members[self.gateways.index(gateway) % len(members)]
         return next((each for each in members if each.host == gateway), in_turn).client
-
-
-def _client(keys: Keys, seconds: float) -> httpx.Client:
-    return httpx.Client(verify=keys.client_context(), timeout=seconds, trust_env=False)
 
 
 def _answers(http: httpx.Client, url: str) -> bool:

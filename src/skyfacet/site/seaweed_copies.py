@@ -1,0 +1,131 @@
+"""Finding out which of SeaweedFS's volume servers hold each object that has a name.
+
+SeaweedFS's own comparison passes over read-only volumes, and takes needles with the same key for
+the same. So each server is asked for each needle by its file id, which includes a random cookie.
+"""
+
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Any
+from urllib.parse import quote
+
+import httpx
+
+from skyfacet.certificates import Keys
+
+IS_FOLDER = 2**31  # in Go's file modes
+
+_THREADS = 8
+_BATCH = 1000  # needles
+
+
+@dataclass
+class Volume:
+    """A volume in which some object is said to be."""
+
+    servers: frozenset[str]  # those that have a volume of this number
+    buckets: set[str] = field(default_factory=set)  # those with names that lead here
+    lacking: Counter[str] = field(default_factory=Counter)  # needles that only others have
+
+    @property
+    def whole(self) -> list[str]:
+        """The servers that gave every named needle which any of them has."""
+        return sorted(self.servers - self.lacking.keys())
+
+    def spare(self, copies: int) -> str | None:
+        """Return a server whose copy may go, since `copies` others are whole."""
+        if len(self.servers) <= copies or len(self.whole) < copies:
+            return None
+        return max(self.servers, key=lambda server: (self.lacking[server], server))
+
+
+def client(keys: Keys, seconds: float) -> httpx.Client:
+    return httpx.Client(verify=keys.client_context(), timeout=seconds, trust_env=False)
+
+
+def survey(
+    http: httpx.Client, filer: str, servers: Sequence[str], only: Collection[int] | None = None
+) -> dict[int, Volume]:
+    """Ask `servers` for every needle of every bucket, or for those in `only` these volumes.
+
+    A name is made after all its copies and removed before them, so the store may be in use. A
+    needle that no server has, as after a restore, makes no copy worse than another.
+    """
+    held, volumes = holdings(http, servers), dict[int, Volume]()
+
+    def needles() -> Iterator[tuple[Volume, str, str]]:
+        for file in files(http, f"https://{filer}", "/buckets"):
+            for chunk in file.get("chunks") or []:
+                number = chunk["fid"]["volume_id"]
+                if only is None or number in only:
+                    volume = volumes.setdefault(number, Volume(held.get(number, frozenset())))
+                    volume.buckets.add(file["FullPath"].split("/")[2])
+                    yield volume, file["FullPath"], chunk["file_id"]
+
+    def lacking(volume: Volume, path: str, file_id: str) -> list[str]:
+        codes = {at: http.head(f"https://{at}/{file_id}").status_code for at in volume.servers}
+        if set(codes.values()) <= {httpx.codes.NOT_FOUND}:
+            return []
+        failed = [server for server, code in codes.items() if code != httpx.codes.OK]
+        return failed if failed and _is_named(http, filer, path, file_id) else []
+
+    listing = needles()
+    with ThreadPoolExecutor(_THREADS) as pool:
+        while batch := list(islice(listing, _BATCH)):
+            answers = pool.map(lambda needle: lacking(*needle), batch)
+            for (volume, _, _), failed in zip(batch, answers, strict=True):
+                volume.lacking.update(failed)
+    # A server that no longer has a volume answers from another's copy.
+    still_held = holdings(http, servers)
+    for number, volume in volumes.items():
+        if volume.servers:
+            volume.servers &= still_held.get(number, frozenset())
+    return volumes
+
+
+def holdings(http: httpx.Client, servers: Sequence[str]) -> dict[int, frozenset[str]]:
+    """Return the servers that have each volume, by their own account."""
+    held: dict[int, frozenset[str]] = {}
+    for server in servers:
+        for volume in _status(http, server)["Volumes"] or []:
+            held[volume["Id"]] = held.get(volume["Id"], frozenset()) | {server}
+    return held
+
+
+def free_bytes(http: httpx.Client, server: str) -> int:
+    return sum(disk.get("free", 0) for disk in _status(http, server)["DiskStatuses"])
+
+
+def files(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
+    """Yield the filer's entry for every file below a folder."""
+    for entry in entries(http, filer, folder):
+        if entry["Mode"] & IS_FOLDER:
+            yield from files(http, filer, entry["FullPath"])
+        else:
+            yield entry
+
+
+def entries(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, Any]]:
+    page: dict[str, Any] = {"ShouldDisplayLoadMore": True, "LastFileName": ""}
+    while page["ShouldDisplayLoadMore"]:
+        after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
+        answer = http.get(f"{filer}{quote(folder)}/", params=after, headers=as_json)
+        if answer.status_code == httpx.codes.NOT_FOUND:  # not made yet, or deleted meanwhile
+            return
+        page = answer.raise_for_status().json()
+        yield from page["Entries"] or []
+
+
+def _status(http: httpx.Client, server: str) -> Any:
+    return http.get(f"https://{server}/status").raise_for_status().json()
+
+
+def _is_named(http: httpx.Client, filer: str, path: str, file_id: str) -> bool:
+    answer = http.get(f"https://{filer}{quote(path)}", params={"metadata": "true"})
+    if answer.status_code == httpx.codes.NOT_FOUND:
+        return False
+    chunks = answer.raise_for_status().json().get("chunks") or []
+    return any(chunk["file_id"] == file_id for chunk in chunks)
