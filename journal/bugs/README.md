@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 312 bugs, 285 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 313 bugs, 285 are fixed, 27 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -347,3 +347,4 @@ Of 312 bugs, 285 are fixed, 26 partly fixed and 1 open. [The known issues](../..
 | [An unfinished run's early gains were exported as its own](unfinished-run-exports-its-first-gains.md) | fixed |
 | [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | fixed |
 | [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | fixed |
+| [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | **partly fixed** |

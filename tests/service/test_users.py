@@ -224,15 +224,34 @@ def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monk
     assert ann.chunk("obs", 0).weight_sum
 
 
-def test_a_regrouping_that_is_sent_again_is_charged_once(service, monkeypatch):
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_a_regrouping_that_is_sent_again_is_charged_once(service, monkeypatch, is_committed):
     service.add_node()
     service.simulate()
     ann, submit = service.user("ann", max_bytes=2**40), Runs.submit
 
-    def fail_once(*_):
-        monkeypatch.setattr(StorageUsage, "_refusal", lambda *_: "There is no room.")
+    def fail_once(*arguments):
+        if is_committed:
+            submit(*arguments)
+        # There is room for one copy, and no second.
+        held = "copy" in [each.name for each in Observations(service.catalog, service.store).all()]
+        assert held == is_committed
+        monkeypatch.setattr(StorageUsage, "_refusal", lambda *_: "No room." if held else None)
         monkeypatch.setattr(Runs, "submit", submit)
         raise UnavailableError("The store is away.", 0.0)
 
     monkeypatch.setattr(Runs, "submit", fail_once)
     assert ann.regroup("obs", "copy").state == "queued"
+
+
+def test_a_regrouping_that_was_never_queued_keeps_no_name(service, monkeypatch):
+    def fail(*_):
+        raise UnavailableError("The catalog is away.", 0.0)
+
+    service.add_node()
+    service.simulate()
+    request = {"kind": "regroup", "owner": "ann", "observation": "obs", "name": "copy"}
+    with monkeypatch.context() as patch:
+        patch.setattr(Runs, "_submission_preconditions", fail)
+        assert service.http.put("/runs/first", json=request).status_code == 503
+    assert service.http.put("/runs/second", json=request).status_code == 200

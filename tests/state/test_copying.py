@@ -180,7 +180,7 @@ def test_what_only_a_runs_workflow_names_is_missed(site):
 
 def test_a_regrouped_copy_is_saved_before_anything_names_its_chunks(service):
     observations = Observations(service.catalog, service.store)
-    observations.reserve_copy("copy", "ann", observations.get("obs"), "run")
+    service.catalog.commit(*observations.reservation("copy", "ann", observations.get("obs"), "run"))
     service.store.put(f"observations/{observations.get('copy').id}/chunks/0/0-ab", b"chunks")
     assert contents(backup_of(service)) == contents(service.store)
 

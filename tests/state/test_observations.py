@@ -441,3 +441,32 @@ def test_a_streamed_observation_stores_nothing(observations, store):
     assert observation.accepted == simulation.tally()
     assert len(source.footprints()) == simulation.chunk_count
     assert list(store.keys("")) == []
+
+
+def test_an_ingest_that_opens_as_its_namesake_is_abandoned_has_its_contents(catalog, store):
+    contents, others = Simulation("faint", 1).contents, Observations(catalog, store)
+    for step in range(8):
+        name = f"obs{step}"
+        others.open(name, "ann", POINTING, "source", contents=contents)
+        racing = Watched(catalog, "get", at_step(step, partial(others.abandon, name)))
+        opened = Observations(racing, store).open(name, "ann", POINTING, "source", None, contents)
+        assert opened.contents
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Nothing finds what a failed commit was to name: see the known issues in README.md.",
+)
+def test_an_open_that_fails_to_commit_leaves_no_object(catalog, store):
+    def fail() -> None:
+        raise UnavailableError("The catalog is away.")
+
+    request = "obs", "ann", POINTING, "source", None, Simulation("faint", 1).contents
+    with suppress(UnavailableError):
+        Observations(Watched(catalog, "commit", fail), store).open(*request)
+    (observations := Observations(catalog, store)).open(*request)
+    observations.abandon("obs")
+    for place in (deletion := Deletion(catalog, store)).list_deleted_folders():
+        deletion.empty(place)
+    assert not list(store.keys("observations/"))

@@ -41,12 +41,13 @@ class Bench:
 
     def __init__(self, folder, chunks, contents=None, load_bytes=LOAD_BYTES, shuffle=None):
         self.store = open_store(folder / "store")
-        self.observations = Observations(open_catalog(f"sqlite://{folder}/catalog"), self.store)
+        catalog = open_catalog(f"sqlite://{folder}/catalog")
+        self.observations = Observations(catalog, self.store)
         self.observations.open("pushed", "ann", SIMULATION.pointing, "source", contents=contents)
         for index, chunk in enumerate(chunks):
             self.observations.accept("pushed", index, encoded(chunk))
         self.pushed = self.observations.seal("pushed", len(chunks))
-        self.observations.reserve_copy("copy", "ann", self.pushed, "run")
+        catalog.commit(*self.observations.reservation("copy", "ann", self.pushed, "run"))
         self.copy = self.observations.get("copy")
         source = whole_source(self.store, self.pushed)
         plan = plan_regrouping(source.summaries(), source.sampling, contents, load_bytes, shuffle)
@@ -217,7 +218,7 @@ def test_a_copy_takes_no_chunks_and_is_never_sealed_once_it_has_been_abandoned(t
         bench.observations.accept("copy", 0, encoded(noise_chunk(2)))
     bench.observations.abandon("copy")
     with pytest.raises(ConflictError, match="abandoned"):
-        bench.observations.reserve_copy("copy", "ann", bench.pushed, "run")  # a late repeat
+        bench.observations.reservation("copy", "ann", bench.pushed, "run")  # a late repeat
     with pytest.raises(NotFoundError):
         bench.regroup()
     assert "copy" not in [each.name for each in bench.observations.all()]
@@ -230,7 +231,7 @@ def test_a_copy_is_never_given_the_id_of_another_observation(tmp_path, monkeypat
     monkeypatch.setattr("skyfacet.state.observations.copy_id", lambda *_: bench.pushed.id)
     before = sorted(bench.store.keys(""))
     with pytest.raises(ConflictError, match="taken"):
-        bench.observations.reserve_copy("forged", "bob", bench.pushed, "other")
+        bench.observations.reservation("forged", "bob", bench.pushed, "other")
     assert sorted(bench.store.keys("")) == before
 
 

@@ -27,7 +27,7 @@ from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.workflows import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
-from skyfacet.state.observations import copy_bytes, copy_id
+from skyfacet.state.observations import copy_bytes
 from skyfacet.state.records import Node, Observation, Provenance, Run, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
@@ -73,19 +73,14 @@ def _has_reserved(context: Context, new: NewRegroup, run: str) -> bool:
 def _submit_regrouping(
     context: Context, new: NewRegroup, submission: Submission, caller: User
 ) -> Run:
-    """Reserve the regrouped copy's name and quota, and then queue the run that makes it."""
+    """Reserve the regrouped copy's name and quota, in the commit that queues its run."""
     run, observations = submission.run, context.observations
     observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
     if not _has_reserved(context, new, run.id):
         context.holdings.require_room(caller, usage)
-    observations.reserve_copy(new.name, new.owner, run.observation, run.id)
-    try:
-        return context.runs.submit(submission)
-    except (BadInputError, ConflictError):  # after any other error, it may yet be queued
-        with suppress(ConflictError):  # a repeat of the request has queued it after all
-            observations.abandon(new.name, copy_id(run.id, new.name, run.observation))
-        raise
+    reservation = partial(observations.reservation, new.name, new.owner, run.observation, run.id)
+    return context.runs.submit(submission, reservation)
 
 
 def _build_submission(context: Context, id: str, new: NewRun) -> Submission:

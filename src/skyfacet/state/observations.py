@@ -22,7 +22,7 @@ from functools import lru_cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
+from skyfacet.catalog import ABSENT, Catalog, Change, Entry, delete_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.data.contents import Contents
 from skyfacet.data.merging import FileSetDescription
@@ -172,10 +172,7 @@ class Observations:
             raise BadInputError("Give either the contents or the number of senders.")
         id = uuid.uuid4().hex
         wanted = Observation(name, id, owner, pointing, fingerprint, recipe=recipe, senders=senders)
-        if contents and self._catalog.get(_key(name)) is None:
-            key = f"{folder(wanted.id)}contents"
-            wanted = replace(wanted, contents=write(self._store, key, encode(contents)))
-        found = self._create(wanted)
+        found = self._create(wanted, lambda: contents)
         if contents and found.contents and found.id != id:
             for form in encodings(contents):
                 mend(self._store, found.contents, form)
@@ -233,26 +230,28 @@ class Observations:
                         f"The name {name} is kept for {other}, who owns {relative}: choose another."
                     )
 
-    def reserve_copy(self, name: str, owner: str, source: Observation, run: str) -> None:
-        """Open the observation that a run will make by regrouping `source`. No one may send to it.
+    def reservation(self, name: str, owner: str, source: Observation, run: str) -> Change:
+        """Return the change that opens the observation which a run will make by regrouping.
 
-        Until it is sealed, it counts against a quota for itself and for the run's scratch.
+        No one may send to it. Until it is sealed, it counts against a quota for itself and for the
+        run's scratch.
         """
         id = copy_id(run, name, source)
         fingerprint, recipe = f"regrouped-{id}", source.recipe
         wanted = Observation(name, id, owner, source.pointing, fingerprint, recipe=recipe)
-        if self._catalog.get(_key(name)) is None:
+
+        def contents() -> Contents | None:
             if any(each.id == id and each.name != name for each in self.all()):
                 raise ConflictError(f"The id of {name} is taken: submit the run under a new id.")
             with suppress(ConflictError):  # the source has no contents
-                contents = encode(whole_source(self._store, source).contents)
-                stored = write(self._store, f"{folder(id)}contents", contents)
-                wanted = replace(wanted, contents=stored)
+                return whole_source(self._store, source).contents
+            return None
+
         wanted = replace(wanted, made_by=run, copy_of=source.copy_of or source.id)
-        self._create(replace(wanted, chunk_bytes=copy_bytes(source)))
+        return self._creation(replace(wanted, chunk_bytes=copy_bytes(source)), contents)[1]
 
     def mend_contents_of_copy(self, name: str, id: str, source: Observation) -> None:
-        """Write again what `reserve_copy` stored, if that has been lost or damaged since."""
+        """Write again what `reservation` stored, if that has been lost or damaged since."""
         ref = self.versioned(name, id)[0].contents
         if ref and damage_to(self._store, ref):
             for data in encodings(whole_source(self._store, source).contents):
@@ -452,7 +451,7 @@ class Observations:
         pages: Sequence[Callable[[], NDArray[np.void]]],
         unless: Iterable[str] = (),
     ) -> None:
-        """Seal a copy that `reserve_copy` has opened. Repeating it is harmless.
+        """Seal a copy that a `reservation` has opened. Repeating it is harmless.
 
         As in an ingest, the catalog names each full page once it is stored. So a call that is cut
         short is continued by the next, in any process.
@@ -581,15 +580,30 @@ class Observations:
         delete_many(self._store, keys[:-1])
         delete_many(self._store, keys[-1:])
 
-    def _create(self, wanted: Observation) -> Observation:
+    def _create(
+        self, wanted: Observation, contents: Callable[[], Contents | None] = lambda: None
+    ) -> Observation:
+        while True:
+            observation, (expect, put, _) = self._creation(wanted, contents)
+            if not put or self._catalog.commit(expect, put) is not None:
+                return observation
+
+    def _creation(
+        self, wanted: Observation, contents: Callable[[], Contents | None]
+    ) -> tuple[Observation, Change]:
+        """Return the record that a name has or is to have, and the change that makes sure of it.
+
+        The contents are asked for and stored only if the name is free.
+        """
         key, wanted = _key(wanted.name), replace(wanted, created=cluster_time(self._catalog))
-        while (entry := self._catalog.get(key)) is None:
+        if (entry := self._catalog.get(key)) is None:
             # A copy's id follows from its run's, so a late request could revive an abandoned one.
-            expect = {key: ABSENT, _deleted_key(wanted.id): ABSENT}
-            if self._catalog.commit(expect, {key: encode(wanted)}) is not None:
-                return wanted
-            if self._catalog.get(_deleted_key(wanted.id)):
+            if self._catalog.get(deleted := _deleted_key(wanted.id)):
                 raise ConflictError(f"{wanted.name} was abandoned: submit the run under a new id.")
+            if described := contents():
+                stored = write(self._store, f"{folder(wanted.id)}contents", encode(described))
+                wanted = replace(wanted, contents=stored)
+            return wanted, ({key: ABSENT, deleted: ABSENT}, {key: encode(wanted)}, [])
         found = decode(Observation, entry.value)
         if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
             raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
@@ -598,7 +612,7 @@ class Observations:
                 f"{found.name} was opened for {found.senders} senders, not {wanted.senders}: "
                 "give every sender that number, or choose a new name."
             )
-        return found
+        return found, ({key: entry.version}, {}, [])
 
     def versioned(
         self, name: str, observation_id: str | None = None, by: User = CLUSTER

@@ -4,7 +4,7 @@ What the coordinator writes while a run goes on is in `commits`.
 """
 
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Entry, delete_all, get_all
+from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, delete_all, get_all
 from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
@@ -259,8 +259,11 @@ class Runs:
         self._earlier_steps = lru_cache(maxsize=4 * RECENT)(self._read_earlier_steps)
         self._lately_ended: dict[str, Run] = {}
 
-    def submit(self, submission: Submission) -> Run:
-        """Queue a run, durably. Submitting the same id again returns the run as it now stands."""
+    def submit(self, submission: Submission, also: Callable[[], Change] | None = None) -> Run:
+        """Queue a run, durably. Submitting the same id again returns the run as it now stands.
+
+        `also` is called before each try, and gives a change that belongs in the same commit.
+        """
         new = replace(submission.run, submitted=time.time())
         needs = set(submission.ticket.needs or ())
         id, observation = new.id, new.observation
@@ -273,12 +276,16 @@ class Runs:
                 write(self.store, ref.key, document)
             put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
-            while self.catalog.commit(expect, put) is None:
+            while True:
+                more = also() if also else ({}, {}, [])
+                if (
+                    self.catalog.commit({**expect, **more[0]}, {**put, **more[1]}, more[2])
+                    is not None
+                ):
+                    return new
                 if self.catalog.get(f"runs/{id}"):
                     break
                 expect = self._submission_preconditions(id, needs)
-            else:
-                return new
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (new.owner, new.kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")

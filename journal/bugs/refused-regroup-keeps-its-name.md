@@ -1,0 +1,18 @@
+# A request whose commit failed kept a name, or left an object
+
+Scripts: `refused-regroup-keeps-its-name`. State: partly fixed.
+
+Found by: an independent tester of the core.
+
+**How it showed.** A regrouping got 503 and was never queued, but a new one to the same name got 409 until the copy was abandoned. An ingest whose opening failed to commit left its `contents` in the store for good. By reading, the tester also found that an ingest which opened just as its namesake was abandoned had no contents.
+
+**Cause.** The copy was reserved in one commit, and its run queued in another. The contents were stored if the name was free at a first look, and the record was made if it was free at a second.
+
+**Fix.** The reservation is a part of the commit that queues the run. The contents are stored on the same look at the catalog that the commit expects.
+
+**Test.** `tests/service/test_users.py::test_a_regrouping_that_was_never_queued_keeps_no_name` and `tests/state/test_observations.py::test_an_ingest_that_opens_as_its_namesake_is_abandoned_has_its_contents`. The test after that is expected to fail.
+`test_a_regrouping_that_is_sent_again_is_charged_once` relied on a reservation that outlived a failed submission. It now has room for one copy, and fails the first try both before its commit and after it.
+
+**Cost.** None.
+
+**Why it stays open.** An object is stored before the commit that names it, and a commit that got no answer may yet happen, so its sender cannot delete the object. A sweep of the folders that the catalog does not know would find it. But after a restore of the catalog those folders are the only trace of newer data, and deleting them would lose those. The object is at most 8 MiB.
