@@ -1,6 +1,6 @@
 # A restore that had been given up replaced the catalog of a later one
 
-Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`. State: fixed.
+Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`, `abandoned-restore-wins-by-its-clock`. State: fixed.
 
 Found by: an independent tester of the fixes.
 
@@ -14,6 +14,35 @@ Found by: an independent tester of the fixes.
 
 **Cost.** The abandoned member's folder must be removed by hand.
 
-**What is left.** If the clocks put the two restores in the wrong order, and the abandoned one starts while the others are down, it still wins. The runbook says to remove its folder before its `serve` is started.
-
 **Review.** At first any quorum counted, even that of another restored member alone, so that the restore which was started first won. A second tester of the fixes showed that: `test_the_later_of_two_restores_wins_though_the_earlier_is_started_first`.
+
+## The same on a fast clock
+
+**How it showed.** The restore that was given up had been made on a clock that was an hour fast. It started while the others were stopped, or behind a partition while they served.
+Either way they then copied it, the commit that they had made since was gone, and `site status` succeeded.
+
+**Cause.** Restores were ordered only by their counts, which come from clocks.
+
+**Fix.** Every disk records the *origin* of its catalog, which is the restore's first count, and `site/restores.py` decides between two origins. Counts are compared only within one.
+A restored catalog is *in use* once most members have held it. It then gives way in two cases only, and neither rests on a clock.
+
+- The other restore is known to have come after it, because the restoring machine had held this catalog, or had met it and waited. The restorer's former record shows that, or else the others have heard that machine count in their catalog.
+  A machine with an abandoned restore has done neither, since its disk has held that restore all along.
+- Most members are running another restore, on proved disks.
+
+A restored member that meets a catalog in use, and cannot show that it came later, waits. To restore there again is the operator's word that it did.
+A member of a restore that seems later, but is not believed, counts as silent, so it can neither condemn a disk nor prove one. A founded catalog gives way to every restore, as before.
+And a member never deletes the folder of another catalog than the one it joins, so a mistake can be undone.
+
+**Test.** `tests/site/test_restores.py`, and in `tests/site/test_backup.py`, `test_an_abandoned_restore_on_a_fast_clock_waits_for_the_operator_who` and the two tests after it.
+
+Real clusters of three and five members also went through 84 random rounds of restores, with clocks up to a day wrong, abandoned restores, emptied disks and absent members. No commit was lost, and no restore was undone.
+One round needed an operator for the reason below. Another showed that two restores on slow clocks could get the same count, so the margin is now random: `test_two_restores_on_slow_clocks_are_told_apart`. The last 22 rounds were on the final code.
+`python -m tests.faults.disks` made 26 restarts with seed 6, and kept everything. A cluster was also restored and upgraded while some members ran the earlier launcher.
+
+**Cost.** A second restore must be made twice if its machine never held the first. If two catalogs have each been in use, neither has a running majority, and the later has the earlier clock, the members wait for an operator.
+That takes the loss of most disks as well. Each member keeps one more copy of the catalog after each restore, until it is removed by hand. The record has three more fields and the testimony one, which earlier versions ignore.
+
+**What is left.** Restores that earlier versions made have no origin, and are ordered by their counts. So upgrade every member before you restore.
+If an operator gives up a restore for the very catalog that it was to replace, by `--trust-disk` or by hiding the restored disk, and that disk later starts while the others are down, the restore takes effect.
+Every disk is then as after a restore on a member that had been away. The runbook says to remove that folder, and the replaced catalog is kept.

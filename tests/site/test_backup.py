@@ -7,8 +7,10 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
+import psutil
 import pytest
 from astropy.io import fits
 
@@ -189,6 +191,17 @@ def test_a_repeated_restore_is_no_later_than_its_clock(stopped):
     assert disk.take_voucher() and disk.record.count <= time.time_ns() // 10**6
 
 
+def test_two_restores_on_slow_clocks_are_told_apart(stopped):
+    cluster, file = stopped
+    origins = set()
+    for index, server in enumerate(cluster.servers):
+        Disk.of_etcd(server.directory).adopt(10**15)
+        etcd_backup.restore(file, server.directory, index, cluster.members)
+        (disk := Disk.of_etcd(server.directory)).take_voucher()
+        origins.add(disk.record.origin)
+    assert len(origins) > 1
+
+
 def test_an_abandoned_restore_waits_though_it_seems_later_than_the_one_that_serves(stopped):
     cluster, file = stopped
     abandoned, *others = cluster.servers
@@ -204,11 +217,95 @@ def test_an_abandoned_restore_waits_though_it_seems_later_than_the_one_that_serv
     assert open_catalog(cluster.url).get("receipts/since")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/member-that-missed-a-restore-never-joins.md",
-)
+def restore_ahead(cluster: EtcdCluster, file, index: int) -> None:
+    """Restore on a member whose clock is an hour fast."""
+    with mock.patch("time.time_ns", return_value=time.time_ns() + 3600 * 10**9):
+        etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
+
+
+def use_and_stop(cluster: EtcdCluster, *indices: int) -> None:
+    """Start just these members, and commit a receipt."""
+    servers = [cluster.servers[index] for index in indices]
+    for server in servers:
+        server.start()
+    wait_until(lambda: all(cluster.members[index].has_quorum() for index in indices))
+    wait_until(lambda: open_catalog(cluster.url).commit({}, {"receipts/since": b""}))
+    wait_until(lambda: not any(Disk.of_etcd(each.directory).is_only_copy for each in servers))
+    for server in servers:
+        server.stop()
+
+
+@pytest.mark.parametrize("choice", ["gives it up", "repeats it"])
+def test_an_abandoned_restore_on_a_fast_clock_waits_for_the_operator_who(stopped, choice):
+    cluster, file = stopped
+    abandoned, *others = cluster.servers
+    for _ in range(2):
+        restore_ahead(cluster, file, 0)
+    etcd_backup.restore(file, others[0].directory, 1, cluster.members)
+    use_and_stop(cluster, 1, 2)
+    abandoned.start()
+    wait_until(cluster.members[0].has_quorum)
+    for server in others:
+        server.start()
+    disks = [server.directory for server in cluster.servers]
+    wait_until(lambda: any(Disk.of_etcd(each).record.condemned for each in disks))
+    wait_until(lambda: all(each.has_logged("so it waits") for each in others), 30)
+    assert [Disk.of_etcd(each).record.condemned for each in disks[1:]] == [False, False]
+    wait_until(lambda: abandoned.has_logged("was restored from a backup"))
+    for server in cluster.servers:
+        server.kill()
+    if choice == "repeats it":
+        etcd_backup.restore(file, abandoned.directory, 0, cluster.members)
+        assert_serves_the_backup(cluster)
+    else:
+        abandoned.wipe()
+        for server in cluster.servers:
+            server.start()
+        cluster.wait_until_whole()
+        assert receipts(cluster) == [{"receipts/since"}] * 3
+
+
+def test_a_member_from_an_earlier_restore_on_a_fast_clock_joins_the_one_in_use(stopped):
+    cluster, file = stopped
+    restorer, absent, lost = cluster.servers
+    restore_ahead(cluster, file, 1)
+    use_and_stop(cluster, 1, 2)
+    lost.wipe()
+    etcd_backup.restore(file, restorer.directory, 0, cluster.members)
+    for server in (restorer, lost):
+        server.start()
+    wait_until(cluster.members[2].has_quorum)
+    wait_until(lambda: open_catalog(cluster.url).commit({}, {"receipts/last": b""}))
+    absent.start()
+    cluster.wait_until_whole()
+    assert receipts(cluster) == [{"receipts/last"}] * 3
+
+
+def test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept(stopped):
+    cluster, file = stopped
+    etcd_backup.restore(file, cluster.servers[1].directory, 1, cluster.members)
+    use_and_stop(cluster, 0, 1, 2)
+    cluster.servers[0].wipe()
+    etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
+    assert_serves_the_backup(cluster)
+    assert len(list(cluster.servers[2].directory.glob("replaced-*/wal"))) == 2
+
+
+def test_a_member_copies_the_later_of_two_restores_that_cannot_hear_each_other(stopped):
+    cluster, file = stopped
+    for index in (0, 1):
+        etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
+    earlier, later, third = cluster.servers
+    earlier.start()
+    wait_until(cluster.members[0].has_quorum)
+    psutil.Process(earlier.process.pid).suspend()  # its etcd serves on
+    later.start()
+    wait_until(cluster.members[1].has_quorum)
+    third.start()
+    wait_until(cluster.members[2].has_quorum)
+    assert cluster.members[2].counts_on(cluster.members[1:])
+
+
 def test_a_member_that_missed_a_restore_is_found_old_without_the_restorer(tmp_path):
     with EtcdCluster(tmp_path, 5) as cluster:
         restorer, *others, absent = cluster.servers
@@ -223,6 +320,7 @@ def test_a_member_that_missed_a_restore_is_found_old_without_the_restorer(tmp_pa
         absent.start()
         wait_until(lambda: absent.has_logged("is current") or absent.has_logged("is old"))
         assert not absent.has_logged("is current")
+        wait_until(cluster.members[4].has_quorum)
 
 
 def test_the_later_of_two_restores_wins_though_the_earlier_is_started_first(stopped):

@@ -97,6 +97,12 @@ def test_an_old_disk_is_set_aside_whole(disk):
     assert not disk.has_data() and (kept / "kv_backend").read_text() == "rocksdb"
 
 
+def test_a_record_that_outgrew_its_sector_can_be_read_after_it_shrinks(disk):
+    disk.note({2**32 + key: 10**12 for key in range(20)})
+    disk.note_catalog(7, {})
+    assert reopened(disk).record == disk.record
+
+
 def test_the_record_of_an_earlier_version_is_understood(disk):
     record = disk.folder / "launcher.json"
     earlier = {"files": disk.record.files, "mount": "boot/31/64768", "count": 7, "heard": {"1": 9}}

@@ -16,8 +16,8 @@ import secrets
 import shutil
 import threading
 import time
-from collections.abc import Iterable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from enum import Enum
 from pathlib import Path
 
@@ -55,6 +55,9 @@ class Record(msgspec.Struct, frozen=True):
     witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
     founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
     is_restored: bool = False  # an etcd member's: made from a backup, and not yet on a majority
+    origin: int = 0  # an etcd member's: the first count of the restore that made its catalog
+    follows: int | None = None  # a restored disk's: the origin of its machine's last catalog
+    successor: int = 0  # an etcd member's: the origin of a catalog in use to which it gave way
 
     def heard_by_key(self, keys: Sequence[int]) -> dict[int, int]:
         """Return `heard` by the peers' keys. Earlier versions kept it by their places in `keys`."""
@@ -152,8 +155,32 @@ class Disk:
     def note_founders(self, founders: int) -> None:
         self._save(founders=founders)
 
-    def note_restored(self, is_restored: bool) -> None:
-        self._save(is_restored=is_restored)
+    def note_restore(self, origin: int, before: Record) -> None:
+        """Mark a disk that was made from a backup, on a machine whose record was `before`."""
+        held = before.follows if before.is_restored else before.origin
+        self._save(is_restored=True, origin=origin, follows=before.successor or held or 0)
+
+    def note_majority(self) -> None:
+        """Most members have copied the restored catalog."""
+        self._save(is_restored=False)
+
+    def note_successor(self, origin: int) -> None:
+        self._save(successor=origin)
+
+    def note_catalog(self, origin: int, heard: Mapping[int, int]) -> None:
+        """Prepare to copy a catalog, whose member has `heard` these counts, by their keys."""
+        with self.held():
+            if origin != self.record.origin:  # counts from two catalogs cannot be compared
+                self._save(origin=origin, follows=None, heard={})
+            self._save(successor=0)
+            self.note({key: count for key, count in heard.items() if 0 < origin < count})
+
+    @contextmanager
+    def held(self) -> Iterator[Record]:
+        """Yield the record of the disk that is mounted now, and keep other threads from it."""
+        with self._lock:
+            self._save()
+            yield self.record
 
     @property
     def is_only_copy(self) -> bool:
@@ -193,11 +220,16 @@ class Disk:
                 return True
         return False
 
-    def set_aside(self) -> None:
-        """Make way for an empty folder. The old one may yet turn out to have the only copies."""
+    def set_aside(self, *, for_good: bool = False) -> None:
+        """Make way for an empty folder. The old one may yet turn out to have the only copies.
+
+        Args:
+            for_good: Whether to keep it even after the server has caught up.
+        """
         with self._lock:
             if self.has_data():
-                self.folder.rename(self.folder.with_name(f"set-aside-{time.time_ns()}"))
+                kind = "replaced" if for_good else "set-aside"
+                self.folder.rename(self.folder.with_name(f"{kind}-{time.time_ns()}"))
                 sync(self.folder.parent)
             elif self.folder.exists():
                 shutil.rmtree(self.folder)
@@ -235,7 +267,8 @@ class Disk:
         """Overwrite the record in place. Nobody is told of a count before it is on the disk."""
         if self._record_path.exists():  # an empty disk remembers only while its launcher runs
             with self._record_path.open("r+b", buffering=0) as file:
-                file.write(msgspec.json.encode(record).ljust(_RECORD_BYTES))
+                length = max(_RECORD_BYTES, os.fstat(file.fileno()).st_size)  # it may have shrunk
+                file.write(msgspec.json.encode(record).ljust(length))
                 os.fdatasync(file.fileno())
         self.record = record
 

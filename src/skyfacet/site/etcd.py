@@ -183,24 +183,25 @@ class Launcher:
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        verdict = self.witness.verdict(self._find_quorum, self._others_serve)
+        verdict = self.witness.verdict(self._find_guide, self._others_serve)
         say = self.witness.say
         unusable = self._failed_starts >= MAX_FAILED_STARTS
         if verdict is Verdict.UNPROVEN:
             return
-        if verdict is Verdict.CURRENT and not (unusable and self._find_quorum()):
+        if verdict is Verdict.CURRENT and not (unusable and self._find_guide()):
             say("The disk is current, so this member starts from it.")
             self._run([self._me.peer_url], "existing")  # etcd reads the others from its log
         elif self._disk.is_only_copy:
             say(
                 "The disk was restored from a backup, but is unusable, or a copy, or behind what "
-                "the others have heard, or they serve already, so this member waits. To serve that "
-                "backup, stop `serve` everywhere and run `skyfacet site restore` here again. To "
-                f"give it up, stop `serve` here and remove {self._directory}."
+                "the others have heard, or they have used a catalog that may be later, so this "
+                "member waits. To serve that backup in place of their catalog, stop `serve` "
+                "everywhere and run `skyfacet site restore` here again. To give it up, stop "
+                f"`serve` here and remove {self._directory}."
             )
-        elif guide := self._find_quorum():
+        elif guide := self._find_guide():
             say("The disk is old, empty or unusable: this member rejoins as a learner.")
-            self._run(self._rejoin(guide), "existing")
+            self._run(self._rejoin(*guide), "existing")
         else:
             say(
                 f"The disk is {verdict.value}, and the other members have no quorum, so this one "
@@ -208,11 +209,11 @@ class Launcher:
                 "docs/runbook.md."
             )
 
-    def _rejoin(self, guide: Member) -> list[str]:
+    def _rejoin(self, guide: Member, testimony: Testimony) -> list[str]:
         """Take a new place in the cluster with an empty disk. Returns every member's peer URL."""
         if old := guide.membership().get(self._me.peer_url):
             guide.call("cluster/member/remove", ID=old["ID"])
-        self.witness.set_disk_aside()
+        self.witness.set_disk_aside(testimony)
         added = guide.call("cluster/member/add", peerURLs=[self._me.peer_url], isLearner=True)
         self.witness.adopt_new_disk()
         self._failed_starts = 0
@@ -231,7 +232,7 @@ class Launcher:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
                 if serving and self._disk.record.is_restored and self._has_majority(self._me):
-                    self._disk.note_restored(False)
+                    self._disk.note_majority()
                 time.sleep(RETRY_SECONDS)
             if serving:
                 self._failed_starts = 0
@@ -249,8 +250,8 @@ class Launcher:
         """Whether this member votes and answers. A learner is promoted once it has caught up."""
         with suppress(httpx.HTTPError):
             status = self._me.call("maintenance/status")
-            if status.get("isLearner") and (guide := self._find_quorum()):
-                guide.call("cluster/member/promote", ID=status["header"]["member_id"])
+            if status.get("isLearner") and (guide := self._find_guide()):
+                guide[0].call("cluster/member/promote", ID=status["header"]["member_id"])
         return self._me.has_quorum() and self._me.flush_commits()
 
     def _others_serve(self) -> bool:
@@ -263,8 +264,10 @@ class Launcher:
             return voters > len(self._members) // 2
         return False
 
-    def _find_quorum(self) -> Member | None:
-        return next((member for member in self._others if member.has_quorum()), None)
+    def _find_guide(self) -> tuple[Member, Testimony] | None:
+        """Find a member with a quorum, in a catalog that this one may join, and what it says."""
+        guides = ((self._members[i], said) for i, said in self.witness.guides().items())
+        return next(((member, said) for member, said in guides if member.has_quorum()), None)
 
 
 def main(

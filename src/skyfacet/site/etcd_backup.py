@@ -58,7 +58,8 @@ def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = 
             "commits: use another member's, or add --trust-disk if nothing newer is left."
         )
     with TemporaryDirectory(dir=file.parent) as scratch:
-        copy = Path(shutil.copytree(directory, Path(scratch, "etcd")))
+        earlier = shutil.ignore_patterns("replaced-*", "set-aside-*")
+        copy = Path(shutil.copytree(directory, Path(scratch, "etcd"), ignore=earlier))
         with _alone(copy, keys, "--force-new-cluster") as member:
             back_up([member], file)
 
@@ -92,11 +93,14 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
     # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
     # and every such disk is found to be old. The clock matters only if this machine's disk is lost
     # or missed a restore. If it is then too slow, the launcher waits and says so.
-    known, count = max([before.count, *before.heard.values()]), time.time_ns() // 10**6
+    # A fast clock cannot make this restore replace a later one that is in use: see `restores`.
+    known = max(before.count, before.successor, *before.heard.values())
+    count = time.time_ns() // 10**6
     if count <= known:  # only then, or this restore would seem later than the next one elsewhere
-        count = known + _COUNT_MARGIN
+        # The count also names the restore, and another machine may know just as much.
+        count = known + _COUNT_MARGIN + secrets.randbelow(_COUNT_MARGIN)
     disk = Disk.of_etcd(directory)
-    disk.note_restored(True)
+    disk.note_restore(count, before)
     disk.adopt(count)
     disk.note({other: count for other in range(len(members)) if other != index})
     disk.leave_voucher()

@@ -21,8 +21,9 @@ from ssl import SSLContext
 import msgspec
 
 from skyfacet.certificates import Keys
-from skyfacet.site.disks import UNCOUNTED, Disk, Verdict
+from skyfacet.site.disks import UNCOUNTED, Disk, Record, Verdict
 from skyfacet.site.positions import Position
+from skyfacet.site.restores import Standing, successors
 
 log = logging.getLogger("launcher")
 
@@ -46,6 +47,11 @@ class Testimony(msgspec.Struct, frozen=True):
     position: Position | None = None  # None if no quorum should wait for this voter
     heard_from: dict[int, int] | None = None  # by `key_of`, which no change of the list affects
     founders: int | None = None  # see `Record`. None for an empty disk, or from earlier versions
+    standing: Standing | None = None  # None from earlier versions
+
+    @property
+    def origin(self) -> int:
+        return self.standing.origin if self.standing else 0
 
     def rules_out(self, founders: int) -> bool:
         """Whether it has a cluster already, which is not the one that these voters are founding."""
@@ -159,6 +165,7 @@ class Witness:
         if is_vouched_for and not self.is_proved and self._disk.is_only_copy:
             # It has never been started, so it is no older for having been moved or given away.
             self._disk.adopt(self._disk.record.count)
+            answers = self._ask_all()  # which may condemn it again
         if self._may_be_abandoned:
             # The disks that it was to replace cannot start without it, so these serve later data.
             if others_serve():
@@ -171,8 +178,8 @@ class Witness:
         elif verdict is Verdict.UNPROVEN:
             self.say(
                 f"The disk is {verdict.value}, so it waits for `serve` on {self._silent(answers)}. "
-                "If that cannot be started, even with an empty disk, see `--trust-disk` in "
-                "docs/runbook.md."
+                "If that runs already, or cannot be started even with an empty disk, see "
+                "`--trust-disk` in docs/runbook.md."
             )
         elif not (is_vouched_for or self._goes_first(answers) or others_have_quorum()):
             self.say(
@@ -195,9 +202,24 @@ class Witness:
         """Count on a disk that has just been made, from beyond the reach of any earlier one."""
         self._vouch(_COUNT_MARGIN)
 
-    def set_disk_aside(self) -> None:
+    def guides(self) -> dict[int, Testimony]:
+        """Ask which voters run a catalog that this one may join, and that is not to give way."""
+        answers = self._ask_all()
+        standings = [each.standing for each in answers.values() if each.standing]
+        return {
+            index: each
+            for index, each in answers.items()
+            if each.count is not None
+            and not (each.standing and any(map(each.standing.gives_way_to, standings)))
+        }
+
+    def set_disk_aside(self, guide: Testimony | None = None) -> None:
+        """Make way for a copy of what `guide` holds. A disk of another catalog is kept for good."""
         self.is_proved, self._position = False, None
-        self._disk.set_aside()
+        with self._disk.held() as record:
+            self._disk.set_aside(for_good=guide is not None and guide.origin != record.origin)
+            if guide:
+                self._disk.note_catalog(guide.origin, guide.heard_from or {})
 
     @property
     def is_relied_on(self) -> bool:
@@ -231,7 +253,8 @@ class Witness:
         self._last_said = message
 
     def _vouch(self, margin: int) -> None:
-        self._disk.adopt(max(self._disk.record.count, self._heard_of_me(self._ask_all())) + margin)
+        heard, record = self._heard_of_me(self._ask_all()), self._disk.record
+        self._disk.adopt(max(record.count, record.origin, heard) + margin)
         self.is_proved = True
 
     @property
@@ -256,16 +279,50 @@ class Witness:
         """Ask the others, and note their counts."""
         said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
         answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
-        counts = {i: each.count for i, each in answers.items() if each.count is not None}
-        heard = self._heard_of_me(answers)
-        if self._disk.is_only_copy:
-            counts[self._index] = heard  # which the next restore here must exceed
-            if self._disk.is_behind([heard]):
-                self._disk.condemn()
-        elif self._has_places and self._disk.is_old([heard]):
-            self._disk.forget_places(len(self._keys))
-        self._disk.note(counts, self._keys)
+        with self._disk.held() as record:
+            answers = self._weigh_catalogs(answers, record)
+            counts = {
+                i: each.count
+                for i, each in answers.items()
+                if each.count is not None
+                and (not record.origin or each.origin in (0, record.origin))
+            }
+            heard = self._heard_of_me(answers)
+            if self._disk.is_only_copy:
+                counts[self._index] = heard  # which the next restore here must exceed
+                if self._disk.is_behind([heard]):
+                    self._disk.condemn()
+            elif self._has_places and self._disk.is_old([heard]):
+                self._disk.forget_places(len(self._keys))
+            self._disk.note(counts, self._keys)
         return answers
+
+    def _weigh_catalogs(
+        self, answers: dict[int, Testimony], record: Record
+    ) -> dict[int, Testimony]:
+        """Condemn the disk if its catalog must give way, and return the answers that bear on it.
+
+        A member of another restore, to which it does not give way, knows nothing of this disk. If
+        that restore seems the earlier, it answers as an empty disk does. Otherwise it may have
+        replaced this catalog, so it must not help to prove the disk, and counts as silent.
+        """
+        others = [each.standing for each in answers.values() if each.standing]
+        running = [e.standing for e in answers.values() if e.standing and e.count is not None]
+        if later := successors(self._standing(record), others, running, len(self._keys)):
+            self._disk.condemn()
+            if used := [each.origin for each in others if each.is_in_use and each.origin in later]:
+                self._disk.note_successor(max(used))
+        if not record.origin:
+            return answers
+        heeded = {0, record.origin, *later}
+        return {
+            index: each if each.origin in heeded else Testimony(None, {})
+            for index, each in answers.items()
+            if each.origin in heeded or each.origin < record.origin
+        }
+
+    def _standing(self, record: Record) -> Standing:
+        return Standing.of(record, key_of(self._me[1]), self._keys)
 
     def _keep_count(self) -> None:
         while True:
@@ -296,6 +353,7 @@ class Witness:
             by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
             count = record.count if is_proved else None
             founders = record.founders if is_proved or self._disk.has_data() else None
-            testimony = Testimony(count, by_place, self._position, heard, founders)
+            standing = self._standing(record)
+            testimony = Testimony(count, by_place, self._position, heard, founders, standing)
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
