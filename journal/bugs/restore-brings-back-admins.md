@@ -4,16 +4,21 @@ Scripts: none. State: partly fixed.
 
 Found by: a lead of an independent tester of the operator's tools.
 
-**How it showed.** An admin was removed after a backup, and was in the restored catalog. The runbook spoke only of revoking tokens again.
+**How it showed.** An admin was removed after a backup, and was in the restored catalog, with a token that could delete anyone's data. The runbook spoke only of revoking tokens again.
 
 **Cause.** Users are in the catalog, and a restore is meant to take all of it back. What was done since is recorded only in the catalog that was lost, so no program can repeat it.
 
-**Fix.** `site restore` prints the backup's admins. The runbook says to repeat removals and demotions, and to do so before users can reach the API.
+**Fix.** A restore revokes every user's tokens. A removed user's name comes back, but nobody can act under it until the holder of the cluster's token issues a new one. `site restore` does this before the catalog serves, and prints the backup's admins.
+SQLite is restored by copying a file, so a node also does it when the store's marks show that the catalog has gone back.
 
-**Test.** `tests/site/test_backup.py::test_a_restore_names_the_admins_that_it_brings_back`. The test after it is expected to fail.
+At first the admins were only named. Copying removals from a disk that survived would be wrong, since a restore is also how an intruder's or a mistaken removal is undone.
 
-**Cost.** None.
+**Test.** `tests/site/test_backup.py::test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token` and
+`tests/state/test_identity.py::test_a_catalog_that_the_store_shows_to_be_restored_loses_its_tokens_once`. The test after that is expected to fail.
 
-**Why it stays open.** The operator must still act. A site that has lost every disk has the same backup whether or not the admin was removed after it, so a restore cannot tell the two apart.
-Ending every token at a restore would need no such care, but would lock all users out, and could not cover SQLite, which is restored by copying a file.
-Copying removals from a disk that survived would be wrong too, since a restore is also how an intruder's or a mistaken removal is undone.
+The first replaces two tests of one list of names. One demanded that it held the removed admin, which is still demanded. The other, an expected failure, demanded that it did not, so they could never both pass.
+
+**Cost.** After each restore, every user needs a new token. One that is issued before the first node has reached the store is revoked too.
+
+**Why it stays open.** If SQLite's file and the store are put back together, every file is as it was at the time of the backup. A site that was merely stopped at that time, with no removal since, has just the same files, and must keep its tokens.
+So nothing can tell the two apart. If the store did not go back, the old tokens still work from the API's start until the node has marked the store. To refuse all users until then would shut them out of a site whose store is away or full.

@@ -83,30 +83,19 @@ def test_a_restore_tells_the_runs_whatever_has_become_of_the_store(tmp_path):
         assert "restored from a backup" in warning
 
 
-@pytest.fixture
-def restored_admins(tmp_path):
-    """The admins after a restore from before the removal of the only one, Eve."""
+def test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token(tmp_path):
     with EtcdCluster(tmp_path, 1) as cluster:
         users, [server] = Users(open_catalog(cluster.url)), cluster.servers
-        users.add(User("ann"))
-        users.add(User("eve", admin=True))
+        before = [users.add(User("ann")), users.add(User("eve", admin=True))]
+        for user in before:
+            users.issue(user.name, "")
         etcd_backup.back_up(cluster.members, file := tmp_path / "backup")
         users.remove("eve")
         server.kill()
-        admins = etcd_backup.restore(file, server.directory, 0, cluster.members)
-        Disk.of_etcd(server.directory).take_voucher()
-        return admins
-
-
-def test_a_restore_names_the_admins_that_it_brings_back(restored_admins):
-    assert restored_admins == ["eve"]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/restore-brings-back-admins.md"
-)
-def test_a_removed_admin_stays_removed_after_a_restore(restored_admins):
-    assert "eve" not in restored_admins
+        assert etcd_backup.restore(file, server.directory, 0, cluster.members) == ["eve"]
+        server.start()
+        cluster.wait_until_whole()
+        assert Users(open_catalog(cluster.url)).all() == before
 
 
 @pytest.mark.parametrize("lateness", [0, 4])

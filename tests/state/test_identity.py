@@ -20,6 +20,7 @@ from skyfacet.state.identity import (
 from skyfacet.state.nodes import LEASE
 from skyfacet.state.records import Lease, encode
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import User, Users, user_key
 from skyfacet.store import read, write
 from skyfacet.store.directory import DirectoryStore
 
@@ -341,6 +342,41 @@ def test_a_restored_catalog_still_knows_its_store(catalog, store_url, marks_sinc
     store.check()
     store.mark()
     store.check()
+
+
+def revive_a_token(tmp_path, catalog, *, with_store: bool) -> tuple[Users, str]:
+    """Restore the catalog from before a user's removal, and start a node. Returns her token."""
+    users, root = Users(catalog), tmp_path / "store"
+    users.add(User("eve", admin=True))
+    _, token = users.issue("eve", "")
+    store = open_cluster_store(str(root), catalog)
+    for lasting in (True, False, False, True):
+        store.mark(lasting=lasting)
+    assert users.get("eve").holds(token)
+    backup = catalog.get_many(["store/mark", user_key("eve")])
+    shutil.copytree(root, tmp_path / "backup")
+    users.remove("eve")
+    for _ in range(3):
+        store.mark()
+    catalog.commit({}, {key: entry.value for key, entry in backup.items()})
+    open_cluster_store(str(tmp_path / "backup" if with_store else root), catalog).mark(lasting=True)
+    return users, token
+
+
+def test_a_catalog_that_the_store_shows_to_be_restored_loses_its_tokens_once(tmp_path, catalog):
+    users, token = revive_a_token(tmp_path, catalog, with_store=False)
+    assert not users.get("eve").holds(token)
+    _, token = users.issue("eve", "")
+    open_cluster_store(str(tmp_path / "store"), catalog).mark(lasting=True)
+    assert users.get("eve").holds(token)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-brings-back-admins.md"
+)
+def test_a_token_stays_revoked_if_sqlite_and_the_store_go_back_together(tmp_path, catalog):
+    users, token = revive_a_token(tmp_path, catalog, with_store=True)
+    assert not users.get("eve").holds(token)
 
 
 def test_the_store_that_a_restored_backup_has_replaced_is_refused(tmp_path, catalog):

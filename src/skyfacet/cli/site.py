@@ -158,8 +158,9 @@ def restore(site: Path, host: str, directory: Path, file: Path) -> None:
     admins = etcd_backup.restore(file, *place, found.etcd)
     print("Restored. Start `serve` on every machine, without --bootstrap or --trust-disk.")
     print(
-        f"Users, their rights and their tokens are as in the backup, whose admins are: "
-        f"{', '.join(admins) or 'none'}. Repeat any later removal, as docs/runbook.md says."
+        "Every user's tokens have been revoked. Their rights are as in the backup, whose admins "
+        f"are: {', '.join(admins) or 'none'}. Repeat any later removal before you issue new "
+        "tokens, as docs/runbook.md says."
     )
 
 

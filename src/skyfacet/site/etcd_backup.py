@@ -110,11 +110,12 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
 
 
 def _note_restore(catalog: EtcdCatalog) -> None:
-    """Remove the leader, so that no fence from before the restore is valid, and tell the runs.
+    """Make sure that no fence or token from before the restore is valid, and tell the runs.
 
     The store's marks cannot show them a restore in which the store goes back too.
     """
     delete_all(catalog, [LEADER, LEASE, *catalog.versions(NODES), *catalog.versions(ROSTERS)])
+    Users(catalog).revoke_all()
     Runs(catalog, MemoryStore()).warn_of_restore()
 
 

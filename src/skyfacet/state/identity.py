@@ -37,6 +37,7 @@ from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.nodes import is_led
 from skyfacet.state.runs import Runs
+from skyfacet.state.users import Users
 from skyfacet.state.versions import record_format, require_known_format
 from skyfacet.store import Bytes, Health, Store, delete_many, exists, is_in_memory, write
 
@@ -238,12 +239,13 @@ class IdentifiedStore:
         marks = _marks_in(entry)
         number = _number_of(marks[0]) if marks else 0
         has_latest = bool(marks) and exists(self._store, marks[0])
+        is_restored = False
         if kind == _LASTING or not has_latest:
             if marks and self._is_ahead_of(marks):
                 if self._catalog.get(_MARK) != entry:
                     return False
                 Runs(self._catalog, self).warn_of_restore()
-                number = self._highest_mark()
+                number, is_restored = self._highest_mark(), True
             elif marks and not (has_latest or trust):
                 self._require_current(needs_catalog=True)
                 return False
@@ -258,6 +260,8 @@ class IdentifiedStore:
             self._require_current(needs_catalog=True)
             if self.place() != place or not exists(self._store, key):
                 raise UnavailableError(_NEWLY_MOUNTED)
+        if is_restored:  # only now, or a full store would end new tokens at every attempt
+            Users(self._catalog).revoke_all()
         kept = _worth_keeping([key, *marks])
         named = {_MARK: " ".join(kept).encode()}
         is_named = self._catalog.commit({_MARK: _version_of(entry)}, named) is not None

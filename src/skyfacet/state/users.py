@@ -10,6 +10,7 @@ import re
 import secrets
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -149,6 +150,13 @@ class Users:
             return replace(user, tokens=tuple(each for each in user.tokens if each.id != id))
 
         self.change(name, without_token)
+
+    def revoke_all(self) -> None:
+        """End every user's tokens, since a restored catalog cannot know which were revoked."""
+        for user in self.all():
+            if user.tokens:
+                with suppress(NotFoundError):
+                    self.change(user.name, partial(replace, tokens=()))
 
     def _versioned(self, name: str) -> tuple[User, int]:
         user, version = self.find_versioned(name)
