@@ -90,7 +90,12 @@ had the power failed during the write. To keep every such write would mean repla
 
 *With copies, the one other OSD that has a write fails just as the rolled-back one comes up,* or an operator gives `--trust-disk`. That is still harmful if the two had to start together, because each lacked a write of the other's,
 or if the lagging OSD joins only afterwards. Ceph peers with the OSDs that are up, and has no way to bring up two as one. It takes three faults: an OSD that lags, a rollback, and a failure within about a second.
-To forbid Ceph to mark the holder down meanwhile would close part of this, but a launcher that died then would leave the store hanging on a dead OSD. That was not tried.
+`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_fails_as_it_comes_up` prolongs that second, loses all of its 20 objects, and is expected to fail.
+
+No rule for letting an OSD in can close this, since the holder can fail just after any decision, and Ceph cannot make one OSD's start depend on another's being up. So the test was also tried with the flag `nodown` on the holder.
+No group became active while it was dead, but all 20 objects were lost once it was started again: a launcher marks its own OSD down after a crash, which that flag does not prevent.
+A whole fix may be possible, and has not been written. Every restart and fence would have to wait for the OSDs that have yet to peer with that one, and something would have to lift the flag when a launcher dies.
+Until it did, a second crash would stop the store, even where no disk had been rolled back.
 
 *A lone etcd member.* Its disk has the only copy of a commit, so the rollback itself destroys the commit, and no wait could bring it back. Nor can anything be sure to notice. Take one site that lost its power
 just before a commit arrived, and another that acknowledged it, lost its power and was rolled back. Every disk of the two is the same, the store's included, unless the commit was also written to another disk before it was

@@ -36,10 +36,11 @@ def is_up(ceph: Ceph, osd: Server) -> bool:
     return "up" in ceph.osd_states()[ceph.number_of(osd)]
 
 
-def put_objects(ceph: Ceph) -> list[Ref]:
+def put_objects(ceph: Ceph, folder: str = "kept") -> list[Ref]:
     store, refs = open_store(ceph.url), list[Ref]()
     for number in range(20):
-        wait_until(lambda: not refs.append(write(store, f"kept/{number}", os.urandom(9000))))  # noqa: B023
+        key = f"{folder}/{number}"
+        wait_until(lambda: not refs.append(write(store, key, os.urandom(9000))))  # noqa: B023
     return refs
 
 
@@ -119,6 +120,32 @@ def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_i
                 return disk_of(old).record.count >= goal
 
             wait_until(has_had_its_chance)
+        ceph.wait_until_whole()
+        assert list(find_damage(open_store(ceph.url), refs)) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
+)
+def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_fails_as_it_comes_up(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        old, lagging, informed = ceph.osds
+        command = ceph.admin.monitor_command
+        lagging.stop()
+        wait_until(lambda: not is_up(ceph, lagging))
+        let_count(old)
+        with old.last_moments_lost():
+            refs = put_objects(ceph)
+            command("osd set", key="noup")  # which prolongs the moment after it has been let in
+        epoch = command("osd stat")["epoch"]
+        old.start()
+        wait_until(lambda: disk_of(old).record.epoch > epoch)  # it is no longer held
+        informed.kill()
+        command("osd down", ids=[str(ceph.number_of(informed))])
+        command("osd unset", key="noup")
+        lagging.start()
+        put_objects(ceph, "later")
+        informed.start()
         ceph.wait_until_whole()
         assert list(find_damage(open_store(ceph.url), refs)) == []
 
