@@ -280,13 +280,17 @@ def test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept(stopped
     assert len(list(cluster.servers[2].directory.glob("replaced-*/wal"))) == 2
 
 
-def test_a_member_copies_the_later_of_two_restores_that_cannot_hear_each_other(stopped):
-    cluster, file = stopped
+def restore_on_two_and_start_the_earlier(cluster: EtcdCluster, file) -> EtcdCluster:
     for index in (0, 1):
         etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
-    earlier, later, third = cluster.servers
-    earlier.start()
+    cluster.servers[0].start()
     wait_until(cluster.members[0].has_quorum)
+    return cluster
+
+
+def test_a_member_copies_the_later_of_two_restores_that_cannot_hear_each_other(stopped):
+    cluster = restore_on_two_and_start_the_earlier(*stopped)
+    earlier, later, third = cluster.servers
     psutil.Process(earlier.process.pid).suspend()  # its etcd serves on
     later.start()
     wait_until(cluster.members[1].has_quorum)
@@ -313,12 +317,8 @@ def test_a_member_that_missed_a_restore_is_found_old_without_the_restorer(tmp_pa
 
 
 def test_the_later_of_two_restores_wins_though_the_earlier_is_started_first(stopped):
-    cluster, file = stopped
-    for index in (0, 1):
-        etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
+    cluster = restore_on_two_and_start_the_earlier(*stopped)
     earlier, later, _ = cluster.servers
-    earlier.start()
-    wait_until(cluster.members[0].has_quorum)
     later.start()
     wait_until(lambda: any(each.has_logged("was restored from a") for each in (earlier, later)))
     assert not later.has_logged("was restored from a")
