@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 313 bugs, 285 are fixed, 27 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 313 bugs, 286 are fixed, 27 partly fixed and 0 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -330,7 +330,7 @@ Of 313 bugs, 285 are fixed, 27 partly fixed and 1 open. [The known issues](../..
 | [Refining kept the flags of sound antennas whose delays wrap](refining-keeps-flags-of-delayed-antennas.md) | **partly fixed** |
 | [A restore that had been given up replaced the catalog of a later one](abandoned-restore-wipes-the-later-one.md) | fixed |
 | [Self-calibration gave up true gains beside a far source](clear-true-gains-are-given-up.md) | fixed |
-| [A member that missed a restore may never join](member-that-missed-a-restore-never-joins.md) | **open** |
+| [A member that missed a restore never joined](member-that-missed-a-restore-never-joins.md) | fixed |
 | [The sources that share a direction's gains depended on the facets](directions-depend-on-the-facets.md) | fixed |
 | [A read that was under way when a mount was mended called a sound object lost](mended-mount-calls-a-sound-object-lost.md) | fixed |
 | [A read of an object with no sound copy kept a sound one beside it unreadable](unfound-read-takes-every-osds-lead.md) | fixed |
