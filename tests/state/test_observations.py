@@ -26,7 +26,7 @@ from skyfacet.state.chunk_objects import folder
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, SimulationSpec
-from skyfacet.state.sources import ChunkSource
+from skyfacet.state.sources import ChunkSource, whole_source
 from skyfacet.state.views import open_source
 from tests.support.encoded_chunks import encoded, noise_chunk
 
@@ -380,6 +380,46 @@ def test_a_damaged_location_is_noticed(observations, store):
         source.open(1)
     store.put(key, whole)
     assert_holds(source, 2)
+
+
+def test_a_location_that_was_misread_beside_another_is_read_again(observations, store):
+    begin(observations, 0, 1)
+    source = open_source(store, observations.seal("obs", 2))
+    [key] = (key for key in store.keys("") if "/table/0-" in key)
+    whole = bytes(store.get(key))
+    store.put(key, whole[:-20], b"x", whole[-19:])
+    source.open(0)
+    store.put(key, whole)
+    assert_holds(source, 2)
+
+
+@pytest.mark.parametrize("way", ["open", "encoded"])
+def test_locations_that_came_from_another_table_are_not_kept(observations, store, way):
+    """Their own checksums are right, so only the failure to find the chunk shows them up."""
+    begin(observations, 0)
+    source = whole_source(store, observations.seal("obs", 1))
+    [key] = (key for key in store.keys("") if "/table/0-" in key)
+    observations.open("other", "ann", POINTING, "other")
+    observations.accept("other", 0, encoded(noise_chunk(1)))
+    observations.seal("other", 1)
+    [other] = (each for each in store.keys("") if "/table/0-" in each and each != key)
+    whole = bytes(store.get(key))
+    store.put(key, store.get(other))
+    with pytest.raises(DamagedError):
+        getattr(source, way)(0)
+    store.put(key, whole)
+    assert_holds(source, 1)
+
+
+def test_a_chunk_sent_again_mends_a_location_that_was_sound_when_last_read(observations, store):
+    begin(observations, 0, 1)
+    sealed = observations.seal("obs", 2)
+    observations.accept("obs", 1, encoded(noise_chunk(1)))
+    [key] = (key for key in store.keys("") if "/table/0-" in key)
+    whole = bytes(store.get(key))
+    store.put(key, whole[:-20], b"x", whole[-19:])
+    observations.accept("obs", 1, encoded(noise_chunk(1)))
+    assert_holds(open_source(store, sealed), 2)
 
 
 def test_full_pages_leave_the_catalog_while_the_observation_is_open(

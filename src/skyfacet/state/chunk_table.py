@@ -13,9 +13,10 @@ Each page and the list have a spare copy in another folder, which is read only t
 """
 
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import lru_cache
+from typing import TypeVar
 
 import numpy as np
 import xxhash
@@ -27,6 +28,8 @@ from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunk_objects import LOCATION, folder, object_keys
 from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, write
+
+T = TypeVar("T")
 
 ROW = np.dtype([("summary", SUMMARY), ("location", LOCATION)])
 
@@ -181,18 +184,28 @@ class ChunkTable:
         self._lock_of_block = lru_cache(_CACHED_BLOCKS)(lambda _: threading.Lock())
 
     def location(self, index: int) -> np.void:
-        """Return where a chunk is stored, as a `LOCATION` record."""
-        if not 0 <= index < self._length:
-            raise IndexError(f"There is no chunk {index} among {self._length}.")
-        number, row = divmod(int(index), PAGE_ROWS)
-        page, within = self._pages[number], row % _BLOCK_ROWS
-        try:
+        """Read where a chunk is stored, as a `LOCATION` record, without the cache."""
+        return read_location(self._store, self._page_listing(index), int(index))
+
+    def with_location(self, index: int, use: Callable[[np.void], T]) -> T:
+        """Call `use` with a chunk's location, from a cache of blocks of them.
+
+        A block may have been misread, or mended since. So after any damage, to the location or to
+        what `use` reads there, the cache is emptied and both are tried once more.
+        """
+        page, row = self._page_listing(index), int(index) % PAGE_ROWS
+        within = row % _BLOCK_ROWS
+        with suppress(DamagedError):
             with self._lock_of_block(int(index) // _BLOCK_ROWS):
                 block = self._block(page, row - within)
-            return _checked_location(block[within], page, int(index))
-        except DamagedError:
-            self._block.cache_clear()  # the page may yet be restored
-            raise
+            return use(_checked_location(block[within], page, int(index)))
+        self._block.cache_clear()
+        return use(self.location(index))
+
+    def _page_listing(self, index: int) -> Ref:
+        if not 0 <= index < self._length:
+            raise IndexError(f"There is no chunk {index} among {self._length}.")
+        return self._pages[int(index) // PAGE_ROWS]
 
     def page(self, number: int) -> Ref:
         return self._pages[number]

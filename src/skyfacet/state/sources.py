@@ -6,7 +6,7 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -28,6 +28,8 @@ from skyfacet.store import Bytes, RangeReader, Store, read, read_ranges
 
 if TYPE_CHECKING:
     from skyfacet.simulate import Simulation
+
+T = TypeVar("T")
 
 MAX_ROWS_TO_SUM = 2 * 10**10
 """The most rows in a streamed simulation with flags or uneven weights, each 40 ns to add up."""
@@ -284,13 +286,15 @@ class _StoredChunkSource(WholeSource):
         return self._table.summaries()
 
     def open(self, index: int) -> OpenChunk:
-        return OpenStoredChunk.open(self._store, self._locate(index), self._reader)
+        return self._use(index, lambda at: OpenStoredChunk.open(self._store, at, self._reader))
 
     def encoded(self, index: int) -> list[Bytes]:
-        return [*self._locate(index).read(self._store, Section.COORDINATES, Section.VISIBILITIES)]
+        sections = Section.COORDINATES, Section.VISIBILITIES
+        return [*self._use(index, lambda at: at.read(self._store, *sections))]
 
-    def _locate(self, index: int) -> StoredChunk:
-        return StoredChunk.at(self._observation.id, self._table.location(index))
+    def _use(self, index: int, use: Callable[[StoredChunk], T]) -> T:
+        id = self._observation.id
+        return self._table.with_location(index, lambda at: use(StoredChunk.at(id, at)))
 
     @cached_property
     def _table(self) -> ChunkTable:
