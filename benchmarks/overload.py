@@ -7,7 +7,9 @@ that was accepted must complete with the right answer, and no process may pass i
 """
 
 import argparse
+import hashlib
 import itertools
+import math
 import os
 import random
 import sys
@@ -17,6 +19,7 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from functools import partial
 
 import httpx
@@ -25,6 +28,7 @@ import psutil
 from benchmarks import setting
 from benchmarks.checks import PROMISED_ERROR, PredictCheck, WholeCheck, dense_model, generated
 from benchmarks.cycle import MIB, Cycle
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH
 from skyfacet.api.schemas import NewObservation, SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus
 from skyfacet.client.models import Model, upload_model
@@ -40,20 +44,53 @@ LIGHT_BYTES = 300 * MIB
 """For a process that holds no data, and for an API process before it holds any."""
 
 
+@dataclass
+class Fence:
+    keys: set[str]
+    version: float = math.inf  # one that was not answered may be taken at any later time
+
+
+def fence_keys(path: str) -> set[str]:
+    """Return a subject's four keys out of 4,096. They are stated here, so that fewer would fail."""
+    digest = hashlib.sha256("/".join(path.split("/")[:3]).encode()).hexdigest()
+    return {digest[start : start + 3] for start in (0, 3, 6, 9)}
+
+
 class Answers(httpx.HTTPTransport):
-    """Notes every refusal, below the client's retries."""
+    """Notes every refusal and every fence, below the client's retries."""
 
     def __init__(self) -> None:
         super().__init__(limits=httpx.Limits(max_connections=None))
-        self.seen: list[str] = []
+        self._refusals: list[tuple[httpx.Request, httpx.Response]] = []
+        self._fences: list[Fence] = []
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
+        fence = None
+        if request.url.path == FENCES_PATH:
+            self._fences.append(fence := Fence(fence_keys(request.url.params["path"])))
         response = super().handle_request(request)
         if response.status_code >= 400:
-            advice = "with" if "Retry-After" in response.headers else "WITHOUT"
-            what = request.url.path.split("/")[1]
-            self.seen.append(f"{response.status_code} {advice} Retry-After for {what}")
+            self._refusals.append((request, response))
+        if fence and response.status_code < 500:
+            fence.version = int(response.read()) if response.is_success else 0
         return response
+
+    @property
+    def seen(self) -> list[str]:
+        return [self._describe(*each) for each in self._refusals]
+
+    def _describe(self, request: httpx.Request, response: httpx.Response) -> str:
+        what = request.url.path.split("/")[1]
+        if response.status_code == 412 and self._had_to_be_fenced(request, response):
+            return f"412 with cause for {what}"
+        advice = "with" if "Retry-After" in response.headers else "WITHOUT"
+        return f"{response.status_code} {advice} Retry-After for {what}"
+
+    def _had_to_be_fenced(self, request: httpx.Request, response: httpx.Response) -> bool:
+        """Tell whether the refusal gives a new fence, and later ones rewrote all four keys."""
+        carried, given = (int(each.headers.get(FENCE_HEADER, 0)) for each in (request, response))
+        later = (fence.keys for fence in self._fences if fence.version > carried)
+        return 0 < carried < given and fence_keys(request.url.path) <= set().union(*later)
 
 
 class Crowd:
@@ -171,7 +208,7 @@ def overload(
     print(f"{len(acknowledged)} accepted, all complete after {drained:.0f} s, error {error:.0e}")
     for answer, count in Counter(crowd.answers.seen).items():
         print(f"{count} answers of {answer}")
-        if not answer.startswith(("429 with ", "503 with ")):
+        if not answer.startswith(("429 with ", "503 with ", "412 with cause ")):
             yield f"Users were answered {answer}."
     for role, budget in budgets(cluster).items():
         print(f"{role}: peak {peaks[role] / MIB:.0f} MiB of {budget / MIB:.0f}")

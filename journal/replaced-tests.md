@@ -33,3 +33,17 @@ With that moment made long, the objects were lost in both of two runs. The fault
 A refinement now solves against [its model times the scale that the pass before measured](bugs/refinement-depends-on-model-scale.md). The simulation's reference for the last pass still used the model as it was given, and so
 differed by 0.17 in signal to noise. It now takes that factor from the earlier step, as it already took that step's gains. The seeds, the faults and every limit are as they were.
 An independent review accepted that, but found that nothing judged the factor itself. The judge now also holds the last pass's new factor against the reference's.
+
+## A 412 under overload
+
+The judge of `tests/test_overload.py` allowed only 429 and 503. But [a subject's fence is four of 4,096 keys](bugs/refused-delete-happens-later.md), and if other commands of the same user rewrite all four, its command gets 412.
+The judge was wrong to forbid that. The status is documented, nothing has been changed, and the answer gives the fence with which the client sends the command again. The service cannot do without it either: a request for a fence that was given up
+can be carried out late, and it then looks like a later command. All 40 users of the test share one token. By calculation, a command that waits while 40 others take fences is refused twice in a million times, and once in a thousand if 200 do.
+
+The judge now records every fence. It excuses a 412 only if the answer gives a newer fence, and fences that were later than the command's, or got no answer, cover all four of its keys. It works those keys out for itself,
+so the earlier bug of one key for each subject would still fail it. Any other 412 fails the test as before. `test_the_judge_excuses_a_412_only_if_other_fences_took_all_four_keys` makes such a collision on a real service.
+
+## A simulated pause that changed on its way
+
+A simulated user's request to pause or resume a run read the user's latest status when a node carried it out, and not when it was sent. So a resumption that had waited at a frozen node could become a pause, which no real request can.
+That could not fail a sound system, since the user resumes any run that is paused, but a pause can free a run that is stuck, and so hide it. The request now carries its value. No seed, limit or assertion has changed.

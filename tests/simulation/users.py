@@ -256,7 +256,8 @@ class User:
                     cancelled = True
                     self._ask(lambda api: api.runs.cancel(id))
                 elif (meddles and chance < 0.02) or status.paused:
-                    self._ask(lambda api: api.runs.amend(id, paused=not status.paused))
+                    # A request that waits at a paused node must still say what it said when sent.
+                    self._ask(lambda api, to=not status.paused: api.runs.amend(id, paused=to))
                 elif chance < 0.3:  # this changes nothing, but makes a coordinator's commit fail
                     self._ask(lambda api: api.runs.amend(id, paused=False))
             if predicts:
