@@ -39,6 +39,8 @@ class DamagedError(SkyfacetError):
 
     ref: Any = None
     """The object's reference, if it was read whole, so that another node can try it."""
+    ranges: tuple[tuple[Any, int], ...] = ()
+    """References to what was read, each with its start. One at least is bad if this is true."""
 
 
 class MissingObjectError(DamagedError):

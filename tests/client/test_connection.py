@@ -12,10 +12,7 @@ from skyfacet.api.schemas import NewObservation
 from skyfacet.client import Client, connection, new_id
 from skyfacet.client.client import RunEndedError
 from skyfacet.errors import BadInputError, DamagedError, UnauthorisedError, UnavailableError
-from skyfacet.store.directory import DirectoryStore
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
-
-MISREADING = "journal/bugs/misreading-api-calls-sound-data-damaged.md"
 
 
 class Wire(httpx.HTTPTransport):
@@ -268,17 +265,3 @@ def test_a_run_is_condemned_only_when_a_second_node_finds_damage(service):
     urls = f"{service.url},{service.url.replace('127.0.0.1', 'localhost')}"
     with Client(urls, TOKEN, transport=Wire(misread)) as client:
         assert client.verify(run) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=MISREADING)
-def test_a_node_that_alone_misreads_does_not_answer_that_the_store_is_damaged(service, monkeypatch):
-    service.client.simulate("faint", "obs", options=SMALL)
-    service.add_node("other", url=service.url.replace("127.0.0.1", "localhost"))
-    get, here = DirectoryStore.get, iter(range(2))
-
-    def misread(store, key, *span):
-        data = get(store, key, *span)
-        return memoryview(bytes(len(data))) if "/chunks/" in key and next(here, 2) < 2 else data
-
-    monkeypatch.setattr(DirectoryStore, "get", misread)
-    assert service.http.get("/observations/obs/chunks/0").status_code != 500

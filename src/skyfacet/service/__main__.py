@@ -6,7 +6,7 @@ import os
 from fastapi import FastAPI
 
 from skyfacet import allocator
-from skyfacet.logs import log_to_stderr
+from skyfacet.logs import NODE, log_to_stderr
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
@@ -37,7 +37,8 @@ def main() -> None:
         store = open_cluster_store(arguments.store, catalog, local_writes=True)
         limits = Limits().shared_by(arguments.processes)
         urls = arguments.catalog, arguments.store
-        return create_app(catalog, store, token, limits, urls, os.getenv("SKYFACET_START_SECRET"))
+        start_secret = os.getenv("SKYFACET_START_SECRET")
+        return create_app(catalog, store, token, limits, urls, start_secret, os.getenv(NODE, ""))
 
     tls = arguments.certificate, arguments.key
     serve_in_processes(make_app, arguments.host, arguments.port, arguments.processes, *tls)

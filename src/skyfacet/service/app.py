@@ -25,6 +25,7 @@ from skyfacet.service.routes import (
     runs,
     users,
 )
+from skyfacet.service.second_opinions import SecondOpinions
 from skyfacet.service.traffic import RequestCounters, RequestMeter
 from skyfacet.service.viewer import page
 from skyfacet.state.nodes import all_nodes
@@ -68,11 +69,13 @@ def create_app(
     limits: Limits | None = None,
     urls: BackendUrls | None = None,
     start_secret: str | None = None,
+    node: str = "",
 ) -> FastAPI:
     """Build the HTTP API's application.
 
     Give the backends' `urls` too, so that it plans in processes that it can kill. With a
-    `start_secret`, browsers stay signed in only for as long as it is the same.
+    `start_secret`, browsers stay signed in only for as long as it is the same. Give the name of its
+    `node`, if any, so that it does not ask itself for a second opinion.
     """
     limits = limits or Limits()
     app = FastAPI(
@@ -92,6 +95,8 @@ def create_app(
         app.include_router(router)
     for router in (page.router, maps.router, viewer.router, extents.router, fences.router):
         app.include_router(router)
+    app.include_router(results.opinions_router)
+    app.state.opinions = SecondOpinions(catalog, token, node)
     answer_errors_with_problems(app)
     app.state.callers = Authenticator(Users(catalog), token, start_secret)
     app.add_middleware(Gatekeeper, callers=app.state.callers, limits=limits)

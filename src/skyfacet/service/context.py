@@ -35,6 +35,9 @@ BYTE_SHARES = 2
 SLOT_SHARES = 4
 """All users together may run this many times one user's plans, verifications and viewer's tiles."""
 
+MAX_OPINIONS = 4
+"""How many reads are made at once for other nodes, which have found damage."""
+
 BackendUrls = tuple[str, str]
 """The URLs of the catalog and of the store."""
 
@@ -69,6 +72,7 @@ class Context:
         self.planning = Budget("planning", limits.plans, SLOT_SHARES, limits.wait_seconds)
         self.verifying = Budget("verifying", limits.verifications, SLOT_SHARES, limits.wait_seconds)
         self.viewing = Budget("viewing", limits.views, SLOT_SHARES, limits.wait_seconds)
+        self.confirming = Budget("second opinions", MAX_OPINIONS, 2, limits.wait_seconds)
         self.writers: set[tuple[str, str]] = set()
         """Pairs of a user and an observation that they were lately found to own."""
         self.pyramids = Pyramids(store)

@@ -20,6 +20,7 @@ from skyfacet.service.connections import PROBE_SECONDS
 from skyfacet.service.fencing import SENDER, Sender
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.problems import problem
+from skyfacet.service.second_opinions import is_question
 from skyfacet.service.viewer.page import is_public
 from skyfacet.state.chunk_format import LARGEST_ENCODED
 from skyfacet.state.users import CLUSTER
@@ -59,7 +60,8 @@ class Gatekeeper:
             )
 
     async def _answer(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if not is_public(scope) and (refusal := await self._refusal(scope)):
+        needs_token = not (is_public(scope) or is_question(scope))  # a question is signed
+        if needs_token and (refusal := await self._refusal(scope)):
             return await refusal(scope, receive, send)
         user = scope.get("user")
         state = scope.get("state", {})

@@ -11,6 +11,7 @@ from skyfacet.api.commands import FENCE_HEADER
 from skyfacet.api.schemas import ERRORS, FencedError, Problem, explain
 from skyfacet.errors import (
     BadInputError,
+    DamagedError,
     NotFoundError,
     SkyfacetError,
     UnauthorisedError,
@@ -37,6 +38,11 @@ def problem(error: SkyfacetError, status: int | None = None) -> JSONResponse:
 def answer_errors_with_problems(app: FastAPI) -> None:
     @app.exception_handler(SkyfacetError)
     async def ours(request: Request, error: SkyfacetError) -> JSONResponse:
+        if isinstance(error, DamagedError):
+            try:
+                await request.app.state.opinions.confirm(error)
+            except SkyfacetError as doubt:
+                return problem(doubt)
         return problem(error)
 
     @app.exception_handler(RequestValidationError)

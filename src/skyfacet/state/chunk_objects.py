@@ -26,6 +26,7 @@ from skyfacet.store import (
     damage_to,
     is_in_memory,
     read_ranges,
+    reading,
     write,
 )
 
@@ -120,7 +121,8 @@ class StoredChunk:
                 return read_ranges(store, self._replacement_key, start, ranges)
             except MissingObjectError:
                 if isinstance(error, MissingObjectError):
-                    raise MissingObjectError(self.key, self._replacement_key) from None
+                    with reading(*error.ranges):
+                        raise MissingObjectError(self.key, self._replacement_key) from None
             except DamagedError:
                 pass
             raise

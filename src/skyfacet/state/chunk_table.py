@@ -27,7 +27,7 @@ from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
 from skyfacet.state.chunk_objects import LOCATION, folder, object_keys
-from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, write
+from skyfacet.store import Bytes, Ref, Store, checksum, read, read_unchecked, reading, write
 
 T = TypeVar("T")
 
@@ -133,13 +133,15 @@ def encode_table(pages: list[Ref]) -> bytes:
 
 def read_location(store: Store, page: Ref, index: int) -> np.void:
     """Read where chunk `index` is stored, from the page of the chunk table that lists it."""
-    return _checked_location(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
+    with reading((whole_page(page), 0)):
+        return _checked_location(_read_locations(store, page, index % PAGE_ROWS, 1)[0], page, index)
 
 
 def locations_in_page(store: Store, page: Ref, number: int) -> NDArray[np.void]:
     """Read and check where every chunk in page `number` of a chunk table is stored."""
-    rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
-    return np.array([_checked_location(row, page, index) for index, row in rows])
+    with reading((whole_page(page), 0)):
+        rows = enumerate(_read_locations(store, page, 0, PAGE_ROWS), number * PAGE_ROWS)
+        return np.array([_checked_location(row, page, index) for index, row in rows])
 
 
 def all_locations(store: Store, page: Ref) -> NDArray[np.void]:

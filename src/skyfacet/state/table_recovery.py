@@ -51,7 +51,7 @@ def mend_page(store: Store, observation_id: str, page: Ref, number: int) -> None
         if chunk_table.page_ref(observation_id, number, data) == page:
             _mend_copies(store, whole, data)
             return
-    raise _beyond_repair(page)
+    raise _beyond_repair(whole)
 
 
 def mend_list(store: Store, observation_id: str, table: Ref, chunk_count: int) -> None:
@@ -105,10 +105,12 @@ def _mend_copies(store: Store, whole: Ref, data: bytes) -> None:
 
 
 def _beyond_repair(ref: Ref) -> DamagedError:
-    return DamagedError(
+    error = DamagedError(
         f"The store has lost or damaged {ref.key} and its spare copy, and the chunks that are "
         "there cannot rebuild it: restore it, or delete the observation and ingest it again."
     )
+    error.ranges = ((ref, 0),)
+    return error
 
 
 def _likely_pages(store: Store, observation_id: str, number: int, count: int) -> Iterator[bytes]:

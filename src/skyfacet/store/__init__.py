@@ -10,9 +10,9 @@ import secrets
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
-from itertools import islice
+from itertools import accumulate, islice
 from typing import Protocol
 
 import xxhash
@@ -258,13 +258,23 @@ def delete_many(store: Store, keys: Iterable[str]) -> None:
             deque(threads.map(store.delete, keys[start : start + 32 * _DELETERS]), maxlen=0)
 
 
+@contextmanager
+def reading(*ranges: tuple[Ref, int]) -> Iterator[None]:
+    """Note on any damage which ranges were read, and their starts, for another node to try."""
+    try:
+        yield
+    except DamagedError as error:
+        error.ranges = ranges
+        raise
+
+
 def read(store: Store, ref: Ref, start: int = 0) -> memoryview:
     """Read `ref.size` bytes of an object from `start` on, and check them against its checksum."""
     try:
         data = _get(store, ref.key, ref.size, start)
         _require(checksum(data), ref)
     except DamagedError as error:
-        error.ref = None if start else ref
+        error.ref, error.ranges = None if start else ref, ((ref, start),)
         raise
     return data
 
@@ -273,11 +283,14 @@ def read_ranges(
     store: Store, key: str, start: int, ranges: Sequence[tuple[int, str]]
 ) -> list[memoryview]:
     """Read neighbouring ranges of an object in one request. Each is a size and a checksum."""
-    data, parts = read_unchecked(store, key, start, sum(size for size, _ in ranges)), []
-    for size, expected in ranges:
-        parts.append(data[:size])
-        _require(checksum(parts[-1]), Ref(key, size, expected))
-        data = data[size:]
+    refs = [Ref(key, size, expected) for size, expected in ranges]
+    starts = accumulate((ref.size for ref in refs), initial=start)
+    with reading(*zip(refs, starts, strict=False)):
+        data, parts = read_unchecked(store, key, start, sum(ref.size for ref in refs)), []
+        for ref in refs:
+            parts.append(data[: ref.size])
+            _require(checksum(parts[-1]), ref)
+            data = data[ref.size :]
     return parts
 
 
@@ -299,14 +312,15 @@ def read_in_parts(store: Store, ref: Ref, sizes: Iterable[int]) -> Iterator[memo
     Its checksum is verified only at the end, so trust none before.
     """
     digest, start = xxhash.xxh3_128(), 0
-    for size in sizes:
-        part = _get(store, ref.key, size, start)
-        if len(part) < size:
-            break
-        digest.update(part)
-        start += size
-        yield part
-    _require(digest.hexdigest(), ref)
+    with reading((ref, 0)):
+        for size in sizes:
+            part = _get(store, ref.key, size, start)
+            if len(part) < size:
+                break
+            digest.update(part)
+            start += size
+            yield part
+        _require(digest.hexdigest(), ref)
 
 
 def damage_to(store: Store, ref: Ref, offset: int = 0) -> str:

@@ -3,13 +3,14 @@
 An image is readable once its step ends; a predicted chunk, once whole.
 """
 
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from typing import Annotated
 
 import numpy as np
-from fastapi import APIRouter, Query, Response
+from fastapi import APIRouter, Query, Request, Response
 from pydantic import Field
 
 from skyfacet.api.last_pass import LastPass
@@ -27,15 +28,17 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.deconvolution.sources import with_blank_indices
+from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.views import parts_of_member
-from skyfacet.store import Bytes, read
+from skyfacet.store import Bytes, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
+opinions_router = APIRouter(include_in_schema=False)
 
 Product = Annotated[str, Query(max_length=64, description="One of the run's `products`.")]
 
@@ -129,6 +132,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
 @router.post("/verify")
 async def verify_run(
     context: Shared,
+    request: Request,
     id: Identifier,
     # Finds a prediction that cannot be read for want of its observation. It is off because that is
     # no fault of the run's own objects. Turn it on to learn whether a result can be exported, as
@@ -137,9 +141,36 @@ async def verify_run(
     rows: Annotated[bool, Query(description="Look for a predict's observation too.")] = False,
 ) -> VerificationResult:
     """Read every result of a complete run back, and check its checksums and counts."""
+    began = time.monotonic()
+    found = await _verify_in_child(context, id, rows)
+    seconds = 10 + 4 * (time.monotonic() - began)  # the other node may be slower
+    problems = await request.app.state.opinions.confirm_problems(id, rows, found, seconds)
+    return VerificationResult(problems=problems)
+
+
+@opinions_router.get(second_opinions.PATH)
+async def give_second_opinion(context: Shared, request: Request) -> Response:
+    """Tell another node whether this one too finds the damage that it has found."""
+    sealed = request.headers.get(second_opinions.QUESTION_HEADER, "")
+    question = request.app.state.opinions.open(sealed)
+
+    def is_damaged() -> bool:
+        return any(certain_damage_to(context.store, *each) for each in question.ranges)
+
+    try:
+        if question.run:
+            found = bool(await _verify_in_child(context, question.run, question.rows))
+        else:
+            found = await context.confirming.run(is_damaged)
+    except DamagedError:  # which must not set off a further question
+        found = True
+    opinion = second_opinions.DAMAGED if found else second_opinions.SOUND
+    return Response(status_code=204, headers={second_opinions.OPINION_HEADER: opinion})
+
+
+async def _verify_in_child(context: Context, id: str, rows: bool) -> list[str]:
     work = partial(_verify, context, id, rows)
-    verify = partial(context.run_in_child_process, work, deadline=False)
-    return VerificationResult(problems=await context.verifying.run(verify))
+    return await context.verifying.run(partial(context.run_in_child_process, work, deadline=False))
 
 
 def _verify(context: Context, id: str, rows: bool) -> list[str]:

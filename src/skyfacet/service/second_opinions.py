@@ -1,0 +1,139 @@
+"""Asking another node before saying that the store is damaged, since this one may only misread it.
+
+A question is encrypted and signed with a key that every node derives from the cluster's token. It
+is its own credential, and all that it gets is one word. So no token goes to whoever listens at a
+node's address, and that node's certificate need not be checked: an impostor's word can only repeat
+this node's own, or refuse a request.
+"""
+
+import asyncio
+import base64
+import hmac
+import random
+from contextlib import suppress
+from dataclasses import dataclass
+
+import httpx
+from cryptography.fernet import Fernet, InvalidToken
+from fastapi.concurrency import run_in_threadpool
+from starlette.types import Scope
+
+from skyfacet.catalog import Catalog
+from skyfacet.errors import DamagedError, UnauthorisedError, UnavailableError
+from skyfacet.state.nodes import all_nodes, live_nodes
+from skyfacet.state.records import Node, decode, encode
+from skyfacet.store import Ref
+
+PATH = "/second-opinion"
+QUESTION_HEADER, OPINION_HEADER = "Skyfacet-Question", "Skyfacet-Opinion"
+SOUND, DAMAGED = "sound", "damaged"
+
+MAX_ASKED = 3
+CONNECT_SECONDS, ANSWER_SECONDS = 1.0, 5.0
+SLOWEST_READ = 1e6  # bytes/s
+
+
+@dataclass(frozen=True)
+class Question:
+    """The question whether any of some ranges of the store is damaged, or any result of a run."""
+
+    asker: str
+    ranges: tuple[tuple[Ref, int], ...] = ()  # each with its start
+    run: str | None = None
+    rows: bool = False  # as in the request to verify that run
+
+
+def is_question(scope: Scope) -> bool:
+    return scope["method"] == "GET" and scope["path"] == PATH
+
+
+class SecondOpinions:
+    """One API's means to ask the other nodes about damage, and to open their questions."""
+
+    def __init__(self, catalog: Catalog, cluster_token: str, node: str) -> None:
+        key = hmac.digest(cluster_token.encode(), b"skyfacet second opinion", "sha256")
+        self._cipher = Fernet(base64.urlsafe_b64encode(key))
+        self._catalog, self._node = catalog, node
+
+    def open(self, sealed: str) -> Question:
+        """Return another node's question. Behind a shared address, a node may get its own."""
+        with suppress(InvalidToken):
+            question = decode(Question, self._cipher.decrypt(sealed.encode()))
+            if question.asker != self._node:
+                return question
+        raise UnauthorisedError("Only another node of this cluster may ask that.")
+
+    async def confirm(self, error: DamagedError) -> None:
+        """Return if the error stands, and otherwise raise one that says why it may not."""
+        seconds = sum(ref.size for ref, _ in error.ranges) / SLOWEST_READ
+        question = Question(self._node, error.ranges)
+        if error.ranges and not await self._ask(question, error.ranges[0][0].key, seconds):
+            raise DamagedError(_unconfirmed(str(error)))
+
+    async def confirm_problems(
+        self, run: str, rows: bool, problems: list[str], seconds: float
+    ) -> list[str]:
+        """Return the problems that verifying a run has found, unless another node finds none."""
+        question = Question(self._node, run=run, rows=rows)
+        if problems and not await self._ask(question, f"run {run}", seconds):
+            return list(map(_unconfirmed, problems))
+        return problems
+
+    async def _ask(self, question: Question, subject: str, seconds: float) -> bool:
+        """Return True if another node finds damage too, or there is none, and False if none can be
+        reached. Real damage must be reported even then.
+
+        Raises:
+            UnavailableError: if one finds no damage, or those that were reached cannot yet tell.
+        """
+        others, able = await run_in_threadpool(self._other_nodes)
+        headers, is_open = {QUESTION_HEADER: self._cipher.encrypt(encode(question)).decode()}, False
+        for node in random.sample(able, min(len(able), MAX_ASKED)):
+            try:
+                opinion = await _opinion_of(node, headers, ANSWER_SECONDS + seconds)
+            except UnavailableError:
+                is_open = True
+                continue
+            if opinion == DAMAGED:
+                return True
+            if opinion == SOUND:
+                raise UnavailableError(
+                    f"This node finds {subject} damaged, but {node.url} finds it sound: ask there, "
+                    "and have this machine checked if that goes on."
+                )
+        if is_open:
+            raise UnavailableError(
+                f"This node finds {subject} damaged, and no other can yet confirm that: ask again."
+            )
+        return not others
+
+    def _other_nodes(self) -> tuple[list[Node], list[Node]]:
+        """List the other nodes that have an API, and those of them that should be able to tell."""
+        others = [n for n in all_nodes(self._catalog) if n.url and n.name != self._node]
+        live = {node.name for node in live_nodes(self._catalog) if node.reaches_store}
+        return others, [node for node in others if node.name in live]
+
+
+async def _opinion_of(node: Node, headers: dict[str, str], seconds: float) -> str | None:
+    """Return a node's word, or None if it is out of reach or takes no such questions.
+
+    Raises:
+        UnavailableError: if it is slow or busy, or the store does not answer it.
+    """
+    timeout = httpx.Timeout(None, connect=CONNECT_SECONDS)
+    try:
+        async with (
+            asyncio.timeout(seconds),
+            httpx.AsyncClient(verify=False, trust_env=False, timeout=timeout) as http,
+            http.stream("GET", f"{node.url}{PATH}", headers=headers) as answer,
+        ):
+            if "Retry-After" not in answer.headers:
+                return answer.headers.get(OPINION_HEADER)
+    except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
+        if not isinstance(error, TimeoutError):
+            return None
+    raise UnavailableError(f"{node.name} cannot tell yet.")
+
+
+def _unconfirmed(sentence: str) -> str:
+    return f"{sentence.removesuffix('.')}, if another node agrees, since this one can reach none."

@@ -1,0 +1,163 @@
+"""An API says that the store is damaged only if another node agrees, or none can be asked."""
+
+import socket
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import replace
+
+import httpx
+import pytest
+
+from skyfacet.errors import UnavailableError
+from skyfacet.service import second_opinions
+from skyfacet.service.app import create_app
+from skyfacet.service.routes import results
+from skyfacet.service.server import serving
+from skyfacet.state.nodes import LEASE, LIVE_BEATS
+from skyfacet.state.records import Lease, encode
+from tests.support.service import NEW, TOKEN
+
+CHUNK = "/observations/obs/chunks/0"
+FAULTS = {
+    "flipped": lambda data: memoryview(bytes(data[:-1]) + bytes([data[-1] ^ 1])) if data else data,
+    "short": lambda data: data[:-1],
+}
+
+
+class Misreading:
+    """A sound store, as one node sees it."""
+
+    def __init__(self, store, part, fault="flipped"):
+        self._store, self._part, self._fault = store, part, fault
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+    def get(self, key, *span):
+        if self._part not in key:
+            return self._store.get(key, *span)
+        if self._fault == "away":
+            raise UnavailableError("The store is out of reach.")
+        if self._fault == "missing":
+            return self._store.get(f"{key}-absent")
+        return FAULTS[self._fault](self._store.get(key, *span))
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    monkeypatch.setattr(second_opinions, "ANSWER_SECONDS", 60)
+    monkeypatch.setattr(second_opinions, "CONNECT_SECONDS", 60)
+
+
+@pytest.fixture
+def node(service):
+    """Give a function that starts a node's API, over a store that holds `obs`."""
+
+    def start(name, store=service.store, token=TOKEN):
+        url = stack.enter_context(serving(create_app(service.catalog, store, token, node=name)))
+        service.add_node(name, url=url)
+        http = httpx.Client(base_url=url, headers=service.http.headers, timeout=60, trust_env=False)
+        return replace(service, url=url, http=stack.enter_context(http))
+
+    observation = service.client.open("obs", NEW)
+    service.put_chunk("obs", 0).raise_for_status()
+    service.client.seal(observation, 1)
+    with ExitStack() as stack:
+        yield start
+
+
+@contextmanager
+def port(listens):
+    with socket.socket() as held:
+        held.bind(("127.0.0.1", 0))
+        if listens:
+            held.listen()
+        yield held, f"http://127.0.0.1:{held.getsockname()[1]}"
+
+
+def damage(service, part="/chunks/", fault="flipped"):
+    [key] = (key for key in service.store.keys("observations/") if part in key)
+    data = service.store.get(key)
+    service.store.delete(key)
+    if fault != "missing":
+        service.store.put(key, FAULTS[fault](data))
+    return key
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, "missing"])
+@pytest.mark.parametrize("part", ["/chunks/", "/table/0-", "/table/"])
+def test_a_node_that_alone_misreads_does_not_answer_that_the_store_is_damaged(
+    service, node, part, fault
+):
+    sound = node("sound")
+    answer = node("sick", Misreading(service.store, part, fault)).http.get(CHUNK)
+    assert answer.status_code == 503 and sound.url in answer.json()["message"]
+
+
+def test_a_node_that_alone_misreads_does_not_call_a_table_beyond_repair(service, node):
+    node("sound")
+    answer = node("sick", Misreading(service.store, "observations/")).put_chunk("obs", 0)
+    assert answer.status_code == 503 and "finds it sound" in answer.json()["message"]
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, "missing"])
+@pytest.mark.parametrize("part", ["/chunks/", "/table/0-"])
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_real_damage_is_reported(service, node, nodes, part, fault):
+    key, [first, *_] = damage(service, part, fault), [node(f"n{n}") for n in range(nodes)]
+    answer = first.http.get(CHUNK)
+    assert answer.status_code == 500
+    assert answer.json()["message"].endswith(f"{key}: restore it or make it again.")
+
+
+@pytest.mark.parametrize("other", ["refusing", "silent", "stranger", "itself"])
+def test_damage_that_no_other_node_can_be_asked_about_is_reported_as_such(service, node, other):
+    key, own = damage(service), node("own")
+    with port(listens=other == "silent") as (_, url):
+        if other == "stranger":
+            node("other", token="another cluster's")
+        else:
+            service.add_node("other", url=own.url if other == "itself" else url)
+        if other == "silent":
+            service.catalog.commit({}, {LEASE: encode(Lease(beat=LIVE_BEATS + 1))})
+        answer = own.http.get(CHUNK)
+    assert answer.status_code == 500
+    assert key in answer.text and "if another node agrees" in answer.text
+
+
+def test_damage_waits_for_a_node_that_cannot_tell_yet(service, node):
+    node("other", Misreading(service.store, "/chunks/", "away"))
+    answer = node("sick", Misreading(service.store, "/chunks/")).http.get(CHUNK)
+    assert answer.status_code == 503 and "/chunks/" in answer.text
+
+
+def test_whoever_holds_a_nodes_port_gets_no_token_and_holds_nobody_up(service, node, monkeypatch):
+    monkeypatch.setattr(second_opinions, "ANSWER_SECONDS", 0.5)
+    key, own = damage(service), node("own")
+    with port(listens=True) as (listener, url):
+        service.add_node("other", url=url)
+        assert own.http.get(CHUNK).status_code == 503
+        listener.setblocking(False)
+        with suppress(BlockingIOError), listener.accept()[0] as peer:  # if it was asked in time
+            sent = peer.recv(2**16).decode()
+            assert TOKEN not in sent and key not in sent
+
+
+@pytest.mark.parametrize("question", ["", "forged", TOKEN])
+def test_only_a_node_may_ask_for_a_second_opinion(service, question):
+    headers = {second_opinions.QUESTION_HEADER: question}
+    assert service.http.get(second_opinions.PATH, headers=headers).status_code == 401
+
+
+@pytest.mark.parametrize("is_real", [False, True])
+def test_verifying_lists_problems_only_if_another_node_finds_some(
+    service, node, monkeypatch, is_real
+):
+    def verify(context, id, rows):
+        assert (id, rows) == ("run", True)
+        return ["It is damaged."] * (is_real or isinstance(context.store, Misreading))
+
+    monkeypatch.setattr(results, "_verify", verify)
+    node("sound")
+    answer = node("sick", Misreading(service.store, "runs/")).http.post("/runs/run/verify?rows=1")
+    assert answer.status_code == (200 if is_real else 503)
+    assert answer.json().get("problems") == (["It is damaged."] if is_real else None)
