@@ -42,6 +42,9 @@ To read the file by another call than the one that the script breaks would be ch
 serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
 A suspect page of a chunk table is not yet mended from its spare copy, so it must be deleted first.
 In a Ceph cluster that Skyfacet did not start, it waits until the chunks are sent again or the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
-`tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail.
+`tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail, and so is `test_a_run_need_not_wait_for_an_object_with_no_sound_copy_on_a_foreign_ceph`.
+
+No fix is possible on S3. Take two histories, in one of which an object is gone, and in the other its server comes back after any time that Skyfacet could choose to wait. Until then the bucket answers alike in both, and the run must
+fail in the one and go on in the other. The same holds for a foreign Ceph, which never answers the read. Only a key that may ask its OSDs and manager could tell the two apart, and that is for its administrator to give, not for a node to hold.
 
 Beside an unfound object, another can still be unreadable if different objects have shown bad copies on every OSD of its group. It is then suspect, until the operator gives the first up ([docs/ceph.md](../../docs/ceph.md)). Nothing is lost by the wait.

@@ -14,5 +14,6 @@ Found by: an independent review.
 
 **Cost.** None.
 
-**Why it stays open.** The segmentation fault left no trace, and we could not make it happen again. We pressed Ctrl-C at a random moment of 119 simulations and 118 ingests, with Python's fault handler on, and none crashed or hung. So no test shows it.
+**Why it stays open.** The segmentation fault left no trace, and we could not make it happen again. We pressed Ctrl-C at a random moment of 119 simulations and 118 ingests, with Python's fault handler on, and none crashed or hung. We also suspected a native module that is interrupted while it loads. So we raised the interrupt at each of the first twelve calls of Python that each of 42 such modules makes as it loads, which is 160 places, and none crashed.
+So no test shows it: an expected failure would have to plant a crash of its own.
 A command that is killed at any moment harms no data, so it would cost only a wrong exit code.

@@ -1,4 +1,5 @@
 import re
+import shutil
 import time
 from dataclasses import replace
 
@@ -19,7 +20,7 @@ from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
 from skyfacet.state.observations import Observations
 from skyfacet.state.runs import Runs
-from skyfacet.store import checksum
+from skyfacet.store import checksum, directory
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN, running_service
 
 IMAGE = SIMULATION.image
@@ -207,6 +208,33 @@ def test_stokes_q_of_another_owner_or_source_is_never_taken(service, owner, same
     Observations(service.catalog, service.store).open("obs.Q", owner, pointing, source)
     with pytest.raises(ConflictError, match="another owner or source"):
         ann.invert("obs", IMAGE, stokes="Q")
+
+
+FILLS_THE_STORE = pytest.mark.xfail(
+    strict=True,
+    raises=UnavailableError,
+    reason="journal/bugs/user-without-a-quota-fills-the-store.md",
+)
+
+
+@pytest.mark.parametrize("quota", [2**20, pytest.param(None, marks=FILLS_THE_STORE)])
+def test_one_user_cannot_fill_the_store_for_the_others(service, tmp_path, monkeypatch, quota):
+    def small_disk(_):
+        used = sum(path.stat().st_size for path in (tmp_path / "store").rglob("*"))
+        return disk._replace(total=2**40, free=directory.SLACK_BYTES + 2**22 - used)
+
+    disk, chunk = shutil.disk_usage(tmp_path), SIMULATION.chunk(0)
+    monkeypatch.setattr(shutil, "disk_usage", small_disk)
+    hog, ann = service.user("hog", max_bytes=quota), service.user("ann", max_bytes=2**20)
+    large, small = (
+        client.open(name, NEW.model_copy(update={"owner": name}))
+        for name, client in (("hog", hog), ("ann", ann))
+    )
+    hog.connection.patience = ann.connection.patience = 0
+    with pytest.raises((ForbiddenError, UnavailableError), match=r"no room|is full"):
+        for index in range(1000):
+            hog.put_chunk(large, index, chunk)
+    ann.put_chunk(small, 0, chunk)
 
 
 def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monkeypatch):

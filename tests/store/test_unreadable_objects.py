@@ -206,6 +206,30 @@ def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path
         wait_until(lambda: chunk.read(store, Section.COORDINATES, Section.COORDINATES) == [data])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=SuspectObjectError, reason="journal/bugs/bad-sector-hangs-run.md"
+)
+def test_a_run_need_not_wait_for_an_object_with_no_sound_copy_on_a_foreign_ceph(tmp_path):
+    with Ceph(tmp_path) as ceph:
+        for (_, role), server in ceph.servers.items():
+            if role == "watch":
+                server.kill()
+        store, data = open_store(ceph.url), os.urandom(2**16)
+        lost, verdicts = write(store, "a/lost", data), list[Exception]()
+        spoil_every_copy(ceph, data[5000:5032])
+
+        def has_a_verdict() -> bool:
+            try:
+                read(store, lost)
+            except (DamagedError, SuspectObjectError) as error:
+                verdicts.append(error)
+            return bool(verdicts)
+
+        wait_until(has_a_verdict)
+    with pytest.raises(DamagedError):
+        raise verdicts[0]
+
+
 def test_an_object_whose_sound_copy_is_on_an_absent_osd_is_no_damage(tmp_path):
     with Ceph(tmp_path) as ceph:
         store, data = open_store(ceph.url), os.urandom(2**19)
