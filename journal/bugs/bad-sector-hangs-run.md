@@ -40,7 +40,7 @@ To read the file by another call than the one that the script breaks would be ch
 
 **Why it stays open.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
 serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
-A suspect page of a chunk table is not yet mended from its spare copy, so it must be deleted first.
+On S3, sending its chunks again mends a suspect part of a chunk table from its spare copy (`test_a_table_that_keeps_failing_on_s3_is_mended_from_its_spare`). If that is harmed too, the suspect one must be deleted first.
 In a Ceph cluster that Skyfacet did not start, it waits until the chunks are sent again or the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
 `tests/store/test_unreadable_objects.py::test_a_run_need_not_wait_for_an_object_that_is_gone_from_s3` is expected to fail, and so is `test_a_run_need_not_wait_for_an_object_with_no_sound_copy_on_a_foreign_ceph`.
 

@@ -17,4 +17,7 @@ would still stop everyone's ingests and new runs. That has not been tried. Quota
 **Test.** `tests/service/test_users.py::test_one_user_cannot_fill_the_store_for_the_others` passes if that user has a quota, and is expected to fail if not.
 `tests/simulation/test_second_opinions.py::test_a_full_store_gets_no_node_set_aside` shows that a run outlasts a full store.
 
+**Several users and one API.** In the same way, five users who act together can hold every place for planning in one API process, and a sixth then gets 429 there until a plan ends. Any bound on places can be filled by enough users, unless it
+has room for all of them at once, and a plan may take 16 GiB. `tests/service/test_fair_turns.py::test_several_users_together_cannot_take_every_place_for_planning` is expected to fail.
+
 **Cost.** None.

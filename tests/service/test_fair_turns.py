@@ -4,19 +4,20 @@ import asyncio
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import AsyncExitStack, ExitStack, suppress
 from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
-from skyfacet.api.schemas import CHECKSUM_HEADER
+from skyfacet.api.schemas import CHECKSUM_HEADER, BusyError
 from skyfacet.catalog import ABSENT
 from skyfacet.errors import ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.node import relay
 from skyfacet.service import quotas
 from skyfacet.service.callers import Authenticator
-from skyfacet.service.limits import MIB, Budget, Limits
+from skyfacet.service.context import SLOT_SHARES
+from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.listing import SharedListing
 from skyfacet.service.quotas import StorageUsage
 from skyfacet.state import chunk_table
@@ -187,3 +188,20 @@ def test_no_run_may_fill_the_catalog_with_its_own_receipts(service, monkeypatch)
     service.simulate()
     with pytest.raises(ForbiddenError, match="receipts would take"):
         service.user("ann").regroup("obs", "copy")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=BusyError, reason="journal/bugs/user-without-a-quota-fills-the-store.md"
+)
+def test_several_users_together_cannot_take_every_place_for_planning():
+    async def crowd():
+        budget = Budget("planning", Limits().plans, SLOT_SHARES, 0)
+        async with AsyncExitStack() as held:
+            for user in sorted("abcde" * Limits().plans):
+                REQUESTER.set(Requester(user))
+                with suppress(BusyError):
+                    await held.enter_async_context(budget.room())
+            REQUESTER.set(Requester("ann"))
+            await held.enter_async_context(budget.room())
+
+    asyncio.run(crowd())

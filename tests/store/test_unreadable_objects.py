@@ -1,6 +1,7 @@
 """One object that a remote store can never read is damage, and no outage."""
 
 import os
+import re
 import threading
 from contextlib import nullcontext, suppress
 from types import SimpleNamespace
@@ -10,14 +11,19 @@ import pytest
 from obstore.exceptions import GenericError
 from obstore.store import MemoryStore
 
+from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import DamagedError, SuspectObjectError, UnavailableError
 from skyfacet.site.ceph_watch import read_around_bad_copies
 from skyfacet.state.backends import open_store
 from skyfacet.state.chunk_objects import Section, StoredChunk
+from skyfacet.state.chunk_table import spare_key
+from skyfacet.state.observations import Observations
 from skyfacet.state.probes import is_damaged
 from skyfacet.store import Ref, find_damage, hedged, mend, read, s3, write
 from skyfacet.store.ceph import CephStore, _decode, _shard, index_pool
+from tests.faults.data import POINTING
 from tests.support.ceph import Ceph
+from tests.support.encoded_chunks import encoded, noise_chunk
 from tests.support.servers import Server, wait_until
 
 
@@ -33,7 +39,15 @@ class BucketWithALostVolume:
     def get(self, key, **options):
         if key in self.lost or self.is_down:
             raise GenericError("500 Internal Server Error: InternalError")
-        return self._bucket.get(key, **options)
+        try:
+            return self._bucket.get(key, **options)
+        except GenericError as error:  # in S3's words, since the range starts past the end
+            raise GenericError("416 InvalidRange") from error
+
+    def put(self, key, *data, **options):
+        """An object that is written again goes to another volume."""
+        self._bucket.put(key, *data, **options)
+        self.lost.discard(key)
 
 
 def test_a_lasting_error_in_one_object_on_s3_is_damage(monkeypatch):
@@ -89,6 +103,27 @@ def test_a_chunk_in_an_object_that_keeps_failing_on_s3_can_be_sent_again(monkeyp
     chunk.repair(store, b"data")
     assert chunk.read(store, Section.COORDINATES, Section.COORDINATES) == [b"data"]
     assert not chunk.damage(store)
+
+
+@pytest.mark.parametrize("part", [r"/table/0-", r"/table/\w+$"], ids=["page", "list"])
+@pytest.mark.parametrize("has_spare", [True, False])
+def test_a_table_that_keeps_failing_on_s3_is_mended_from_its_spare(monkeypatch, part, has_spare):
+    bucket, catalog, data = BucketWithALostVolume(), MemoryCatalog(), encoded(noise_chunk(0))
+    monkeypatch.setattr(s3, "_connect", lambda *_: bucket)
+    store = s3.S3Store("bucket", "", [], timeout=0.1)
+    observations = Observations(catalog, store)
+    observations.open("obs", "ann", POINTING, "source")
+    observations.accept("obs", 0, data)
+    observations.seal("obs", 1)
+    [key] = (key for key in store.keys("") if re.search(part, key))
+    bucket.lost.add(key)
+    if not has_spare:
+        store.delete(spare_key(key))
+    observations = Observations(catalog, store)
+    # Its server may only be away, so nobody may be told that the table is beyond repair.
+    with nullcontext() if has_spare else pytest.raises(SuspectObjectError):
+        observations.accept("obs", 0, data)
+        assert not list(observations.find_damage("obs", read_all=True))
 
 
 @pytest.mark.xfail(

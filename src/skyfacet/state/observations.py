@@ -32,6 +32,7 @@ from skyfacet.errors import (
     ConflictError,
     DamagedError,
     NotFoundError,
+    SuspectObjectError,
     UnavailableError,
 )
 from skyfacet.state import chunk_table, table_recovery
@@ -722,7 +723,7 @@ class Observations:
             if index % chunk_table.PAGE_ROWS:
                 return False
             page = self._page_listing(observation, index)
-        except DamagedError:
+        except (DamagedError, SuspectObjectError):
             return True
         refs = page and chunk_table.whole_page(page), None if index else observation.table
         return any(table_recovery.is_harmed(self._store, ref) for ref in refs if ref)

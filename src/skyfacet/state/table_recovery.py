@@ -13,7 +13,7 @@ from itertools import chain, islice
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import BadInputError, DamagedError, NotFoundError
+from skyfacet.errors import BadInputError, DamagedError, NotFoundError, SuspectObjectError
 from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import decode_chunk, split_chunks
 from skyfacet.state.chunk_objects import folder, locate, object_digest, objects_between
@@ -88,14 +88,20 @@ def find_unnamed_list(store: Store, observation_id: str) -> Ref | None:
 
 
 def _mend_from_other_copy(store: Store, whole: Ref) -> bool:
-    """Make both copies sound, and return False if neither was."""
+    """Make both copies sound, and return False if neither was. Raise if one may only be away."""
+    suspicion = None
     for copy in (whole, spare_of(whole)):
         try:
             data = bytes(read(store, copy))
         except DamagedError:
             continue
+        except SuspectObjectError as error:
+            suspicion = error
+            continue
         _mend_copies(store, whole, data)
         return True
+    if suspicion:
+        raise suspicion
     return False
 
 
