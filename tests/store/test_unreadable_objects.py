@@ -228,11 +228,16 @@ def test_a_read_of_the_unfound_object_itself_takes_the_lead_from_nobody(stripe, 
     assert (demotion in admin.monitor_command.call_args_list) == loses_the_lead
 
 
+def stop_watchers(ceph: Ceph) -> None:
+    """Make it like a cluster that Skyfacet did not start."""
+    for (_, role), server in ceph.servers.items():
+        if role == "watch":
+            server.kill()
+
+
 def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path):
     with Ceph(tmp_path) as ceph:
-        for (_, role), server in ceph.servers.items():
-            if role == "watch":
-                server.kill()
+        stop_watchers(ceph)
         store, data = open_store(ceph.url), os.urandom(2**16)
         lost = write(store, "a/lost", data)
         chunk = StoredChunk(lost.key, 0, lost.checksum, [lost.size], [lost.checksum])
@@ -246,9 +251,7 @@ def test_a_chunk_with_no_sound_copy_on_a_foreign_ceph_can_be_sent_again(tmp_path
 )
 def test_a_run_need_not_wait_for_an_object_with_no_sound_copy_on_a_foreign_ceph(tmp_path):
     with Ceph(tmp_path) as ceph:
-        for (_, role), server in ceph.servers.items():
-            if role == "watch":
-                server.kill()
+        stop_watchers(ceph)
         store, data = open_store(ceph.url), os.urandom(2**16)
         lost, verdicts = write(store, "a/lost", data), list[Exception]()
         spoil_every_copy(ceph, data[5000:5032])
