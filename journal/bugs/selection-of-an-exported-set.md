@@ -21,7 +21,11 @@ Flagging a sample that is flagged already leaves no trace but a file's time, whi
 **Cost.** Opening a reference reads the weights and flags of the whole set. Opening a deep copy reads its data and corrected data. A deep copy is refused if its corrected data do not show the gains: if they were left out or reset, or are a residual with only one correlation or two equal ones.
 A joined table is refused if its parts keep their originals under different names, or are references that were made before the export.
 
-**What is left.** A checksum of each row's weights would spare a deep copy its refusals, at the price of a new column. A copy that leaves out Skyfacet's own columns has nothing by which to know that its weights were scaled.
+**What is left.** A checksum of each row's weights would spare a deep copy its refusals, at the price of a new column.
+
+**A copy that leaves out Skyfacet's columns** has lost the original weights. An export now marks `WEIGHT_SPECTRUM` with checksums of up to 64 rows of each field whose weights it scaled, and a set without those columns is refused if one of them still has its uncorrected data and scaled weights:
+`test_a_copy_without_our_columns_is_refused_while_its_weights_are_scaled`. Opening such a set reads its times and antennas once more. A copy by DP3 loses the mark too, and is then the same as a set that was observed with those weights, so no reader can know.
+The expected failure for such a copy now removes the mark as well. A copy that has none of the marked rows, or is of an earlier version's export, passes too.
 
 **Why it stays open.** No rule can take back a deep copy's flags safely. A copy of an untouched set has the same values and keywords as a copy made after a user flagged the same samples again, and the first must lose those flags while the second must keep them.
 `test_such_a_copy_does_not_show_whether_the_user_flagged_the_same_samples` shows that they are equal. Keeping the flags leaves out data, but never images a sample that a user has condemned.

@@ -229,13 +229,35 @@ def test_such_a_copy_does_not_show_whether_the_user_flagged_the_same_samples(pat
     np.testing.assert_equal(flagged, untouched)
 
 
-@COPY_KEEPS_THE_EXPORT
-def test_a_copy_without_our_columns_is_read_without_the_exports_weights(path):
-    raw = weights_read(path)
-    write_corrected_column(path, correction(path, 20))  # which flags nothing
+def without_our_columns(path):
     with table(str(path), ack=False) as main:
         names = ", ".join(name for name in main.colnames() if not name.startswith("SKYFACET"))
-    copy, rows = selection(path, "where ANTENNA2 != 3", "as plain", names)
+    return selection(path, "where ANTENNA2 != 3", "as plain", names)
+
+
+@pytest.mark.parametrize("is_scaled", [True, False])
+def test_a_copy_without_our_columns_is_refused_while_its_weights_are_scaled(path, is_scaled):
+    raw, originals = weights_read(path), column(path, "WEIGHT_SPECTRUM")
+    write_corrected_column(path, correction(path, 20, scale_weights=is_scaled))
+    copy, rows = without_our_columns(path)
+    np.testing.assert_array_equal(weights_read(copy, "CORRECTED_DATA"), weights_stored(copy))
+    if is_scaled:
+        with pytest.raises(BadInputError, match="has lost the originals that suit DATA"):
+            weights_read(copy)
+        with edit(copy) as main:
+            main.putcol("WEIGHT_SPECTRUM", originals[rows])
+    np.testing.assert_array_equal(weights_read(copy), raw[rows])
+
+
+@COPY_KEEPS_THE_EXPORT
+def test_a_copy_without_our_columns_is_read_without_the_exports_weights(path):
+    """It has lost the keywords too, as a copy by DP3 has."""
+    raw = weights_read(path)
+    write_corrected_column(path, correction(path, 20))  # which flags nothing
+    copy, rows = without_our_columns(path)
+    with edit(copy) as main:
+        for keyword in main.colkeywordnames("WEIGHT_SPECTRUM"):
+            main.removecolkeyword("WEIGHT_SPECTRUM", keyword)
     np.testing.assert_array_equal(weights_read(copy), raw[rows])
 
 

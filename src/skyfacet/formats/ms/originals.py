@@ -55,6 +55,7 @@ _OTHER_FIELDS = "others"
 _NO_SPECTRUM = ""  # no column's name, so that WEIGHT is read
 _PIECE_VALUES = 2**21
 _PROBED_ROWS = 64
+_ROW_LABELS = "TIME", "ANTENNA1", "ANTENNA2"
 _SAME_WEIGHT = 5e-7  # of a weight: the rounding of a gain that has only a phase
 
 
@@ -89,6 +90,7 @@ def weight_columns(main: Table, column: str, field: int) -> WeightColumns:
     if main.partnames() != [main.name()]:
         return _weight_columns_of_parts(main, column, field)
     if GAIN_FLAG not in main.colnames():
+        _require_unscaled(main, column, field)
         return WeightColumns()
     if not (record := _record_of(main, GAIN_FLAG)):
         sources = (name for name in data_columns(main) if corrected_columns(main, name))
@@ -227,6 +229,46 @@ def record_weights(
         },
     }
     draft.table.putcolkeyword(draft.names[GAIN_FLAG], _RECORD, json.dumps(record))
+    scaled = _record_of(main, WEIGHTS) | {
+        str(field): _scaled_rows(main, draft, own[str(field)]["probes"], read)
+        for field, (_, read) in sources.items()
+    }
+    draft.table.putcolkeyword(draft.names[WEIGHTS], _RECORD, json.dumps(scaled))
+
+
+def _scaled_rows(
+    main: Table, draft: Draft, probes: dict[str, str], originals: WeightColumns
+) -> list[tuple[list[float], str, str]]:
+    """Describe the probed rows whose weights a draft scales: their labels, data and weights."""
+    found, name = [], draft.names[WEIGHTS]
+    for row, data in ((int(row), data) for row, data in probes.items()):
+        now, rows = draft.table.getcell(name, row)[None], np.array([row])
+        spectrum = WEIGHTS if originals.is_rewritten(rows)[0] else originals.spectrum
+        kept = read_weights(select(main, rows), spectrum, now.shape)
+        if not np.allclose(now, kept, rtol=_SAME_WEIGHT, atol=0, equal_nan=True):
+            labels = [main.getcell(each, row) for each in _ROW_LABELS]
+            found.append((labels, data, _probe(draft.table, name, row)))
+    return found
+
+
+def _require_unscaled(main: Table, column: str, field: int) -> None:
+    """Refuse a set that has lost Skyfacet's columns, if uncorrected data have scaled weights."""
+    if not (scaled := _record_of(main, WEIGHTS).get(str(field))):
+        return
+    labels, pairs = np.transpose([each[0] for each in scaled]), [each[1:] for each in scaled]
+    for span in segments(main):
+        own = [read_column(main, name, span) for name in _ROW_LABELS]
+        for row in (np.flatnonzero(np.isin(_joined(*own), _joined(*labels))) + span.start).tolist():
+            if [_probe(main, column, row), _probe(main, WEIGHTS, row)] in pairs:
+                raise BadInputError(
+                    f"{main.name()} has weights that an export scaled to suit corrected data, and "
+                    f"has lost the originals that suit {column}: use the set that it was copied "
+                    f"from, or write {WEIGHTS} anew."
+                )
+
+
+def _joined(times: NDArray, first: NDArray, second: NDArray) -> NDArray[np.complex128]:
+    return times + 1j * (first * 2.0**20 + second)
 
 
 def _older_columns(
