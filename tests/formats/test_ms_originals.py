@@ -54,6 +54,13 @@ def forget_the_record(path):
         os.utime(file, ns=(0, file.stat().st_mtime_ns - 10**10))
 
 
+def make_newer(path, name, seconds=1):
+    """Move a column's files' times on, as a write or a copy does, however coarse the clock."""
+    with table(str(path), ack=False) as main:
+        for file in swap.manager_files(main, name):
+            os.utime(file, ns=(0, file.stat().st_mtime_ns + seconds * 10**9))
+
+
 def update(path, assignments):
     taql(f"update '{path}' set {assignments}").close()
 
@@ -90,9 +97,7 @@ def test_an_untouched_set_is_read_with_its_originals(exported):
 @pytest.mark.parametrize("rows", ["ANTENNA2 == 2", "ANTENNA2 in [2, 5]"])
 def test_a_sample_that_both_programs_flagged_stays_flagged(exported, rows):
     update(exported, f"FLAG = True where {rows}")
-    with table(str(exported), ack=False) as main:
-        for file in swap.manager_files(main, "FLAG"):  # whatever the resolution of the clock
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    make_newer(exported, "FLAG")
     flags, wanted = column(exported, "FLAG"), weights_stored(exported, KEPT_WEIGHTS)
     for level in (3, 4):
         np.testing.assert_array_equal(weights_read(exported), wanted)
@@ -104,9 +109,7 @@ def test_a_write_to_a_column_that_shares_the_datas_files_makes_no_flags_permanen
     path = build(tmp_path / "a.ms", [WEIGHTED], blemished=False, manager="StandardStMan")
     wanted, flags = weights_read(path), column(path, "FLAG")
     write_corrected_column(path, correction(path, 2))
-    with table(str(path), ack=False) as main:
-        for file in swap.manager_files(main, "DATA"):  # as when WSClean adds MODEL_DATA to them
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    make_newer(path, "DATA")
     np.testing.assert_array_equal(weights_read(path), wanted)
     write_corrected_column(path, correction(path, 100))  # which is no antenna
     np.testing.assert_array_equal(column(path, "FLAG"), flags)
@@ -192,9 +195,7 @@ def test_a_copy_of_some_rows_has_their_original_weights_and_all_their_flags(path
         update(path, "DATA = CORRECTED_DATA where rownumber() % 9 == 4")
     wanted = weights_read(path) * (column(path, "ANTENNA2") != 2)[:, None]
     copy, rows = selection(path, clause, "as plain")
-    with table(str(copy), ack=False) as main:
-        for file in swap.manager_files(main, "FLAG"):  # in whatever order they were copied
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    make_newer(copy, "FLAG")
     for level in (3, 4):
         np.testing.assert_array_equal(weights_read(copy), wanted[rows])
         write_corrected_column(copy, correction(copy, level))
@@ -348,9 +349,7 @@ def test_rows_that_an_earlier_version_left_in_doubt_are_refused_until_the_user_s
     write_corrected_column(path, correction(path, 20))
     without_checksums(path, has_record)
     update(path, "DATA = 3 * CORRECTED_DATA where rownumber() < 30")
-    with table(str(path), ack=False) as main:
-        for file in swap.manager_files(main, "DATA"):  # whatever the resolution of the clock
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    make_newer(path, "DATA")
     with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
         weights_read(path)
     update(path, f"WEIGHT_SPECTRUM = {KEPT_WEIGHTS} where rownumber() >= 30")
@@ -398,9 +397,7 @@ def test_an_earlier_versions_scaled_weights_are_not_trusted_for_being_copied_las
     write_corrected_column(path, correction(path, 20))
     forget_the_record(path)
     undo_the_calibration(path, how)
-    with table(str(path), ack=False) as main:
-        for file in swap.manager_files(main, "WEIGHT_SPECTRUM"):
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
+    make_newer(path, "WEIGHT_SPECTRUM", 100)
     with pytest.raises(BadInputError, match="remove the column SKYFACET_GAIN_FLAG"):
         weights_read(path)
 
@@ -414,9 +411,7 @@ def test_nor_are_they_if_its_corrected_data_are_a_residual_of_one_correlation(tm
     peeling = partial(correction, peeling=lambda where: np.full(where.shape, 30j, np.complex64))
     write_corrected_column(path, peeling(path, 20))
     forget_the_record(path)
-    with table(str(path), ack=False) as main:
-        for file in swap.manager_files(main, "WEIGHT_SPECTRUM"):
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**11))
+    make_newer(path, "WEIGHT_SPECTRUM", 100)
     np.testing.assert_array_equal(weights_read(path), wanted)
 
 
@@ -558,9 +553,7 @@ def test_an_older_column_has_the_originals_until_its_values_change(path, value):
     raw = weights_read(path)
     write_corrected_column(path, correction(path, 2))
     update(path, f"OTHER = {value} where ROWID() == 77")  # which is not among those probed
-    with table(str(path), ack=False) as main:
-        for file in swap.manager_files(main, "OTHER"):  # whatever the resolution of the clock
-            os.utime(file, ns=(0, file.stat().st_mtime_ns + 10**9))
+    make_newer(path, "OTHER")
     wanted = raw if value == "OTHER" else weights_stored(path)
     np.testing.assert_array_equal(weights_read(path, "OTHER"), wanted)
 
