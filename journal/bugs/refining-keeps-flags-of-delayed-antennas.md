@@ -21,16 +21,27 @@ These are the shares of the gains that stay flagged after 16 passes, as means of
 | 7, 1, 5 | 16% | 4% |
 | 12, 2, 5 | 48% | 37% |
 
+Noisy data still kept wrong flags, because each flagged antenna saw a mixture of its flagged partners' delays. So once a pass of a `solve` has found large delays, the next gives a row between two flagged antennas a tenth of its weight,
+if its interval has any that is not flagged. Every row of the script now ends with no flags after eight passes. These are means of eight seeds, after 12 or 16 passes.
+
+| antennas, delay in ns, noise in Jy | before that | now |
+|---|---|---|
+| 7, 2, 2 | 4% | 0% |
+| 7, 1, 5 | 2% | 0% |
+| 12, 2, 3, with three dead, which all stay flagged | 11% | 3% |
+| 12, 2, 5 | 32% | 27% |
+
 **Test.** `tests/operations/test_refine.py::test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap`.
 
 **Cost.** Dead antennas with the noise that their weights say, or twice that, keep as many flags as before, with 4, 8 and 48 channels.
-Those that are five times as loud, [which already lost most of theirs](refining-unflags-a-partial-outage.md), keep 19% after eight passes, where they kept 21%.
+[Louder ones](refining-unflags-a-partial-outage.md) have a rule of their own. A refinement has the new statistic `delayed_fraction`, and its step the new field `has_delays`.
 
-**What is left.** Noisy data still keep some wrong flags, so the script's last three rows still show the bug, and one case of the test is expected to fail. Self-calibration is unchanged. These were tried.
+**What is left.** Very noisy data still keep wrong flags, as the last row shows, and one case of the test is expected to fail. Self-calibration is unchanged. These were tried.
 
 - Taking off only 7 cleared every row of the script. But it also took back flags of dead antennas, and two tests of those failed. Losing sound data is the lesser harm.
+- Trusting flagged partners less in every pass, with delays or without, brought the last row to 15% in four seeds. But ordinary dead antennas then kept 78% of their flags instead of 89%.
 - Taking the delay from the antenna's other intervals helped in some rows and not in others.
 - Using the rule in self-calibration changed the outcome of seed 12089 of the trial. Using it for weak antennas too made a branch of seed 11090 keep gains beside a flare.
 
 With `min_snr=0` the plain solve sets no such flags, and none was left in four of these cases.
-A flagged gain is stored as 1, so no pass can build on the one before, and where most antennas are flagged each sees a mixture of its partners' delays. Keeping the fitted delay of a flagged gain might help, but changes what a table means.
+A flagged gain is stored as 1, so no pass can build on the one before. Keeping the fitted delay of a flagged gain might help, but changes what a table means.

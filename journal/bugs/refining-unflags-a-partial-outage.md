@@ -34,7 +34,21 @@ Asking that of flags for weakness too kept wrong ones beside a flare, and seed 1
 **Cost.** Sound but faint data keep more of the plain solve's flags. Where it flagged 54%, four refinements leave 11%, where they left none. Where it flagged 71% of 100 dumps with amplitudes, they leave 64% and warn, where they left none.
 Where it flagged 79% of 8 dumps, they leave 61%, where they left 79%. Longer intervals or a lower `min_snr` avoid those flags. [Antennas whose delays wrap](refining-keeps-flags-of-delayed-antennas.md) can keep theirs too.
 
-**What is left.** A refinement adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak.
-Dead antennas that are several times louder than their weights say can still lose flags in noisy data: with 14 of 24 five times as loud, 85% fell to 32%, where it fell to none.
-The likely cause is that a row with a large misfit is weighted down, which favours the noise that agrees with the model. A sum of the rows' scatter without those weights would avoid that, but changes the form of a checkpoint.
-`test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say` is expected to fail.
+**Loud antennas.** Dead antennas that were several times louder than their weights said still lost most flags. A row with a large misfit was weighted down, which favoured the noise that agreed with the model.
+In a `solve`, no row of a flagged antenna is now weighted so. One with over three times the usual variance must also show a plain signal, unless there is a hint of a delay. The checkpoints keep their form.
+These are the shares of the solutions that are flagged, as means of eight seeds, with 24 antennas and four refinements.
+
+| dead antennas, their loudness, noise in Jy | dead: plain solve | before | now | sound: plain solve | before | now |
+|---|---|---|---|---|---|---|
+| 14, 5, 3 | 83% | 19% | 78% | 38% | 0% | 27% |
+| 6, 10, 1 | 80% | 23% | 79% | 0% | 0% | 0% |
+| 14, 3, 10 | 75% | 39% | 72% | 52% | 20% | 50% |
+| 6, 2, 10 | 72% | 40% | 64% | 20% | 0% | 0% |
+| 14, 1, 10 | 91% | 90% | 90% | 20% | 9% | 9% |
+
+The cost is in the last column: where most antennas are loud, the sound ones keep more of their flags. So do those with interference that is not rejected: 16% in one such case, where it was 5%.
+Three other forms did worse: judging by the mean of the unweighted rows, allowing for the few baselines by Student's law, and always trusting flagged partners less.
+
+**What is left.** A refinement adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak. A `solve` still takes back up to a tenth of the flags of loud dead antennas.
+Self-calibration is unchanged, and takes back most of them. There the sky that the model lacks also makes an antenna look loud, and there was no time for the trials that a change needs.
+Two cases of `test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say` pass, and two are expected to fail, one for each of these.

@@ -619,17 +619,30 @@ def test_refining_keeps_the_flags_of_antennas_that_are_dead_for_a_part_of_the_tr
     assert after[~dead].mean() <= before[~dead].mean() / 2
 
 
-@pytest.mark.xfail(
+LOSES_FLAGS = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bugs/refining-unflags-a-partial-outage.md"
 )
-def test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say() -> None:
-    cluster = with_outage(noise=3, louder=5)
+
+
+@pytest.mark.parametrize(
+    ("outage", "refinement"),
+    [
+        ({"noise": 10, "louder": 3}, CHAIN),
+        ({"noise": 1, "louder": 10, "alive": 18}, CHAIN),
+        pytest.param({"noise": 3, "louder": 5}, CHAIN, marks=LOSES_FLAGS),
+        pytest.param({"noise": 10, "louder": 3}, Refinement(model_moves=True), marks=LOSES_FLAGS),
+    ],
+)
+def test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say(
+    outage, refinement
+) -> None:
+    cluster, alive = with_outage(**outage), outage.get("alive", 10)
     pixels = cluster.simulation.model(*WHOLE)
     before, after = (
-        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes)) == 0
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[refinement] * passes)) == 0
         for passes in (0, 4)
     )
-    assert after[:6, :, 10:].mean() > 0.95 * before[:6, :, 10:].mean()
+    assert after[:6, :, alive:].mean() > 0.95 * before[:6, :, alive:].mean()
 
 
 def test_a_refinement_from_no_gains_flags_the_dead_antennas_even_if_they_are_most() -> None:
@@ -654,8 +667,9 @@ def test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy() -> None
         (7, 2, 0.1, 3),
         (7, 2, 0.1, 4),
         (7, 1, 5, 4),
+        (7, 2, 2, 3),
         pytest.param(
-            *(7, 2, 2, 3),
+            *(12, 2, 5, 4),
             marks=pytest.mark.xfail(
                 raises=AssertionError,
                 reason="journal/bugs/refining-keeps-flags-of-delayed-antennas.md",

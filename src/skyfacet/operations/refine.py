@@ -120,6 +120,7 @@ class ChainRefinement:
         imaging: Whether the pass also images its residuals.
         scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
         only_measures: As for `Solver`.
+        has_delays: Likewise.
     """
 
     def __init__(
@@ -134,6 +135,7 @@ class ChainRefinement:
         imaging: bool,
         scale: float | None = None,
         only_measures: bool = False,
+        has_delays: bool = False,
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -142,7 +144,7 @@ class ChainRefinement:
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
-        self.only_measures = only_measures
+        self.only_measures, self.has_delays = only_measures, has_delays
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
@@ -221,6 +223,7 @@ class ChainRefinement:
             "least_shift": least_shift,
             "possible_shift": possible_shift,
             "antennas": antennas,
+            "delayed_fraction": total.delayed / good,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
             "directions": len(directions),
@@ -283,7 +286,9 @@ class _UnitSums:
         self._refinement, self._subtraction = refinement, subtraction
         self._bundles = iter(bundles)
         power, bins = refinement.chain.typical_power, refinement.solved_bins
-        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
+        known = {"model_is_final": not refinement.settings.model_moves}
+        known["has_delays"] = refinement.has_delays
+        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power, **known)
         self._samples = [np.empty(0, outside.SAMPLE)]
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
@@ -413,7 +418,14 @@ class _FacetSums:
         holds_sky = settings.holds_sky and len(block) == len(intervals.times)
         with self._turn_to_fit():
             return refine_fast_terms(
-                sums, old, table.band, inside, *freedoms, settings.step, holds_sky
+                sums,
+                old,
+                table.band,
+                inside,
+                *freedoms,
+                settings.step,
+                holds_sky,
+                not settings.model_moves,
             )
 
     def _bandpasses(self) -> list[NDArray[np.complex64]]:

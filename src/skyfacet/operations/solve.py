@@ -62,6 +62,8 @@ class Solver:
     model. A refinement then works with that product. None is for a model that is still changing."""
     only_measures: bool = False
     """Whether a refinement serves only to find that factor, so that its gains are not kept."""
+    has_delays: bool = False
+    """Whether the pass before has found large delays, which flagged antennas may have too."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read(store, self.solving))
@@ -80,9 +82,9 @@ class Solver:
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
-        sky, scaling = model.image(store), (self.scale, self.only_measures)
+        sky, known = model.image(store), (self.scale, self.only_measures, self.has_delays)
         return ChainRefinement(
-            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *scaling
+            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known
         )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:

@@ -51,7 +51,7 @@ REAL, IMAGINARY, POWER, SCATTER, POWER_SQUARES, PART_COLUMNS = (
 DELAY_BINS = 16
 """The equal parts of the band in which W V conj(M) is summed, to look for large delays."""
 
-# The columns that follow those of all the parts, in which no row is weighted down: the real and
+# The columns that follow those of all the parts, in which no misfit weighs a row down: the real and
 # imaginary parts of those sums, and then sums over rows of W |M|^2, 1, u, v, W and log |M|^2.
 # A row of nothing but outliers counts in that of W alone.
 SHARED_COLUMNS = 2 * DELAY_BINS + 6
@@ -60,6 +60,7 @@ BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
+_FLAGGED_PARTNER = 0.1  # see `_partner_factors`
 _MAX_SPECTRUM_RUNS = 64  # of channels in one chunk, that are summed for the spectrum of a source
 _BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
 
@@ -164,12 +165,23 @@ class UnitAntennaSums:
         table: The gains by which the residuals have been corrected.
         bins: Those of the bandpass to be solved, which may be none.
         typical_power: That of the model in Jy^2, to balance the rows, or 0 if it is not known.
+        model_is_final: Whether no cleaning will follow. No row of a flagged antenna is then
+            weighted down for its misfit.
+        has_delays: Whether the pass before has found large delays.
     """
 
     def __init__(
-        self, solving: GainSolveSetup, table: ChainTable, bins: BandpassBins, typical_power: float
+        self,
+        solving: GainSolveSetup,
+        table: ChainTable,
+        bins: BandpassBins,
+        typical_power: float,
+        *,
+        model_is_final: bool = False,
+        has_delays: bool = False,
     ) -> None:
         self._solving, self._table, self._bins = solving, table, bins
+        self._model_is_final, self._has_delays = model_is_final, has_delays
         self._locator, self._antennas = (
             IntervalLocator(solving.intervals),
             len(solving.intervals.antennas),
@@ -289,6 +301,20 @@ class UnitAntennaSums:
                 sums[:SPECTRUM_TERMS] += (cross * inverse) @ powers[:, :SPECTRUM_TERMS]
                 sums[SPECTRUM_TERMS:] += (power * inverse**2) @ powers
 
+    def _partner_factors(self, each: _OpenRows) -> Floats:
+        """Return [row] factors by which a flagged antenna learns mostly from the unflagged ones.
+
+        That is needed only if delays are large, since each flagged partner then has its own, which
+        blurs the antenna's. Otherwise it would only leave less data by which to judge the dead.
+        """
+        times, factors = each.sampling.times, np.ones(len(each.good))
+        assert times is not None
+        rows = np.flatnonzero(~each.good.any(axis=1) & self._has_delays)
+        for time in np.unique(times[rows]):
+            if self._table.evaluate(np.array([time]), np.array([sum(self._table.band) / 2])).any():
+                factors[rows[times[rows] == time]] = _FLAGGED_PARTNER
+        return factors
+
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""
         sampling, (weight, power) = each.sampling, each.shared.T
@@ -299,12 +325,18 @@ class UnitAntennaSums:
         sums = np.zeros((len(times), columns_for(len(self._table.directions))))
         parts = parts_of(sums)
         parts[..., :SCATTER] = each.parts.swapaxes(0, 1)
-        parts *= _robust_factors(parts, wanted & each.good.all(axis=1))[..., None]
+        is_sound, partners = each.good.all(axis=1), self._partner_factors(each)
+        factors = _robust_factors(parts, wanted & is_sound)
+        if self._model_is_final:  # or a dead antenna's noise would count most where it fits
+            factors[~is_sound] = partners[~is_sound, None]
+        parts *= factors[..., None]
         parts[:, 0] *= self._balance(each.shared)[:, None]
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
-        sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
-        sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start]
+        sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = (
+            each.binned.swapaxes(0, 1) * partners[:, None]
+        )
+        sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start] * partners
         sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
         sums[~wanted] = 0

@@ -53,6 +53,9 @@ _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
 _DELAY_SIGMAS = 5.5
 _DELAY_CHANCE = 10.0  # more than the choice of the best delay adds to a chi squared of noise
+_LOUD = 3.0  # times the usual variance
+_HINT_OF_DELAY = 4.0  # a chi squared beyond `_DELAY_CHANCE`: the misfit may then be a signal
+_LARGE_DELAY = 0.5  # radians at the band's edge
 _MAX_CHANGE_FOR_BANDPASS = 0.2
 _MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
 _MIN_SCALE = 0.5  # of data over model: less may only mean that the phases are far out
@@ -100,6 +103,7 @@ class RefinementStatistics(NamedTuple):
     rows: float
     shift_squares: float  # of the phases by which the gains move the sky
     recentred: float  # blocks in which the delays have shown where the sky lies
+    delayed: float  # good solutions with a large delay
     delay_products: Floats  # see `_delay_products`
     model_power: float
     scaled_power: float  # each part's, times the data's scale over it
@@ -184,6 +188,7 @@ class _Step(NamedTuple):
     scale: float  # of the data over the model, which has been divided out
     sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
     signals: Floats  # likewise, the chi squared of the data's mean along the model
+    own_noises: Floats  # likewise, or infinite if there are too few baselines to tell
 
 
 def refine_fast_terms(
@@ -195,6 +200,7 @@ def refine_fast_terms(
     model_moves: bool,
     share: float = 1.0,
     holds_sky: bool = False,
+    model_is_final: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -209,6 +215,7 @@ def refine_fast_terms(
             the model, since if both took it the result would swing to and fro.
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
             show that to be wrong. The block must then hold all the intervals.
+        model_is_final: Whether no cleaning will follow, so that a misfit is the antenna's own.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -220,10 +227,11 @@ def refine_fast_terms(
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
     # While the model is being made, the sky that it lacks looks like a delayed signal too.
-    doubted = ~trusted & (old["flag"] != Flag.WEAK) & (not model_moves)
+    doubted = ~trusted & (old["flag"] != Flag.WEAK) & model_is_final
     jumps, delays, strong, delayed = _large_delays(sums, whole, doubted)
+    loud = doubted & _are_loud(whole.own_noises, trusted) & (delayed < _HINT_OF_DELAY)
     whole = whole._replace(signals=np.maximum(whole.signals, delayed))
-    flags = _flags(whole, logarithms[0, ..., 0].real, old["flag"])
+    flags = _flags(whole, logarithms[0, ..., 0].real, old["flag"], loud)
     flags[strong] = Flag.GOOD  # its delay only made it look weak
     drowned = _drowned_by_outliers(sums, flags)
     drowned |= _following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
@@ -302,6 +310,7 @@ def refine_fast_terms(
         rows=float(sums[..., columns.ROWS].sum()),
         shift_squares=float(moving @ moving),
         recentred=float(hidden.any()),
+        delayed=float((np.abs(fitted[0, ..., 1].imag) > _LARGE_DELAY).sum()),
         delay_products=_delay_products(estimate.imag, combined, shifts),
         model_power=float(powers.sum()),
         scaled_power=float(powers @ [step.scale for step in steps]),
@@ -357,7 +366,15 @@ def _newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> _Step:
     sensitivities = power / np.maximum(np.where(np.isfinite(alone), alone, 0), noises[:, None])
     signals = np.abs(1 + cross[..., 0] / np.where(present, power, 1)) ** 2 * sensitivities
     return _Step(
-        linear, precisions, noise, noises, float(explained), float(scale), sensitivities, signals
+        linear,
+        precisions,
+        noise,
+        noises,
+        float(explained),
+        float(scale),
+        sensitivities,
+        signals,
+        alone,
     )
 
 
@@ -370,7 +387,16 @@ def _unexplained(terms: Floats) -> Floats:
     return np.divide(left, 2 * freedom, out=np.full_like(left, math.inf), where=judged)
 
 
-def _flags(step: _Step, log_amplitudes: Floats, earlier: NDArray[np.uint8]) -> NDArray[np.uint8]:
+def _are_loud(noises: Floats, trusted: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which of some [interval, antenna] noises are far above the median trusted one."""
+    judged = np.isfinite(noises)
+    usual = np.median(noises[judged & trusted]) if (judged & trusted).any() else math.inf
+    return judged & (noises > _LOUD * usual)
+
+
+def _flags(
+    step: _Step, log_amplitudes: Floats, earlier: NDArray[np.uint8], loud: NDArray[np.bool_]
+) -> NDArray[np.uint8]:
     """Flag the antennas that have no data, and those that are dead or nearly so.
 
     Power is measured without regard to phase. An antenna that is too faint to judge in one interval
@@ -383,7 +409,7 @@ def _flags(step: _Step, log_amplitudes: Floats, earlier: NDArray[np.uint8]) -> N
     if not present.any():
         return np.where(flagged, earlier, flags)
     sensitivities = step.sensitivities * np.exp(-2 * log_amplitudes)
-    silent = find_silent(step.signals, sensitivities, flagged & (earlier != Flag.WEAK))
+    silent = find_silent(step.signals, sensitivities, flagged & (earlier != Flag.WEAK), loud)
     freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
     found = _chi_squares(step.linear + unity, step.precisions) - freedom
     doubt, standard = _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom), present & ~silent
