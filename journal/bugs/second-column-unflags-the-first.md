@@ -10,6 +10,7 @@ Found by: an independent tester of the clients and connectors.
 
 **Fix.** An export that takes back any flag of a field records the other columns that hold its corrected data. Skyfacet refuses to read those until they are written again. Every export names the columns whose weights or flags it has changed, and a notebook prints what the command does.
 An export of the same gains, as for a residual, changes neither, and leaves the first column readable.
+The script does not expect a refusal, and stops for want of the image. With that allowed for, all three of its ways are refused.
 
 **Test.** `tests/formats/test_ms_corrected.py::test_a_column_is_refused_while_another_export_has_taken_its_flags_back`, and the test after it.
 
