@@ -1,5 +1,7 @@
 """Times here are simulated. A run of 4 units of a second takes about 3 s on an idle cluster."""
 
+from dataclasses import replace
+
 import pytest
 
 from skyfacet.coordinator.passes.report import PassProgressReport
@@ -141,6 +143,20 @@ def test_an_urgent_run_takes_the_memory_of_a_large_one(cluster):
     cluster.submit("ann", **DAY_LONG, memory=WHOLE_MEMORY)
     cluster.advance(70)
     cluster.finish(cluster.submit("bob", 8, 60, priority="urgent"), within=500)
+
+
+@pytest.mark.parametrize(("owner", "priority"), [("bob", "normal"), ("ann", "urgent")])
+def test_a_suspect_holds_up_no_run_that_ranks_before_it(cluster, monkeypatch, owner, priority):
+    def classify(run, demand, gridders, plain=cluster.sharing.classify_demand):
+        return replace(plain(run, demand, gridders), alone=run == suspect)
+
+    _, suspect = (cluster.submit("ann", **DAY_LONG) for _ in range(2))
+    cluster.advance(70)
+    monkeypatch.setattr(cluster.sharing, "classify_demand", classify)
+    cluster.jobs[suspect].schedule = None
+    late = cluster.submit(owner, **DAY_LONG, priority=priority)
+    cluster.advance(5)
+    assert late in cluster.active and suspect not in cluster.active
 
 
 def test_a_pause_frees_everything_and_loses_nothing(cluster):

@@ -55,6 +55,11 @@ class Preemption:
             key=lambda run: (run != claimant, run not in self._holding, run not in self._returning),
         )
 
+    def end_turn(self, run: str) -> None:
+        """Have a waiting run queue by its rank, although it has had a place."""
+        self._holding.pop(run, None)
+        self._returning.pop(run, None)
+
     def may_start(self, run: str, demand: FacetMemoryDemand) -> bool:
         """Return whether a run may start: memory that preemption frees is kept from other large
         runs.

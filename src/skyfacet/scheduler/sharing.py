@@ -78,6 +78,9 @@ class ClusterSharingPolicy:
         now: float,
     ) -> Admission:
         ranking = self.shares.ranking(self.tickets, active)
+        for run, demand in demands.items():
+            if demand.alone and run not in active:  # it needs more than the place that it had
+                self._turns.end_turn(run)
         queue = {run: demand for run, demand in demands.items() if run in active}
         for run in self._turns.waiting(ranking, active):
             if run in demands and self._turns.may_start(run, demands[run]):
