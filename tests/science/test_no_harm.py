@@ -6,10 +6,11 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from skyfacet.api.schemas import Parent, RunOptions
+from skyfacet.api.schemas import NewSelfcal, Parent, RunOptions
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
-from skyfacet.science.calibration import Flag
+from skyfacet.planning import Plan
+from skyfacet.science.calibration import Calibration, Flag
 from skyfacet.science.calibration.antenna_sums import (
     BINNED_IMAGINARY,
     BINNED_POWER,
@@ -26,7 +27,7 @@ from skyfacet.science.calibration.antenna_sums import (
 from skyfacet.science.calibration.centring import shift_in_phases
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.calibration.refinement import refine_fast_terms
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Strategy, default_cycles
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.workflows import WorkflowBuilder
@@ -34,6 +35,7 @@ from skyfacet.simulate import Simulation
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.store import read
+from skyfacet.workflows import workflow_of
 from tests.support.inline_runs import InlineService
 from tests.support.random_skies import PIXEL, Case, Source, harms
 from tests.support.true_sky import TrueSky
@@ -276,6 +278,33 @@ def test_a_branch_with_no_cycles_keeps_a_flare(monkeypatch, state):
     parent = replace(case.service.unfinished("image", **case.request), state=state)
     run = branch_of(monkeypatch, case, parent, count=0, cycle=3)
     assert run.has_gains and run.image[74, 84] > 0.1
+
+
+@pytest.mark.parametrize("has_looked", [False, True])
+def test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers(monkeypatch, has_looked):
+    def stored(*arguments):
+        return replace(workflow_of(*arguments), is_strict=has_looked)
+
+    case = Case(3, BRIGHT, degrees=20)
+    parent = replace(case.service.unfinished("image", **case.request), state="complete")
+    monkeypatch.setattr(Runs, "get", lambda *_: parent)
+    monkeypatch.setattr("skyfacet.service.workflows.workflow_of", stored)
+    origin = Parent(run=parent.id, cycle=1)
+    assert case.service.workflow(**case.request, parent=origin, cycles=[]).screened == has_looked
+
+
+def test_a_branch_is_planned_for_the_terms_of_its_parents_model(monkeypatch):
+    def facet_bytes(terms: int) -> int:
+        cycles = [Cycle(Cleaning(niter=20, nmiter=1, spectral_terms=terms), Calibration("phase"))]
+        parent = case.service.unfinished("image", **case.request, cycles=cycles)
+        monkeypatch.setattr(Runs, "get", lambda *_: parent)
+        request = {"parent": Parent(run=parent.id, cycle=1), "cleaning": Cleaning(spectral_terms=1)}
+        new = NewSelfcal(owner="tester", observation="sky", **case.request | request, cycles=[])
+        workflow, documents = case.service._build(new)
+        return Plan.decode(documents.contents[workflow.data.plan]).facet_bytes
+
+    case = Case(3, BRIGHT, channels=8, band=THINNED["band"], degrees=20)
+    assert facet_bytes(3) > facet_bytes(1)
 
 
 class Glitched(Case):

@@ -309,10 +309,12 @@ class WorkflowBuilder:
         mask = self._find_image(new.mask, new.image) if new.mask else None
         duties = replace(duties, subtracting=True, keeping=True)
         duties = self._fine_enough(duties, inherited or model, inputs.whole, new.options)
-        tiles = [tile.size for image in (model, mask) if image for tile in image.tiles if tile]
+        images = filter(None, (model, inherited, mask))
+        tiles = [tile.size for image in images for tile in image.tiles if tile]
+        given_terms = max(term_count(model), term_count(inherited))
 
         def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
-            terms = max(term_count(model), *(each.terms_for(edges) for each in cleanings))
+            terms = max(given_terms, *(each.terms_for(edges) for each in cleanings))
             work = duties.with_spectrum(terms, edges)
             multiscale = any(each.multiscale for each in cleanings) or (extended and bool(edges))
             plan, resources = self._planner(source, new.image, work, None)
@@ -422,7 +424,9 @@ class WorkflowBuilder:
             limit_is_firm=is_firm,
             comparison=comparison,
             anchored=bool(model) or legacy.anchored,
-            screened=bool(parent and not stages and _has_screened(parent, new.strategy.outliers)),
+            screened=bool(
+                parent and not stages and self._has_screened(parent, new.strategy.outliers)
+            ),
             branch=str(first - 1) if parent else None,
             copies=copies,
             inherited_figures=legacy.figures,
@@ -533,6 +537,17 @@ class WorkflowBuilder:
         with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
             model = self._find_image(id, None) if id else None
         return legacy._replace(anchored=bool(model), unjudged=bool(figures), model=model)
+
+    def _has_screened(self, parent: Run, threshold: float) -> bool:
+        """Return whether a run has ended with these outliers rejected, having found no sky in them.
+
+        Earlier versions may have rejected them without looking.
+        """
+        workflow = workflow_of(self._context.store, parent)
+        assert isinstance(workflow, SelfCalibrate)
+        residuals = [step for step in parent.accepted_steps if step.kind == "image"]
+        has_looked = workflow.is_strict and parent.state == "complete"
+        return has_looked and residuals[-1].operation.get("outliers") == threshold
 
     def _needed_finer(self, parent: Run) -> bool:
         workflow = workflow_of(self._context.store, parent)
@@ -820,12 +835,6 @@ class WorkflowBuilder:
 
     def _contents(self) -> list[Contents]:
         return [self._context.source(each).contents for each in self.observation.originals]
-
-
-def _has_screened(run: Run, threshold: float) -> bool:
-    """Return whether a self-calibration has ended with these outliers rejected from its image."""
-    residuals = [step for step in run.accepted_steps if step.kind == "image"]
-    return run.state == "complete" and residuals[-1].operation.get("outliers") == threshold
 
 
 def _back_from(run: Run, series: str) -> list[Step]:
