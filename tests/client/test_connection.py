@@ -1,8 +1,10 @@
 import json
+import math
 import os
 import socket
 import threading
 from contextlib import nullcontext
+from itertools import count
 
 import httpx
 import numpy as np
@@ -250,6 +252,24 @@ def test_damage_is_believed_only_when_a_second_node_finds_it(service, misreading
     with Client(f"{service.url},{other}", TOKEN, transport=Wire(misread)) as client, outcome:
         client.runs()
     assert asked == ["127.0.0.1", "localhost"]
+
+
+@pytest.mark.parametrize("silences", [2, math.inf])
+def test_one_node_that_repeats_itself_is_no_second_opinion(service, silences):
+    other, tries = service.url.replace("127.0.0.1", "localhost"), count(1)
+
+    def misread(request, response):
+        if request.url.host == "127.0.0.1":
+            return httpx.Response(500, json={"error": "damaged", "message": "It is damaged."})
+        if next(tries) <= silences:
+            raise httpx.ConnectError("It is away.")
+        return response
+
+    is_gone = silences == math.inf  # real damage is still reported in the end
+    outcome = pytest.raises(DamagedError) if is_gone else nullcontext()
+    urls, patience = f"{service.url},{other}", 1 if is_gone else 600
+    with Client(urls, TOKEN, transport=Wire(misread), patience=patience) as client, outcome:
+        client.runs()
 
 
 def test_a_run_is_condemned_only_when_a_second_node_finds_damage(service):

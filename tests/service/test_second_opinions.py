@@ -12,8 +12,10 @@ from skyfacet.service import second_opinions
 from skyfacet.service.app import create_app
 from skyfacet.service.routes import results
 from skyfacet.service.server import serving
+from skyfacet.state.deletion import Deletion
 from skyfacet.state.nodes import LEASE, LIVE_BEATS
 from skyfacet.state.records import Lease, encode
+from skyfacet.state.users import CLUSTER
 from tests.support.service import NEW, TOKEN
 
 CHUNK = "/observations/obs/chunks/0"
@@ -161,3 +163,17 @@ def test_verifying_lists_problems_only_if_another_node_finds_some(
     answer = node("sick", Misreading(service.store, "runs/")).http.post("/runs/run/verify?rows=1")
     assert answer.status_code == (200 if is_real else 503)
     assert answer.json().get("problems") == (["It is damaged."] if is_real else None)
+
+
+@pytest.mark.parametrize("part", ["/table/", "/chunks/"])
+def test_a_read_that_a_deletion_overtakes_finds_nothing(service, node, part):
+    deletion, id = Deletion(service.catalog, service.store), service.client.observation("obs").id
+
+    class Overtaken(Misreading):
+        def get(self, key, *span):
+            if part in key and not service.catalog.get(f"deleted/observations/{id}/"):
+                deletion.delete_observation("obs", id, CLUSTER)
+                deletion.empty(f"observations/{id}/")
+            return self._store.get(key, *span)
+
+    assert node("a", Overtaken(service.store, part)).http.get(CHUNK).status_code == 404

@@ -173,14 +173,15 @@ class Connection:
         if parts:
             size = sum(len(part) for part in parts)
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
-        timeout, fence, in_doubt, was_damaged = manner.timeout, None, False, False
+        timeout, fence, in_doubt = manner.timeout, None, False
+        damage: dict[str, tuple[float, DamagedError]] = {}  # each node's first word, and when
         bare_path = unquote(path.partition("?")[0])
         fenced = not manner.spread and is_command(method, bare_path)
 
         def exchange(
             route: _Route, method: str, path: str, headers: dict[str, str], **content: Any
         ) -> httpx.Response:
-            nonlocal timeout, was_damaged
+            nonlocal timeout
             address, url = route
             try:
                 response = self._client(url).request(
@@ -213,9 +214,10 @@ class Connection:
                     self._note_failure(url)
                 raise
             except DamagedError as error:  # one node may misread a sound store
-                if was_damaged or {*address.urls, *self._learnt} == {url}:
+                waited = time.monotonic() - damage.setdefault(url, (time.monotonic(), error))[0]
+                is_alone = {*address.urls, *self._learnt} == {url}
+                if len(damage) > 1 or is_alone or waited > self.patience:
                     raise
-                was_damaged = True
                 self._note_failure(url)
                 raise NoAnswerError(str(error)) from error
 
@@ -264,6 +266,10 @@ class Connection:
                 before_sleep=self._say_why_waiting,
                 reraise=True,
             )(attempt)
+        except NoAnswerError:
+            for _, unconfirmed in damage.values():  # silent nodes must not hide real damage
+                raise unconfirmed from None
+            raise
         finally:
             if in_doubt:
                 self._unanswered.add((bare_path, object()))

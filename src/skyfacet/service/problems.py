@@ -5,6 +5,7 @@ import math
 from fastapi import FastAPI, Request
 from fastapi.exceptions import RequestValidationError
 from fastapi.responses import JSONResponse
+from starlette.concurrency import run_in_threadpool
 from starlette.exceptions import HTTPException
 
 from skyfacet.api.commands import FENCE_HEADER
@@ -17,6 +18,8 @@ from skyfacet.errors import (
     UnauthorisedError,
     UnavailableError,
 )
+from skyfacet.service.context import Context
+from skyfacet.state.runs import folders_of
 
 _WIRE = {kind: (name, status) for name, (kind, status) in ERRORS.items()}
 
@@ -35,11 +38,19 @@ def problem(error: SkyfacetError, status: int | None = None) -> JSONResponse:
     return JSONResponse(body, status or usual_status, headers)
 
 
+def _require_not_deleted(context: Context, error: DamagedError) -> None:
+    """Raise `NotFoundError` if a deletion has overtaken the read that found damage."""
+    for place in folders_of(*(ref for ref, _ in error.ranges)):
+        if context.catalog.get(f"deleted/{place}"):
+            raise NotFoundError(f"What this request reads, in {place}, has been deleted.")
+
+
 def answer_errors_with_problems(app: FastAPI) -> None:
     @app.exception_handler(SkyfacetError)
     async def ours(request: Request, error: SkyfacetError) -> JSONResponse:
         if isinstance(error, DamagedError):
             try:
+                await run_in_threadpool(_require_not_deleted, request.app.state.context, error)
                 await request.app.state.opinions.confirm(error)
             except SkyfacetError as doubt:
                 return problem(doubt)
