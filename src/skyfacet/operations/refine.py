@@ -226,6 +226,7 @@ class ChainRefinement:
             "delayed_fraction": total.delayed / good,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
+            "varying_sources": total.varying,
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
             "outside_sources": sum(not each.inside for each in directions),
@@ -416,6 +417,7 @@ class _FacetSums:
         freedoms = self._refinement.amplitudes, self._refinement.imaging
         settings, intervals = self._refinement.settings, self._refinement.solving.intervals
         holds_sky = settings.holds_sky and len(block) == len(intervals.times)
+        cautious = self._refinement.solving.calibration.cautious
         with self._turn_to_fit():
             return refine_fast_terms(
                 sums,
@@ -426,6 +428,7 @@ class _FacetSums:
                 settings.step,
                 holds_sky,
                 not settings.model_moves,
+                cautious,
             )
 
     def _bandpasses(self) -> list[NDArray[np.complex64]]:
@@ -435,7 +438,8 @@ class _FacetSums:
         old = np.zeros(shape, np.complex64) if table.bandpass is None else table.bandpass
         if not refinement.settings.bandpass:
             return [old]
-        freedoms = refinement.amplitudes, refinement.solving.calibration.normalise
+        calibration = refinement.solving.calibration
+        freedoms = refinement.amplitudes, calibration.normalise, calibration.cautious
         new = refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)
         return [old, old + np.float32(refinement.settings.step) * (new - old)]
 

@@ -13,6 +13,7 @@ from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
+import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.linear import lstsq, pinv
@@ -65,6 +66,8 @@ _UNUSUAL_MISFIT = 2.0  # times that of all intervals: the sky of this one is not
 _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
+_VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
+_BINS_AROUND_LINE = 15
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
 _DISPLACING_PHASE = (
@@ -109,6 +112,7 @@ class RefinementStatistics(NamedTuple):
     scaled_power: float  # each part's, times the data's scale over it
     whole_power: float  # of the model together with any sources outside it
     whole_scaled: float
+    varying: float  # parts of the image whose brightness varies as that of a line or a flare does
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
@@ -201,6 +205,7 @@ def refine_fast_terms(
     share: float = 1.0,
     holds_sky: bool = False,
     model_is_final: bool = False,
+    cautious: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -216,6 +221,8 @@ def refine_fast_terms(
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
             show that to be wrong. The block must then hold all the intervals.
         model_is_final: Whether no cleaning will follow, so that a misfit is the antenna's own.
+        cautious: Whether the sky may have a line or a flare. A part of the image that does then has
+            no gains of its own, and no say in the common ones.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -252,16 +259,18 @@ def refine_fast_terms(
     before = _referred_to_mean_phase(logarithms[0], good & trusted)
     offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
     asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
-    estimate = before + _common_change([each.real for each in asked], precisions, inside, (0, 1))
-    estimate += 1j * _common_change([each.imag for each in asked], precisions, inside, 1)
-    estimate = _centred(estimate, combined)
+    varying = [
+        cautious and in_image and _varies(step, own)
+        for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True)
+    ]
+    estimate = _centred(before + _change_of_steady(asked, precisions, inside, varying), combined)
     new = [_shrunk(estimate, combined, None if amplitudes else before)]
-    for own, precision, in_image, was in zip(
-        offered, precisions[1:], inside, logarithms[1:], strict=True
+    for own, precision, in_image, was, varies in zip(
+        offered, precisions[1:], inside, logarithms[1:], varying[1:], strict=True
     ):
         own = _centred(own + before - new[0], precision)
         own = _shrunk(own, precision, None if amplitudes or not in_image else was)
-        new.append(was + _no_more_than_asked(own - was))
+        new.append(was + _no_more_than_asked(own * (not varies) - was))
     hidden = np.zeros(estimate.shape)
     if model_moves and band[1] > _WIDE_BAND * band[0]:
         hidden = _hidden_shift(estimate.imag, combined, shifts)
@@ -316,6 +325,7 @@ def refine_fast_terms(
         scaled_power=float(powers @ [step.scale for step in steps]),
         whole_power=whole_power,
         whole_scaled=whole_power * whole.scale,
+        varying=float(sum(varying)),
     )
 
 
@@ -614,6 +624,35 @@ def _delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Flo
     return (values * weights) @ values.T
 
 
+def _varies(step: _Step, precisions: Floats) -> bool:
+    """Return whether all the antennas see a part of the sky come and go, in time or frequency.
+
+    Errors differ between antennas, so that is the sky's own doing. Where such a source is absent
+    its phases are random, and gains that followed them would take it out of the image.
+    """
+    common = _mean(step.linear.real, precisions, 1)
+    pooled = precisions.sum(axis=1, keepdims=True) / 2  # each baseline is in two antennas' sums
+    freedom = FAST_TERMS * np.count_nonzero(pooled[..., 0, 0])
+    chance = freedom + _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
+    return bool(_chi_squares(common, pooled).sum() - chance > _VARYING**2 * pooled[..., 0, 0].sum())
+
+
+def _change_of_steady(
+    asked: list[Complex], precisions: list[Floats], inside: list[bool], varying: list[bool]
+) -> Complex:
+    """Find the change of G from the parts of the sky that are not `varying`: see `_common_change`.
+
+    If the whole image varies then the gains may be the cause, and every part counts.
+    """
+    parts = [*zip(asked, precisions, [True, *inside], strict=True)]
+    steady = [each for each, varies in zip(parts, varying, strict=True) if not varies]
+    if any(in_image for _, _, in_image in steady):  # the first of those stands for the rest
+        parts = sorted(steady, key=lambda each: not each[2]) if varying[0] else steady
+    asked, precisions, (_, *inside) = map(list, zip(*parts, strict=True))
+    amplitudes = _common_change([each.real for each in asked], precisions, inside, (0, 1))
+    return amplitudes + 1j * _common_change([each.imag for each in asked], precisions, inside, 1)
+
+
 def _common_change(
     asked: list[Floats], precisions: list[Floats], inside: list[bool], free: int | tuple[int, ...]
 ) -> Floats:
@@ -710,11 +749,13 @@ def refine_bandpass(
     band: Span,
     amplitudes: bool,
     normalise: bool,
+    cautious: bool = False,
 ) -> NDArray[np.complex64]:
     """Improve the logarithm of the bandpass, [antenna, bin], by one step.
 
     Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
     With `normalise`, the antennas' common smooth amplitude stays 1, and the sky keeps its spectrum.
+    If `cautious`, a bin that holds a line takes the gains of its neighbours.
     """
     power, present = sums.power, sums.power > 0
     if not (present.any() and sums.scatter[0]):
@@ -725,6 +766,9 @@ def refine_bandpass(
         np.divide(sums.cross + power, scale * power, out=np.ones_like(sums.cross), where=present)
         - 1
     )
+    if cautious:
+        steady = ~_bins_of_lines(old + change, precision)
+        change, power, precision = change * steady, power * steady, precision * steady
     reliable = 1 / (1 + (precision * _RELIABLE_VARIANCE + 1e-30) ** -2)
     exact = np.log(np.abs(1 + change).clip(_MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
     change += reliable * (exact - change)
@@ -748,6 +792,25 @@ def refine_bandpass(
         fitted += -_smooth_part(fitted, present, bins, band) if normalise else smooth
     new = fitted + phases
     return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)
+
+
+def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
+    """Return the bins in which most antennas ask for far more than they do in the bins around.
+
+    No fault of one antenna does that. A line does, even if most of it was left out as outliers.
+
+    Args:
+        asked: [antenna, bin], the logarithm of the bandpass that would fit the data best.
+        precisions: [antenna, bin], of its real and of its imaginary part.
+    """
+    present = precisions > 0
+    used, lines = present.any(axis=0), np.zeros(present.shape[1], bool)
+    squares = np.ma.masked_array(np.abs(asked) ** 2, ~present)[:, used]
+    sizes = np.ma.median(squares, axis=0).data
+    usual = scipy.ndimage.median_filter(sizes, _BINS_AROUND_LINE, mode="reflect")
+    ratios = squares / (usual + 2 / precisions[:, used].clip(1e-300))
+    lines[used] = np.ma.median(ratios, axis=0).data > _SIGNIFICANT_SIGMAS**2
+    return lines
 
 
 def _smooth_part(
