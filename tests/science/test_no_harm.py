@@ -1,6 +1,7 @@
 """Whole self-calibrations of skies that have come to harm, beside the truth and cleaning alone."""
 
 from dataclasses import replace
+from itertools import pairwise
 from unittest.mock import Mock
 
 import numpy as np
@@ -21,12 +22,14 @@ from skyfacet.science.calibration.antenna_sums import (
     ROWS,
     SCATTER,
     WEIGHT,
+    SlowSums,
     columns_for,
     parts_of,
 )
 from skyfacet.science.calibration.centring import shift_in_phases
+from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.gain_table import chain_dtype
-from skyfacet.science.calibration.refinement import refine_fast_terms
+from skyfacet.science.calibration.refinement import refine_bandpass, refine_fast_terms
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
@@ -71,7 +74,8 @@ def beside_cleaning(case: Case):
         *map(Case.random, [1052, 1006, 4031, 6036, 6045, 8187, 8432, 9015, 9026, 10037]),
         *map(Case.random, [9114, 10021, 10076, 12089, 21256, 11090, 33057]),
         *map(Case.random, [10102, 50251, 33103, 33069, 50295, 40069]),
-        *(pytest.param(Case.random(seed), marks=NO_MODEL_FITS) for seed in (41299, 21457, 21143)),
+        *map(Case.random, [41299, 21457, 21143, 40083, 61476]),
+        *(pytest.param(Case.random(seed), marks=NO_MODEL_FITS) for seed in (200001, 41251)),
     ],
     ids=[
         "beyond the edge",
@@ -106,11 +110,21 @@ def beside_cleaning(case: Case):
         "line that the bandpass absorbs",
         "flare that amplitudes absorb",
         "far source that inflates the thermal noise",
+        "flare that its own direction would absorb",
+        "line that its own direction would absorb",
+        "edge that the search splits into several sources",
+        "gains that wander after a far source that no search finds",
     ],
 )
 def test_it_is_no_worse_than_cleaning_alone(case):
     run, cleaned = beside_cleaning(case)
     assert not harms(case.errors(run), case.errors(cleaned))
+
+
+def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
+    case = Case.random(20066)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).image < 10  # it is 9 if the data have no errors
 
 
 def test_the_dimming_by_clear_errors_excuses_no_far_higher_residual():
@@ -214,7 +228,8 @@ def test_a_branch_gives_up_gains_that_had_not_settled_in_its_parent(monkeypatch,
     case = Case.random(seed)
     parent = case.service.unfinished("model-final-1", **case.request)
     run = branch_of(monkeypatch, case, parent, count=0, cycle=3)
-    assert not run.has_gains and "did not settle" in run.history.warnings[0]
+    [verdict] = (each for each in run.history.warnings if "left the data as they are" in each)
+    assert not run.has_gains and "did not settle" in verdict
 
 
 def test_a_branch_knows_that_its_parent_found_no_clear_errors_at_first(monkeypatch):
@@ -507,6 +522,68 @@ def test_no_delay_is_fitted_to_the_misfit_of_an_interval_that_is_mostly_outliers
     old["gain"] = 1
     new, _ = refine_fast_terms(sums, old, (1e9, 1.4e9), [], True, False)
     assert np.abs(new["slopes"]).max() < 0.1
+
+
+def refined_beside(brightness: list[float], part: int) -> tuple[np.ndarray, float]:
+    """Refine perfect gains, where one of two parts of the sky has this brightness in each interval.
+
+    Returns:
+        The new solutions, and how many parts were found to vary.
+    """
+    sums, power = np.zeros((len(brightness), 20, columns_for(1))), 1e4
+    parts = parts_of(sums)
+    parts[..., :2, :6] = np.random.default_rng(1).normal(size=(*sums.shape[:2], 2, 6)) * power**0.5
+    parts[..., part, 0] += power * (np.array(brightness)[:, None] - 1)
+    parts[..., :2, POWER] = power * np.array([1, 0, 0, 1, 0, 1])
+    parts[..., 2, :] = parts[..., 0, :] + parts[..., 1, :]
+    parts[..., SCATTER] = 2 * parts[..., POWER.start] + parts[..., 0] ** 2 / 19
+    parts[..., POWER_SQUARES], sums[..., ROWS] = parts[..., POWER.start] ** 2 / 19, 19
+    old = np.zeros(sums.shape[:2], chain_dtype(1))
+    old["gain"] = 1
+    new, statistics = refine_fast_terms(sums, old, (1e9, 1.4e9), [True], True, False, cautious=True)
+    return new, statistics.varying
+
+
+@pytest.mark.parametrize("part", [0, 1], ids=["among the rest", "in a direction"])
+def test_no_gains_follow_a_flare(part):
+    new, varying = refined_beside([0, 0, 0, 8, 0, 0, 0, 0], part)
+    assert varying == 1
+    assert np.abs(new["gain"] - 1).max() < 0.02 > np.abs(new["directions"]).max()
+
+
+def test_a_direction_still_follows_a_beam_that_turns():
+    brightness = 1 + 0.3 * np.sin(np.arange(8) * np.pi / 4)
+    new, varying = refined_beside(brightness.tolist(), part=1)
+    amplitudes = np.abs(new["gain"]) * np.exp(new["directions"][..., 0, 0].real)
+    assert not varying and (amplitudes**2).mean(axis=1) == pytest.approx(brightness, abs=0.05)
+
+
+def bandpass_for(errors: np.ndarray) -> np.ndarray:
+    """Take a cautious step towards the bandpass whose [antenna, bin] ratios less 1 are these."""
+    edges = np.linspace(1e9, 1.4e9, errors.shape[1] + 1).tolist()
+    sums, bins = SlowSums(*errors.shape, 0), BandpassBins((tuple(pairwise(edges)),))
+    sums.power[:], sums.cross[:], sums.scatter[:] = 1e6, 1e6 * errors, (2, 1)
+    old = np.zeros(errors.shape, np.complex64)
+    return refine_bandpass(sums, old, bins, (1e9, 1.4e9), True, True, cautious=True)
+
+
+@pytest.mark.parametrize("line", [0.2, 0.5j * (-1) ** np.arange(12)], ids=["weak", "strong"])
+def test_the_bandpass_does_not_follow_a_line(line):
+    errors = np.zeros((12, 32), complex)
+    errors[:, 9] = line
+    assert np.abs(bandpass_for(errors)).max() < 0.005
+
+
+def test_the_bandpass_still_follows_a_notch_of_one_antenna():
+    errors = np.zeros((12, 32), complex)
+    errors[:, 9], errors[3, 9] = -0.3 / 11, -0.3  # its baselines share it with the others
+    assert bandpass_for(errors)[3, 9].real < -0.25
+
+
+def test_the_bandpass_still_follows_a_ripple_that_all_antennas_share():
+    ripple = 0.05 * np.sin(np.arange(64) * np.pi / 4)
+    found = bandpass_for(np.tile(2 * ripple + 0j, (12, 1)))
+    assert found.real.mean(axis=0)[8:-8] == pytest.approx(ripple[8:-8], abs=0.01)
 
 
 def test_a_gain_that_would_overflow_is_flagged():

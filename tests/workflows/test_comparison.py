@@ -151,9 +151,10 @@ def test_clear_errors_excuse_no_comparison_while_the_residual_is_above_the_noise
     assert is_cleaning_alone(state) != kept
 
 
+@pytest.mark.parametrize("seen", [LINE, {"varying_sources": 1}], ids=["outliers", "solve"])
 @pytest.mark.parametrize(("rms", "thermal", "kept"), [(1.5, 0.2, 0), (9, 0.2, 1), (1.5, 1, 1)])
-def test_beside_a_line_or_a_flare_clear_errors_must_explain_the_residual(rms, thermal, kept):
-    state = finished("whole", {"rms": rms}, thermal_noise=thermal, **LINE)
+def test_beside_a_line_or_a_flare_clear_errors_must_explain_the_residual(rms, thermal, kept, seen):
+    state = finished("whole", {"rms": rms}, thermal_noise=thermal, **seen)
     assert is_cleaning_alone(state) != kept
 
 
@@ -167,13 +168,23 @@ def begins_again(state: Stepped) -> bool:
     [
         ("whole", GAUSSIANS, {"thermal_noise": 0.2}, False),
         ("whole", {}, LINE, True),
+        ("whole", {}, {"varying_sources": 1}, True),
         ("thinned", GAUSSIANS | {"max_reads": None}, {"phase_rms": 3}, True),
         ("thinned", {"max_reads": None}, {"phase_rms": 3}, False),
         ("thinned", {"max_reads": None}, {"phase_rms": 3, "thermal_noise": 0.2}, True),
         ("firm limit", GAUSSIANS, {"phase_rms": 3}, False),
         ("starting model", {}, LINE, False),
     ],
-    ids=["clear", "line", "slight", "points", "points and misfit", "no reads", "the user's model"],
+    ids=[
+        "clear",
+        "line",
+        "flare",
+        "slight",
+        "points",
+        "points and misfit",
+        "no reads",
+        "the user's model",
+    ],
 )
 def test_the_final_clean_begins_again_unless_the_cycles_plainly_worked(kind, changes, found, again):
     assert begins_again(finished(begun(kind, **changes), {"rms": 9}, **found)) == again

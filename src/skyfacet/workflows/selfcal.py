@@ -537,7 +537,7 @@ class SelfCalibrator(Cleaner):
 
     def _has_clear_gains(self, image: StepOutcome) -> bool:
         solve = self._figures_of_gains
-        if not solve or self.outliers != self.settings.outliers or self._gains_wander:
+        if not solve or self._sky_may_vary or self._gains_wander:
             return False
         if self.settings.anchored:
             return safeguards.errors_are_clear(solve) and safeguards.model_confirms(
@@ -575,7 +575,7 @@ class SelfCalibrator(Cleaner):
             return f"{doubt}, and the given model does not bear them out"
         if doubt:  # the sources have moved to where the model has them, and are not lost
             found = found | {"flux_lost": 0, "flux_invented": 0}
-        varies = _SKY_AMONG_OUTLIERS in self.history.warnings
+        varies = _SKY_AMONG_OUTLIERS in self.history.warnings or self._solve_saw_sky_vary
         solve = self._with_sidelobe(solve)
         depth = sum(isinstance(each.operation, Residual) for each in self.alone)
         deeper = (each.statistics for each in self.rounds if each.series == FINAL)
@@ -985,7 +985,7 @@ class SelfCalibrator(Cleaner):
             is_odd = self.residual.name == _UNREJECTED or rejected > safeguards.MUCH_INTERFERENCE
             has_room = 0 < alone < settings.cleaning.nmiter and self._may_read(alone + 1)
             return has_room and has_gaussians and not is_odd
-        varies = self.outliers != settings.outliers
+        varies = self._sky_may_vary
         if not alone:
             if not self.compares or settings.model or settings.branch:  # the user has chosen it
                 return False
@@ -1002,6 +1002,16 @@ class SelfCalibrator(Cleaner):
     def _amplitudes_in_use(self) -> bool:
         applied = (each for each in self._finished_solves if each.result == self.gains)
         return any(each.statistics["amplitudes_applied"] for each in applied)
+
+    @property
+    def _sky_may_vary(self) -> bool:
+        """Whether there may be a line or a flare, among the outliers or too faint to be one."""
+        return self.outliers != self.settings.outliers or self._solve_saw_sky_vary
+
+    @property
+    def _solve_saw_sky_vary(self) -> bool:
+        """The solves of earlier versions do not say, so their runs keep their steps."""
+        return bool(self._figures_of_gains.get("varying_sources"))
 
     @property
     def _gains_wander(self) -> bool:

@@ -62,7 +62,8 @@ class Calibration:
     # Keeps amplitudes from scaling the data down to a model that lacks flux. That gain was not
     # measured apart from the other safeguards. It is off because a single solve trusts the user's
     # model. Self-calibration turns it on, since its models are shallow. See journal/do-no-harm.md.
-    cautious: bool = False  # amplitudes are applied only if the data support them: see `safeguards`
+    # Amplitudes are applied only if the data support them, and no gains follow a line or a flare.
+    cautious: bool = False  # see `safeguards` and `refinement`
 
     def __post_init__(self) -> None:
         if not all(0 <= each < math.inf for each in (self.seconds, self.min_snr, self.min_uv)):

@@ -68,6 +68,7 @@ _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
 _VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
 _BINS_AROUND_LINE = 15
+_WIDESPREAD = 0.7  # median over mean: 0.94 if all are in error, and near 0.5 if only a few are
 _SIGNIFICANT_SIGMAS = 3.0
 _SHIFT_CHI_SQUARED = 25.0
 _DISPLACING_PHASE = (
@@ -797,7 +798,8 @@ def refine_bandpass(
 def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
     """Return the bins in which most antennas ask for far more than they do in the bins around.
 
-    No fault of one antenna does that. A line does, even if most of it was left out as outliers.
+    A line does that, even if most of it was left out as outliers. A fault of a few antennas reaches
+    the others too, but is then far larger in those few.
 
     Args:
         asked: [antenna, bin], the logarithm of the bandpass that would fit the data best.
@@ -805,11 +807,12 @@ def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
     """
     present = precisions > 0
     used, lines = present.any(axis=0), np.zeros(present.shape[1], bool)
-    squares = np.ma.masked_array(np.abs(asked) ** 2, ~present)[:, used]
-    sizes = np.ma.median(squares, axis=0).data
-    usual = scipy.ndimage.median_filter(sizes, _BINS_AROUND_LINE, mode="reflect")
-    ratios = squares / (usual + 2 / precisions[:, used].clip(1e-300))
-    lines[used] = np.ma.median(ratios, axis=0).data > _SIGNIFICANT_SIGMAS**2
+    sizes = np.where(present, np.abs(asked), np.nan)[:, used]
+    medians = np.nanmedian(sizes, axis=0)
+    usual = scipy.ndimage.median_filter(medians, _BINS_AROUND_LINE, mode="reflect")
+    sigmas = sizes / np.sqrt(usual**2 + 2 / precisions[:, used].clip(1e-300))
+    lines[used] = np.nanmedian(sigmas, axis=0) > _SIGNIFICANT_SIGMAS
+    lines[used] &= medians > _WIDESPREAD * np.nanmean(sizes, axis=0)
     return lines
 
 
