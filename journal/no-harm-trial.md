@@ -36,31 +36,29 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | 50000 to 50299 | `b46a35e`, and with that change | 5, and 3 | nothing. No rule was chosen from these |
 | 60000 to 60159 | `e2d7d7e`, and with [two more repairs](bugs/lower-residual-worse-image.md#the-two-worst-misses) | 2, and 2 | nothing |
 | the first 100 from 61000 that have a line or a flare and are not thinned | the same | 4, and 3 | nothing |
+| 310000 to 310299 | `195586e`, and with [gains that follow no line or flare](bugs/lower-residual-worse-image.md#gains-that-followed-a-line-or-a-flare) and directions that no facets change | 6, and 5 | nothing |
 
-**The misses that remain**, all run with those repairs. Cleaning alone has the first figure of each pair. The worst error is that of seed 41299, which is 1.8 times cleaning alone's.
-The fluxes lose most in seed 40083, and the worst position is that of seed 33033.
+**The misses that remain.** Cleaning alone has the first figure of each pair. The worst error is that of seed 310003, which is 1.24 times cleaning alone's. The fluxes and the position are worst in seed 200001.
+Seeds 301557, 302082 and 302171 are from 337 cases with a line, a flare or a source outside, on which those rules were developed.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|
-| 61495 | 32 east-west, 8 dumps, 30 degrees, a flare and a uv limit | 147, **211** | 46%, **51%** | 0.02, 0.05 |
-| 61476 | 19 in a Y, no errors, a line and a source on the edge | 243, 42.4 | 14%, **20%** | 0.02, 0.03 |
-| 61144 | 42 compact, 8 dumps, 4 degrees, a flare | 2.48, **2.62** | 1%, **7%** | 0.01, 0.01 |
+| 310166 | 7 compact, no errors, a source on the edge, thinned, no gains kept | 43.5, **48.8** | 8%, 9% | 0.01, 0.01 |
+| 310086 | 12 compact, 30 degrees, a source on the edge | 73.5, 15.9 | 71%, 30% | 0.13, **0.26** |
+| 310076 | 55 east-west, 4 dumps, 15 degrees, diffuse emission, thinned | 35.7, **38.0** | 9%, 7% | 0.01, 0.03 |
+| 310044 | 10 east-west, no errors, a source on the edge, thinned, no gains kept | 59.6, **66.2** | 4%, 6% | 0.03, 0.05 |
+| 310003 | 37 east-west, 6 dumps, 30 degrees, a line and a source far outside, thinned | 80.9, **100** | 30%, 16% | 0.05, 0.05 |
+| 302171 | 9 east-west, no errors, a source on the edge | 1.61, **1.78** | 0%, 0% | 0.00, 0.00 |
+| 302082 | 45 compact, 8 dumps, 4 degrees, a source on the edge | 2.07, **2.45** | 1%, 2% | 0.00, 0.02 |
+| 301557 | 19 east-west, 8 dumps, 30 degrees, a flare | 11.2, **13.1** | 58%, 61% | 0.07, 0.06 |
+| 200001 | 12 compact, 15 degrees, a source on the edge, thinned | 32.8, **35.5** | 19%, **43%** | 0.01, **0.33** |
 | 60006 | 15 compact, 4 degrees, diffuse emission, thinned | 1.64, **1.81** | 2%, 2% | 0.01, 0.01 |
-| 60005 | 24 east-west, 8 dumps, 15 degrees, a flare | 4.24, **4.62** | 14%, 11% | 0.02, 0.04 |
-| 50250 | 13 east-west, 4 degrees, a line | 4.54, **4.90** | 3%, 6% | 0.00, 0.01 |
-| 50127 | 52 compact, 4 dumps, 15 degrees, a flare, thinned | 10.6, **11.7** | 7%, **16%** | 0.02, 0.03 |
-| 41299 | 49 east-west, 8 dumps, 4 degrees, a line | 1.14, **2.05** | 0%, 5% | 0.00, 0.00 |
-| 41251 | 48 in a Y, 8 dumps, no errors, interference and a source far outside | 7.07, 3.93 | 10%, **27%** | 0.05, 0.12 |
-| 41183 | 23 in a Y, 8 dumps, 15 degrees, diffuse emission and a source far outside | 62.3, **65.5** | 13%, 10% | 0.05, 0.07 |
-| 40100 | 5 east-west, 4 degrees, a line, thinned | 1.71, 1.69 | 9%, **16%** | 0.01, 0.01 |
-| 40083 | 20 compact, no errors, a flare and interference | 9.40, 2.58 | 9%, **29%** | 0.04, 0.00 |
+| 41251 | 48 in a Y, 8 dumps, no errors, interference and a source far outside | 7.07, 3.93 | 9%, **27%** | 0.05, 0.12 |
+| 41183 | 23 in a Y, 8 dumps, 15 degrees, diffuse emission and a source far outside | 62.3, **65.4** | 13%, 10% | 0.05, 0.07 |
 | 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.9 | 51%, 27% | 0.01, **0.16** |
-| 22101 | 24 in a Y, no errors, sources on the edge and far outside | 79.3, 53.7 | 4%, **13%** | 0.04, 0.01 |
-| 21457 | 62 in a Y, 8 dumps, no errors, a flare | 10.9, **11.7** | 3%, **17%** | 0.00, 0.00 |
-| 21143 | 34 east-west, 8 dumps, 30 degrees, a line and a source far outside | 19.0, **20.8** | 28%, 21% | 0.03, 0.03 |
-| 20066 | 43 in a Y, 8 dumps, 15 degrees, a line | 24.0, **37.3** | 5%, 6% | 0.01, 0.01 |
 
-Seeds 41299, 21457 and 21143 are in the tests as expected failures. So is 3051, which comes to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
+Seeds 200001 and 41251 are in the tests as expected failures. So is 3051, which comes to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
+Those rules mended 20066, 21143, 21457, 22101, 40083, 40100, 41299, 50127, 50250, 60005, 61144, 61476, 61495, 210489, 211704 and 310045.
 The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175, 21256 and 33057 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
 The two repairs mended 40069, 50295 and 61038. The change before them mended 10102, 20062, 20180, 20233, 21140, 22038, 33041, 33069, 33103, 40065, 40131, 41107, 41153, 41164, 50141 and 50251, and with `--plain` 10037.
 All of those but 21140 and 10037 now give the image of cleaning alone. Seeds 6179 and 21223 had passed before it, and still do. Of the other seeds before 50000, only those in the tests were run again.
@@ -86,7 +84,7 @@ error to 0.01, and took one more read, or 0.06 more if thinned. Seed 404 went fr
 **Tried and dropped.** Making the model afresh after slight errors were found doubled its flux on seven and nine antennas. Raising `_MIN_RESPONSE` to 0.5 removed the
 halo that slow errors leave on such arrays in one case of eight. That halo held up to 42% of the true flux, until [the final clean began again](bugs/invented-diffuse-source.md).
 
-## After the last fix
+## An independent trial
 
 An independent tester ran 60 new seeds from 200000 at `1e9caf1`, and one came to harm. Seed 200001 has 12 compact antennas and a source on the edge, and is thinned. Its error went from 32.8 to 35.5 sigmas, its fluxes from 19% to 43% off, and its position from 0.01 to 0.33 beams.
-Those fluxes and that position are worse than any in the table above. Of 81 more seeds with a far source and 30 to 40 degrees of error, two came to harm at 30 degrees: 211704, whose fluxes are 49% off instead of 32%, and 210489, in position only. All three did the same at `107ac8a`.
+Of 81 more seeds with a far source and 30 to 40 degrees of error, two came to harm at 30 degrees: 211704, whose fluxes are 49% off instead of 32%, and 210489, in position only. All three did the same at `107ac8a`. The last two have since been mended.

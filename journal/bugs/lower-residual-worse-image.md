@@ -4,7 +4,7 @@ Scripts: none. State: partly fixed.
 
 Found by: the project's trials of self-calibration.
 
-**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#the-two-worst-misses), it is in 2 of 160, and in 3 of 100 that have a line or a flare.
+**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#gains-that-followed-a-line-or-a-flare), it is in 5 of 300.
 
 **Cause.** The safeguards see the residual, and the sources that stand clear of it. In these cases no model can describe the data, because of a line, a flare or a source too far outside to be found, or so few dumps constrain it that many models fit. The gains then absorb part of what is left. The residual falls, the sources that stand clear of it keep what the rules ask, and the error lies in components that the data do not contradict.
 
@@ -18,7 +18,7 @@ These rules were chosen from runs in one process that [did not always take a clu
 
 For earlier causes, see [flares](outliers-erase-sources.md), [the edge](edge-source-moves-the-sky.md) and [the depth of the comparison](more-rounds-pass-for-gains.md).
 
-**Why it stays open.** In seed 20066 the gains are about right, and the harm comes from cleaning a line, which no model holds, by another path. In others a flare or a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
+**Why it stays open.** In some cases a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
 
 With a cluster's steps, 5 of 200 new cases came to harm. The worst is seed 33057, whose fluxes are 73% off where cleaning alone has 19%.
 It passes as plainly better, against its shallow first model. Held against a full clean, it gives up its gains. It has since been mended, as the end of this page says.
@@ -28,7 +28,7 @@ Gains for errors of 55 or 60 degrees can also leave a better image that lies ove
 The cause is that self-calibration cleans a wide band with Gaussians too, which does worse here beside a bright source just beyond the edge. With `--no-multiscale` they have 47% and 7%, though the first's error is still 7% above the plain clean's. Of 20 other wide bands with such a source, Gaussians harmed the clean of three and helped one.
 We tried keeping Gaussians half a width or a whole one from the edge, raising `_CUT_EDGES` to 8, `_MIN_RESPONSE` to 0.5, and `_PREFERENCE` to 1.3. Each helped some of six cases, but none mended both seeds, or seed 3051's error. The default stays, since diffuse emission needs it.
 
-**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As expected failures, seeds 41299, 21457 and 21143 in the first of these, and seed 3051 of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
+**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As expected failures, seeds 200001 and 41251 in the first of these, and seed 3051 of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
 
 **Cost.** Seed 21481 gives up gains that had lowered its error from 19.2 to 17.8 sigmas, and raised that of its fluxes from 11% to 14%.
 
@@ -96,13 +96,42 @@ Of 260 new seeds, six came to harm before and five of those do now. Seed 61038 i
 It is false delays that make that seed's gains wander, and only that makes the run give them up, so its safeguard works by chance.
 Holding the antennas' common bandpass at 1 in each channel mended seed 41299, but not 40100 or 21143. It would leave a true common ripple uncorrected, so it was not taken further.
 
+## Gains that followed a line or a flare
+
+**Causes.** There were three, and each shows in the gains themselves.
+
+- A source that shines in one dump or channel is absent from the others, where the phases that fit it are random. Its direction's phases grew to between 1 and 2 radians, and so took it out of the data. If it had no direction, but was most of the rest of the sky, the common gains followed it instead, as in seed 21457.
+- The bandpass followed a line. In seed 20066 an eighth of the samples, as many as its channel has, were outliers. That bin got phases of 0.6 radians, which the final clean then applied to all its samples.
+- A line or a flare that made no outliers was never known, so its run had the rules of a steady sky.
+
+**Fix.** Errors differ between antennas, and the sky's own changes do not. The first two rules hold for cautious solves, which are those of self-calibration.
+
+- A part of the image varies if the antennas' common step, beyond its noise, is over half its brightness (`refinement._varies`). It then has no gains of its own, and no say in the common ones while another part is steady.
+  In the first steps of two skies with true errors in two directions, of 10 and 40 degrees, that figure was at most 0.14. Most lines and flares among the misses gave 0.6 to 3.3.
+- A bin in which most antennas ask for three times as much as in the 15 bins around takes its neighbours' gains (`refinement._bins_of_lines`). One antenna's notch and a ripple that all share are still corrected.
+- A run whose last solve saw a part vary has the rules for a line or a flare. It reads that from the new statistic `varying_sources`, which the steps of earlier versions lack, so those replay as they did.
+
+**Evidence.** Of the 20 known misses, 15 are mended, and the rules were chosen with those in view. Three keep their gains: seed 20066's error goes from 37 to 9.1 sigmas, where the same data without errors give 9.0. The other twelve give the image of cleaning alone.
+Of 300 new seeds, from 310000, six came to harm before and five of those do now, with no new one. The gain is larger among lines and flares. The first two rules took the misses from five to one among the 111 such cases from 301000 to 301699 that are not thinned.
+In 14 variants of the real sets no solve saw a source vary. Ten were also run with `195586e`, and had the same residuals, fluxes and passes.
+
+**Test.** Seeds 41299, 21457, 21143, 40083 and 61476 in `test_it_is_no_worse_than_cleaning_alone`. Beside it, `test_no_gains_follow_a_flare`, `test_the_bandpass_does_not_follow_a_line`, `test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours`, and three tests that true errors are still followed.
+In `tests/workflows/test_comparison.py`, the cases with `varying_sources`. The test of a branch whose parent's gains had not settled now looks for its verdict among all the warnings, since seed 20175 gives one about its outliers first.
+
+**Cost.** The 300 runs read the data 15.8 times where they took 15.5, and 110 keep gains where 114 did. Six images became over 5% worse and one better, though none of the six is over 5% worse than cleaning alone.
+An artefact of a far source can pass for a varying source. So seed 310042 gives up gains that had lowered its error from 30 to 8 sigmas, since they left 53% of the residual. Seed 310257 gives up gains that had lowered it from 8.6 to 2.6.
+A narrow feature that all the antennas share is not corrected, nor is a source whose beam changes it by over half.
+
+**Tried and dropped.** Holding every direction's common amplitude still mended fewer misses, since the phases went on absorbing, and it would leave a turning beam uncorrected. Limiting the common bandpass to what independent antennas give by chance left seeds 20066 and 40100.
+Having no directions inside the image mended most misses, but the trial has no true errors in directions, and real data do.
+
 ## What is left
 
-[The trial](../no-harm-trial.md) lists 17 misses, of which 13 have a line or a flare. The five from 60000 on have not been studied.
+[The trial](../no-harm-trial.md) lists the misses. Most now have a bright source on the edge or outside. Seeds 200001 and 41251 are expected failures.
 
-- The gains of bright sources' own directions are the best lead. When no new direction was chosen inside the image, seeds 50250, 40083 and 21457 kept their gains and came to no harm, and 22101 and 50127 gave the image of cleaning alone. Seed 50295 then beat cleaning alone.
-  Those gains seem to absorb a line or a flare, which is then no outlier. No rule is known that tells this from true errors in a direction.
-- The bandpass can absorb a line. Without the bandpass, seeds 40100, 41299 and 21143 came to no harm, but 50250 still did.
+- In seed 200001 the search splits a source on the edge into several, and the gains follow those. The sources lose 18% and 22% are invented, but so they are in good cases.
 - In seed 41251 the gains wander after a source outside that is never found. A rule for it must tell that from the noise of faint data.
-- With four channels, a line or a far source still raises the estimate of the thermal noise. A run with clear errors, such as seed 21143, has no clean without gains to limit it when the final clean begins.
+- Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
+- Nor can giving up gains meet it. Seeds 310044 and 310166 keep none, and their errors are still 11% and 12% above those of a separate clean. In the second, the two cleans' second rounds begin with peaks that differ by 1e-5 of themselves, and then take other paths beside a source on the edge.
+- With four channels, a line or a far source still raises the estimate of the thermal noise.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.
