@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 318 bugs, 291 are fixed, 26 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 318 bugs, 290 are fixed, 27 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -317,7 +317,7 @@ Of 318 bugs, 291 are fixed, 26 partly fixed and 1 open. [The known issues](../..
 | [Refining onto a fainter flux scale subtracted a source outside the image many times over](refining-on-a-fainter-scale-oversubtracts.md) | fixed |
 | [Root of a user namespace could not write to another user's open folder](root-of-a-namespace-cannot-write.md) | fixed |
 | [A self-calibration failed if the first major cycle of cleaning alone diverged](selfcal-fails-after-a-first-divergence.md) | fixed |
-| [An upgrade from 30df955 failed some self-calibrations that were under way](upgrade-fails-a-saved-selfcal.md) | fixed |
+| [An upgrade from 30df955 failed some self-calibrations that were under way](upgrade-fails-a-saved-selfcal.md) | **partly fixed** |
 | [A job reused its ingest after the frame of the frequencies had been corrected](corrected-spectral-frame-is-ignored.md) | fixed |
 | [What a sender had declared to 30df955 could not be mended](last-releases-ingest-cannot-be-mended.md) | fixed |
 | [A self-calibration without cycles left its starting model out of the image](selfcal-without-cycles-drops-its-model.md) | fixed |

@@ -13,7 +13,7 @@ from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import User
 from skyfacet.store import write
-from skyfacet.workflows import complete_step, new_submission
+from skyfacet.workflows import complete_step, new_submission, workflow_of
 from skyfacet.workflows.base import RunDocuments, StepHistory
 from tests.support.plans import new_epoch, observe, plan_of
 from tests.support.selfcal import STEP_FIGURES
@@ -23,14 +23,18 @@ from tests.workflows.test_refining import REFINED
 PLAN = plan_of(units=2)
 NO_ERRORS = STEP_FIGURES | REFINED | {"phase_rms": 1, "phase_significance": 1, "threshold": 1}
 
+THINNED = "Only a request can choose a new sample: see the known issues in README.md."
+
 
 class Driven:
     """A self-calibration of data that need no gains, whose steps each store one tile."""
 
-    def __init__(self, folder) -> None:
+    def __init__(self, folder, is_thinned: bool = False, **rules: bool) -> None:
         self.runs = Runs(open_catalog(f"sqlite:///{folder}/catalog"), open_store(f"{folder}/store"))
         observation, documents = observe(self.runs.catalog, self.runs.store), RunDocuments("run")
-        workflow = begun("whole", data=documents.dataset(observation, PLAN)).workflow
+        data = documents.dataset(observation, PLAN)
+        thinned = documents.dataset(observation, PLAN, thin=True) if is_thinned else None
+        workflow = begun("whole", data=data, thinned=thinned, **rules).workflow
         fields = {"owner": "tester", "observation": observation, "checkpoint_seconds": 60}
         self.runs.submit(new_submission(workflow, documents, kind="selfcal", **fields))
         self.fence, self.tiles = new_epoch(self.runs.catalog), []
@@ -89,6 +93,25 @@ def test_it_ends_with_the_steps_of_a_new_run_and_never_overstates_its_progress(u
     assert (upgraded.run.state, upgraded.run.products) == ("complete", new.run.products)
     assert records.items() < upgraded.runs.catalog.scan("steps/").items()
     assert upgraded.runs.all() == [upgraded.run]
+
+
+def test_it_begins_again_with_the_safeguards_of_this_version(tmp_path):
+    driven = Driven(tmp_path, is_strict=False, reweighs_model=False)
+    with as_30df955():
+        driven.until("residual-uncalibrated-1")
+    assert not workflow_of(driven.runs.store, driven.run).is_strict
+    driven.end_step()
+    workflow = workflow_of(driven.runs.store, driven.run)
+    assert workflow.is_strict and workflow.reweighs_model
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason=THINNED)
+def test_an_earlier_versions_thinned_run_goes_on(tmp_path):
+    """Its sample could do harm, so it must fail until a new one can be chosen for it."""
+    driven = Driven(tmp_path, is_thinned=True, is_strict=False)
+    with as_30df955():
+        driven.until("residual-uncalibrated-1")
+    driven.end_step()
 
 
 def test_a_late_commit_of_an_abandoned_step_changes_nothing(upgraded):

@@ -49,7 +49,8 @@ def workflow_of(store: Store, run: Run) -> Workflow:
     name, settings = msgspec.json.decode(read(store, run.workflow))
     for kind in WORKFLOWS:
         if kind.__name__ == name:
-            return decode(kind, settings.encode())
+            stored = decode(kind, settings.encode())
+            return stored.renewed() if run.agenda.abandoned.count else stored
     raise ConflictError(
         f"Run {run.id} was made by another version of Skyfacet, so no run can go on from it: "
         "start a new one, with its model if you wish."
@@ -70,7 +71,7 @@ def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]
     try:
         agenda = workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress)
     except OtherStepsError:
-        if fenced.run.agenda.abandoned.count or not isinstance(workflow, Clean):
+        if fenced.run.agenda.abandoned.count or not workflow.may_begin_again:
             raise
-        return fenced.begin_again(finished, workflow.agenda(()))
+        return fenced.begin_again(finished, workflow.renewed().agenda(()))
     return fenced.complete(agenda)

@@ -173,6 +173,15 @@ class Workflow(ABC):
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
+    @property
+    def may_begin_again(self) -> bool:
+        """Whether a run with another version's steps may set them aside, and so be as a new one."""
+        return False
+
+    def renewed(self) -> "Workflow":
+        """Return the same with this version's rules, for a run that begins again."""
+        return self
+
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)

@@ -154,6 +154,14 @@ class SelfCalibrate(Clean):
         """Whether the gains must prove themselves better than cleaning alone."""
         return bool(self.comparison) or self.unjudged
 
+    @property
+    def may_begin_again(self) -> bool:
+        """Only a request can choose a sample and a limit on reads, and earlier ones did harm."""
+        return self.is_strict or not self.thinned
+
+    def renewed(self) -> "SelfCalibrate":
+        return replace(self, is_strict=True, reweighs_model=True)
+
     def steps(self, history: StepHistory) -> None:
         run = SelfCalibrator(self, history)
         run.begin()
