@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 318 bugs, 290 are fixed, 27 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 320 bugs, 292 are fixed, 27 partly fixed and 1 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -353,3 +353,5 @@ Of 318 bugs, 290 are fixed, 27 partly fixed and 1 open. [The known issues](../..
 | [A branch with no cycles erased a line if 30df955 had completed its parent](branch-of-an-older-run-erases-a-line.md) | fixed |
 | [A branch was planned without its parent's spectral terms](branch-plans-for-too-few-terms.md) | fixed |
 | [A read that a deletion overtook said that the store had lost an object](slow-read-calls-a-deleted-thing-lost.md) | fixed |
+| [A SeaweedFS master with an empty disk gave out a volume's number again](seaweed-empty-master-reuses-volume-numbers.md) | fixed |
+| [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | fixed |

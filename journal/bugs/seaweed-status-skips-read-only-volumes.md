@@ -9,7 +9,7 @@ Found by: an independent tester of the operator's tools.
 **Cause.** Both relied on SeaweedFS's `volume.check.disk`, which compares only writable copies. A copy is read-only if its disk is nearly full, or if it ends in half an object.
 
 **Fix.** `site/seaweed_copies.py` lists the objects, and asks each copy of a volume for each needle that a name leads to. A copy is whole if it gives every one that any copy has.
-A difference counts only if the name is still there afterwards, so a busy store needs no repeated looks. `status` fails unless each volume has enough whole copies.
+A difference counts only if the name is still there afterwards, so a busy store needs no repeated looks. A folder that cannot be listed is an error, and is not taken for empty. `status` fails unless each volume has enough whole copies.
 `repair` copies a whole one to a server that lacks the volume, and then [removes the one that is behind](seaweed-repair-deletes-the-current-copies.md).
 
 **Test.** `tests/site/test_seaweed_status.py`, and `tests/store/test_seaweed_repair.py::test_a_read_only_copy_that_is_behind_is_replaced`.

@@ -308,7 +308,9 @@ class NetworkCluster(Cluster):
             )
             for i in range(3)
         ]
-        self.seaweed = [server("master", "master", self.root, 9333, "--volume-mb=256")]
+        places = ",".join(f"{each.host.address}:8080" for each in self.volumes)
+        layout = f"--volumes={places}", "--volume-mb=256"
+        self.seaweed = [server("master", "master", self.root, 9333, *layout)]
         self.seaweed += self.volumes + self.gateways
         self._endpoints = [f"https://{each.host.address}:8333" for each in self.gateways]
         return f"s3://skyfacet?endpoint={','.join(self._endpoints)}&ca={self.keys.ca}"

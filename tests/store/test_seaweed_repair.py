@@ -6,6 +6,7 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
 import pytest
 
 from skyfacet.site import seaweed, seaweed_copies
@@ -122,3 +123,14 @@ def test_an_object_that_is_being_deleted_is_not_taken_for_a_lost_copy(cluster, m
         http.delete(name, params={"skipChunkDeletion": "true"}).raise_for_status()
         monkeypatch.setattr(seaweed_copies, "files", lambda *_: listed)
         assert not seaweed_copies.survey(http, cluster.filers[0], servers)[number].lacking
+
+
+def test_a_folder_that_cannot_be_listed_is_not_taken_for_empty():
+    def answer(request: httpx.Request) -> httpx.Response:
+        exists = request.url.path == "/ailing" and "metadata" in request.url.params
+        return httpx.Response(200 if exists else 404, json={})
+
+    with httpx.Client(transport=httpx.MockTransport(answer)) as http:
+        assert not list(seaweed_copies.files(http, "https://filer", "/gone"))
+        with pytest.raises(httpx.HTTPStatusError):
+            list(seaweed_copies.files(http, "https://filer", "/ailing"))

@@ -258,10 +258,13 @@ class Seaweed:
         s3_ports = [reserve_port() for _ in range(gateways)]
         self.filers = [fresh() for _ in range(gateways)]
         metadata = f"--etcd={etcd.addresses if etcd else ''}"
-        self.master = server("master", 0, address, "--volume-mb=256")
+        places = [fresh() for _ in range(volumes)]
+        self.master = server(
+            "master", 0, address, f"--volumes={','.join(places)}", "--volume-mb=256"
+        )
         self.volumes = [
-            server("volume", i, fresh(), "--most-volumes=64", "--allow-unsynced")
-            for i in range(volumes)
+            server("volume", i, place, "--most-volumes=64", "--allow-unsynced")
+            for i, place in enumerate(places)
         ]
         self.gateways = [
             server("gateway", i, self.filers[i], f"--s3-port={s3_ports[i]}", metadata)

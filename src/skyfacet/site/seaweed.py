@@ -28,7 +28,8 @@ import typer
 from tenacity import retry, stop_after_delay, wait_fixed
 
 from skyfacet.certificates import Keys
-from skyfacet.site import seaweed_copies
+from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.site import seaweed_copies, seaweed_numbers
 from skyfacet.site.seaweed_copies import Volume
 
 WEED = shutil.which("weed", path=Path(sys.executable).parent) or "weed"
@@ -53,13 +54,15 @@ def master(
     address: str,
     masters: Masters,
     keys: KeysFolder,
+    volumes: Annotated[str, typer.Option(help="Every volume server's address, likewise.")],
     copies: Copies = 2,
     volume_mb: int = 1024,
 ) -> None:
     """Keep the map of volumes. Run one, or three to survive the loss of one."""
-    _become(
-        directory,
-        keys,
+    # A gateway deletes a needle by its key alone. Keys that are counted on from a volume's highest
+    # come again after a disk is rolled back, so these are made from the time.
+    os.environ["WEED_MASTER_SEQUENCER_TYPE"] = "snowflake"
+    arguments = (
         "master",
         *_listen(address),
         "-mdir=.",
@@ -69,6 +72,39 @@ def master(
         "-electionTimeout=2s",
         "-telemetry=false",
     )
+    state = directory / f"m{address.partition(':')[2]}"
+    seaweed_numbers.count_on_from(0, state)  # which drops a snapshot that would stop a master
+    highest = _highest_volume(directory, keys, arguments, volumes.split(","))
+    seaweed_numbers.count_on_from(highest, state)
+    _become(directory, keys, *arguments)
+
+
+def _highest_volume(
+    directory: Path, keys: Path, arguments: Sequence[str], servers: Sequence[str]
+) -> int:
+    """Ask every volume server, and until all have answered run a master that makes no volumes.
+
+    A volume server does not start without a master. This one also lets the existing volumes be
+    used. It has no pages but `/cluster/status`, so that a site's status waits for the real one.
+    """
+    command = command_that_dies_with_parent(
+        [shutil.which(WEED) or WEED, "-logtostderr", *arguments, "-disableHttp"]
+    )
+    environment = os.environ | _security(keys) | {"WEED_MASTER_VOLUME_GROWTH_DISABLE": "true"}
+    interim: subprocess.Popen[bytes] | None = None
+
+    def keep_running() -> None:
+        nonlocal interim
+        interim = interim or subprocess.Popen(command, cwd=directory, env=environment)
+        if interim.poll() is not None:
+            sys.exit("The master has ended.")
+
+    with seaweed_copies.client(Keys(keys), 5) as http:
+        highest = seaweed_numbers.highest_in_use(http, servers, keep_running)
+    if interim:
+        interim.kill()
+        interim.wait()
+    return highest
 
 
 @app.command()
@@ -182,9 +218,9 @@ def repair(gateway: str, masters: Masters, keys: KeysFolder, copies: Copies) -> 
     with suppress(RuntimeError):  # as when they choose a full disk
         _shell_once(masters, keys, "lock", add_volumes, add_needles, "unlock")
     # They also decline to mend a copy that is read-only or was ever vacuumed.
-    servers = _volume_servers(masters, keys)
+    servers, survey = _volume_servers(masters, keys), patiently(seaweed_copies.survey)
     with seaweed_copies.client(Keys(keys), 60) as http:
-        volumes = seaweed_copies.survey(http, gateway, servers)
+        volumes = survey(http, gateway, servers)
         changed = set(volumes)
         for _ in range(REPAIR_ROUNDS):
             steps = _next_steps(http, servers, {each: volumes[each] for each in changed}, copies)
@@ -195,7 +231,7 @@ def repair(gateway: str, masters: Masters, keys: KeysFolder, copies: Copies) -> 
                 if seaweed_copies.holdings(http, servers).get(number) == volumes[number].servers:
                     with suppress(RuntimeError):  # the next survey shows what came of it
                         _shell_once(masters, keys, "lock", step, "unlock")
-            surveyed = seaweed_copies.survey(http, gateway, servers, only=steps)
+            surveyed = survey(http, gateway, servers, only=steps)
             volumes = {each: volumes[each] for each in volumes.keys() - steps.keys()} | surveyed
             changed = set(surveyed)
     short = {n: each for n, each in volumes.items() if each.servers and len(each.whole) < copies}

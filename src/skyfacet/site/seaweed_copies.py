@@ -113,8 +113,9 @@ def entries(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, A
     while page["ShouldDisplayLoadMore"]:
         after, as_json = {"lastFileName": page["LastFileName"]}, {"Accept": "application/json"}
         answer = http.get(f"{filer}{quote(folder)}/", params=after, headers=as_json)
-        if answer.status_code == httpx.codes.NOT_FOUND:  # not made yet, or deleted meanwhile
-            return
+        # A filer says the same if etcd fails during the listing.
+        if answer.status_code == httpx.codes.NOT_FOUND and _entry(http, filer, folder) is None:
+            return  # not made yet, or deleted meanwhile
         page = answer.raise_for_status().json()
         yield from page["Entries"] or []
 
@@ -124,8 +125,10 @@ def _status(http: httpx.Client, server: str) -> Any:
 
 
 def _is_named(http: httpx.Client, filer: str, path: str, file_id: str) -> bool:
-    answer = http.get(f"https://{filer}{quote(path)}", params={"metadata": "true"})
-    if answer.status_code == httpx.codes.NOT_FOUND:
-        return False
-    chunks = answer.raise_for_status().json().get("chunks") or []
-    return any(chunk["file_id"] == file_id for chunk in chunks)
+    entry = _entry(http, f"https://{filer}", path) or {}
+    return any(chunk["file_id"] == file_id for chunk in entry.get("chunks") or [])
+
+
+def _entry(http: httpx.Client, filer: str, path: str) -> Any:
+    answer = http.get(f"{filer}{quote(path)}", params={"metadata": "true"})
+    return None if answer.status_code == httpx.codes.NOT_FOUND else answer.raise_for_status().json()

@@ -63,7 +63,8 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         found: dict[str, list[object]] = {}
         if host in self.masters:
             layout = f"--copies={self.copies}", f"--volume-mb={self.volume_mb}"
-            found["master"] = weed("master", self.port, *layout)
+            servers = f"--volumes={','.join(self._volume_addresses)}"
+            found["master"] = weed("master", self.port, servers, *layout)
         if host in self.volumes:
             found["volume"] = weed("volume", self.port + 1)
         if host in self.gateways:
@@ -171,6 +172,12 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             if not _answers(http, f"https://{host}:{page}")
         ]:
             return silent
+        if waiting := [
+            f"SeaweedFS's master on {host} is waiting for volume servers or for other masters"
+            for host in self.masters
+            if not _answers(http, f"https://{host}:{self.port}/dir/status")
+        ]:
+            return waiting
         known = http.get(f"https://{self.masters[0]}:{self.port}/dir/status").raise_for_status()
         return [
             f"SeaweedFS's volume server on {host} has not joined"
