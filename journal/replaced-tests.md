@@ -47,3 +47,8 @@ so the earlier bug of one key for each subject would still fail it. Any other 41
 
 A simulated user's request to pause or resume a run read the user's latest status when a node carried it out, and not when it was sent. So a resumption that had waited at a frozen node could become a pause, which no real request can.
 That could not fail a sound system, since the user resumes any run that is paused, but a pause can free a run that is stuck, and so hide it. The request now carries its value. No seed, limit or assertion has changed.
+
+## A record that lacked the run to be tampered with
+
+`test_the_judge_passes_a_true_record_and_no_other` failed once in a full run under heavy load. Its user races a deletion against a submission, and the deletion won, as it may. The judge rightly passed that record, but there was no image whose weights could be tampered with.
+In this test the deletion now waits until the submission has been answered. Its seeds, tamperings and assertions are the same, and the audits still race the two.

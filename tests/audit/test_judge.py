@@ -1,6 +1,7 @@
 """A short record with no faults is judged sound, and is not once it has been tampered with."""
 
 import json
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from tests.audit.specialists import Specialist
 from tests.audit.team import Astronomer, Team
 from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Line, Record
+from tests.support.clusters import wait_for
 
 SOLVING = 2
 """A seed whose work is a solve, and then an invert with its gains."""
@@ -92,6 +94,27 @@ def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     return copy
 
 
+@pytest.fixture
+def submissions_win(monkeypatch) -> None:
+    """Hold back a deletion that races a run until the run is accepted, as tamperings need it."""
+    accepted, submit = set[str](), Astronomer.submit
+
+    def submit_and_tell(self, run: str, *rest, **named) -> bool:
+        try:
+            return submit(self, run, *rest, **named)
+        finally:
+            accepted.add(run)
+
+    def delete_soon(self, path: str, run: str) -> None:
+        time.sleep(self._dice.uniform(0, 0.3))
+        wait_for(lambda: run in accepted, "the submission")
+        self._insist("DELETE", path, intent=f"needed by {run}")
+
+    monkeypatch.setattr(Astronomer, "submit", submit_and_tell)
+    monkeypatch.setattr(Astronomer, "_delete_soon", delete_soon)
+
+
+@pytest.mark.usefixtures("submissions_win")
 @pytest.mark.parametrize(
     ("user", "seeds", "tamperings"),
     [(Astronomer, [SOLVING], TAMPERINGS), (Specialist, [SHIFTING, REFINING], SPECIAL_TAMPERINGS)],

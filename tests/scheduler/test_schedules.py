@@ -724,6 +724,22 @@ class TestWaitingEnds:
         cuts.report(Worker("gd", "d", GIB), hosts[0], 0.0)
         assert len(cuts.cut_off(hosts, 4, 0.0)) == 1
 
+    @pytest.mark.xfail(
+        strict=True,
+        raises=AssertionError,
+        reason="Only a step's last commit names tiles: see the known issues in README.md.",
+    )
+    def test_a_pause_loses_no_facet_that_has_finished(self) -> None:
+        schedule = inverting(units=1)
+        grid(schedule, G1)
+        deliver(schedule, A)
+        for action in taken(schedule, FinishFacetOrder):
+            schedule.on_facet_finished(action.incarnation, REF, Tally())
+        schedule.worker_lost(B, 0.0)
+        schedule.winding_down = True
+        schedule.tick(1.0)
+        assert not (schedule.tiles and schedule.can_suspend_without_loss)
+
     def test_a_pause_does_not_wait_for_a_facet_that_has_no_room(self) -> None:
         schedule = inverting()
         grid(schedule, G1)
