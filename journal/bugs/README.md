@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 321 bugs, 292 are fixed, 27 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 322 bugs, 293 are fixed, 27 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -356,3 +356,4 @@ Of 321 bugs, 292 are fixed, 27 partly fixed and 2 open. [The known issues](../..
 | [A SeaweedFS master with an empty disk gave out a volume's number again](seaweed-empty-master-reuses-volume-numbers.md) | fixed |
 | [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | fixed |
 | [A pause discards finished facets while another is being rebuilt](pause-discards-finished-facets.md) | **open** |
+| [A self-calibration's uniform and Briggs weights counted samples that its gains had flagged](selfcal-density-keeps-flagged-samples.md) | fixed |

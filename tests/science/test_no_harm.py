@@ -10,6 +10,7 @@ import pytest
 from skyfacet.api.schemas import NewSelfcal, Parent, RunOptions
 from skyfacet.client.cycles import cycles
 from skyfacet.errors import NotFoundError
+from skyfacet.operations import Density, Psf
 from skyfacet.planning import Plan
 from skyfacet.science.calibration import Calibration, Flag
 from skyfacet.science.calibration.antenna_sums import (
@@ -349,6 +350,39 @@ def test_the_psf_is_made_again_without_the_samples_that_gains_flag():
     history = case.service.selfcal(**case.request).history
     first, last = history.outcomes[0], history.latest("psf")
     assert last.statistics["gridded_weight"] < 0.9 * first.statistics["gridded_weight"]
+
+
+@pytest.mark.parametrize(
+    ("scheme", "shape", "strategy"),
+    [("uniform", {"antennas": 12}, Strategy()), ("briggs", THINNED, Strategy(max_reads=4.3))],
+    ids=["whole", "firm limit"],
+)
+def test_the_final_weights_count_no_sample_that_gains_flag(scheme, shape, strategy):
+    case = Deaf(23, BRIGHT, degrees=20, weighting=Weighting(scheme), **shape)
+    service = case.service
+    run = service.selfcal(**case.request, strategy=strategy)
+    restore, residual = run.history.outcomes[-1].operation, run.history.latest("image").operation
+    assert run.has_gains and run.reads <= (strategy.max_reads or np.inf)
+    found = [service.pixels(each) for each in (restore.psf, restore.residual)]
+    service.plan = Plan.decode(read(service.store, run.history.latest("psf").data.plan))
+    weights = {"weighting": case.weighting, "gains": residual.gains}
+    density = service.run(Density(**weights))
+    psf = service.run(Psf(**weights, density=density, band_edges=residual.band_edges))
+    wanted = [
+        service.pixels(each) for each in (psf, service.run(replace(residual, density=density)))
+    ]
+    for ours, theirs in zip(found, wanted, strict=True):
+        assert np.abs(ours - theirs).max() < 1e-6 * np.abs(theirs).max()
+
+
+@pytest.mark.parametrize("count", [0, 1])
+def test_a_branch_does_not_end_with_the_density_that_it_has_copied(monkeypatch, count):
+    case = Deaf(23, BRIGHT, antennas=12, degrees=20, weighting=Weighting("uniform"))
+    parent = case.service.unfinished("image", **case.request)
+    history = branch_of(monkeypatch, case, parent, count).history
+    residual, density = history.latest("image").operation, history.latest("density")
+    assert residual.density == history.latest("psf").operation.density == density.result
+    assert residual.gains and density.operation.gains == residual.gains
 
 
 def test_a_faint_source_beyond_a_bright_one_on_the_edge_is_subtracted():

@@ -419,6 +419,7 @@ class WorkflowBuilder:
             first_image=THIN_DIRTY if thinned else "dirty",
             whole_dirty=whole_dirty,
             reweighs_model=True,
+            renews_density=new.weighting.needs_density,
             is_strict=True,
             max_reads=max_reads,
             limit_is_firm=is_firm,

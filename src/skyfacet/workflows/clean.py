@@ -174,9 +174,18 @@ class Cleaner:
             data = data.finer or data
         return self.history.run(name, operation, data, series, chance)
 
-    def make_psf(self, name: str, data: Dataset, gains: Input | None, series: str = "") -> None:
+    def make_psf(
+        self,
+        name: str,
+        data: Dataset,
+        gains: Input | None,
+        series: str = "",
+        density: Input | None = None,
+    ) -> None:
+        """Make a PSF by this density, or the run's first. Later images of these data share it."""
         weighting, edges = self.settings.weighting, self.settings.band_edges
-        psf = Psf(weighting=weighting, density=self.density, gains=gains, band_edges=edges)
+        density = density or self.density
+        psf = Psf(weighting=weighting, density=density, gains=gains, band_edges=edges)
         self.psfs[data.thin] = self.run(name, psf, data, series)
 
     def make_residual(self, name: str, data: Dataset, series: str, chance: float = 1.0) -> None:
@@ -187,8 +196,9 @@ class Cleaner:
 
     def imaging(self, data: Dataset) -> Invert:
         """Return the operation that images these data, with the present model and gains."""
-        weighting, psf = self.settings.weighting, self.psfs[data.thin].result
-        invert = Invert(weighting=weighting, density=self.density, gains=self.gains, psf=psf)
+        weighting, psf = self.settings.weighting, self.psfs[data.thin]
+        density = self.density_of(psf)
+        invert = Invert(weighting=weighting, density=density, gains=self.gains, psf=psf.result)
         return invert_or_residual(self.model, replace(invert, band_edges=self.settings.band_edges))
 
     def minor_cycle(
@@ -253,6 +263,10 @@ class Cleaner:
         """
         key = round.series, round.data.thin
         return [each for each in self.rounds if (each.series, each.data.thin) == key]
+
+    def density_of(self, step: StepOutcome) -> Input | None:
+        """Return the density by which a residual or a PSF was weighted. A copy has the first."""
+        return step.operation.density if isinstance(step.operation, Invert) else self.density
 
     def _survey_of_residual(self) -> dict:
         residual, psf = self.residual.result, self.psfs[self.residual.data.thin].result

@@ -74,6 +74,7 @@ NOISY = 1.2
 
 _UNREJECTED = "residual-unrejected"
 _CORRECTED_DIRTY = f"residual-{FINAL}-0"
+_REWEIGHED = "residual-reweighted"
 _SKY_AMONG_OUTLIERS = (
     "No outliers are left out of the image, because they add up to a source, as a spectral line or "
     "a flare does. Flag any interference first."
@@ -126,6 +127,9 @@ class SelfCalibrate(Clean):
     first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
     whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
     reweighs_model: bool = False  # see `restore`; false only if an earlier version began the run
+    renews_density: bool = False
+    """Whether the final weights leave out what the gains flag. It is false if they need no density,
+    or if an earlier version began the run."""
     is_strict: bool = False
     """Whether all the safeguards hold. A run that an earlier version began keeps its own steps."""
     max_reads: float | None = None  # of all the visibilities, by all the passes together
@@ -181,6 +185,7 @@ class SelfCalibrate(Clean):
         run.screen_outliers()
         if not run.without_gains:
             run.drop_doubtful_model()
+            run.reweigh_residual(reads=2)  # or else the final clean's one pass does it
             run.major_cycles(FINAL, CHANCE_OF_ANOTHER)
         run.keep_the_better_image(is_last=True)
         run.end_with_a_model()
@@ -195,12 +200,17 @@ class SelfCalibrate(Clean):
 
         See `expire_old_images`. One more is being written, and the PSF may be made again.
         A run that is compared with cleaning alone keeps that too, and what it has discarded.
+        Flagged gains can add a residual, and densities with their PSFs: see `_require_psf`.
         """
         models = [each for each in forecast if each.kind == "model"]
         expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
         image = next(each.stored_bytes for each in forecast if each.kind == "image")
         freed = sum(each.stored_bytes + image for each in expiring)
-        return (super().max_bytes(forecast) - freed + 2 * image) * (3 if self.compares else 1)
+        usual = super().max_bytes(forecast) - freed + 2 * image
+        weights = image + sum(each.stored_bytes for each in forecast if each.kind == "density")
+        passes = sum(each.cycle.cleaning.nmiter for each in self.stages) + FULL_READS
+        again = image + weights * int(min(passes, self.max_reads or 1))
+        return usual * (3 if self.compares else 1) + again * self.renews_density
 
 
 class SelfCalibrator(Cleaner):
@@ -433,6 +443,16 @@ class SelfCalibrator(Cleaner):
             self._require_psf(data, FINAL)
             self.run(_CORRECTED_DIRTY, self.imaging(data, subtracts=False), data, FINAL)
 
+    def reweigh_residual(self, reads: int) -> None:
+        """Make the residual again if its density does not suit its gains, and `reads` are left."""
+        residual, outcomes = self.residual, self.history.outcomes
+        if residual.data.thin or self._suits(self.density_of(residual), gains_of(residual)):
+            return
+        if self._may_read(reads):
+            made = sum(each.name.startswith(_REWEIGHED) for each in outcomes)
+            name = f"{_REWEIGHED}-{made + 1}".removesuffix("-1")
+            self.make_residual(name, self.settings.data, FINAL)
+
     def keep_the_better_image(self, is_last: bool) -> None:
         """Restore. If the gains do not improve on cleaning alone, go back to its image.
 
@@ -621,6 +641,7 @@ class SelfCalibrator(Cleaner):
         A model's first plane is its mean over the band by the weights of the residual that was
         cleaned. That round takes it again by those of all the data, as the restored image does.
         """
+        self.reweigh_residual(reads=1)
         settings, model = self.settings, self.history.latest("model")
         is_stale = model and model.data.thin and not self.residual.data.thin and self.model
         if settings.reweighs_model and settings.band_edges and is_stale:
@@ -860,11 +881,49 @@ class SelfCalibrator(Cleaner):
         super().make_residual(name, data, series, chance)
 
     def _require_psf(self, data: Dataset, series: str) -> None:
-        """Make the first PSF of these data. That of all of them waits until the gains are known."""
-        if data.thin not in self.psfs or self.psfs[data.thin].discarded:
+        """Make the first PSF of these data. That of all of them waits until the gains are known.
+
+        The final clean gets the density of the samples that its gains keep, and a PSF by that. So
+        does every pass over all the data under a limit on reads, since the run may end with any.
+        """
+        settings, outcomes, psf = self.settings, self.history.outcomes, self.psfs.get(data.thin)
+        density = self.density_of(psf) if psf and not psf.discarded else self.density
+        may_be_last = not data.thin and (series == FINAL or settings.max_reads)
+        if renews := may_be_last and not self._suits(density, self.gains):
+            density = self.density
+            if self._has_flags(self.gains):
+                name = f"density-{1 + sum(each.kind == 'density' for each in outcomes)}"
+                operation = Density(weighting=settings.weighting, gains=self.gains)
+                density = self.run(name, operation, settings.data, series).result
+        if renews or not psf or psf.discarded:
             name = "thin-psf" if data.thin else "psf"
-            taken = any(each.name == name for each in self.history.outcomes)
-            self.make_psf(self._new_psf_name if taken else name, data, self.gains, series)
+            taken = any(e.name == name for e in outcomes) or (renews and name in settings.copies)
+            self.make_psf(self._new_psf_name if taken else name, data, self.gains, series, density)
+
+    def _suits(self, density: Input | None, gains: Input | None) -> bool:
+        """Return whether a density is known to count just the samples that these gains keep."""
+        if not self.settings.renews_density:
+            return True
+        if not self._has_flags(gains):
+            return density == self.density
+        made = next(each.operation for each in self.history.outcomes if each.result == density)
+        return isinstance(made, Density) and made.gains == gains
+
+    def _has_flags(self, gains: Input | None) -> bool:
+        """Return whether gains take samples away, by their solve or by an image made with them.
+
+        A solve counts no flag for an antenna that it had no data for, as below its `min_uv`.
+        """
+        if not gains:
+            return False
+        done = [each for each in self.history.outcomes if each.finished and not each.is_coarse]
+        own = (e.statistics for e in done if e.reads_visibilities and e.result == gains)
+        if next(own, self.settings.inherited_figures).get("flagged_fraction", 1):
+            return True
+        alike = [e for e in done if e.kind == "image" and self.density_of(e) == self.density]
+        full = {each.data.thin: _weight_of(each) for each in alike[::-1] if not gains_of(each)}
+        kept = ((_weight_of(e), full.get(e.data.thin, 0)) for e in alike if gains_of(e) == gains)
+        return any(some < (1 - _SAME_WEIGHT) * every for some, every in kept)
 
     def update_psf(self, series: str | None) -> None:
         """Make the PSF again if flagged gains have taken samples out of the residual.
@@ -873,12 +932,17 @@ class SelfCalibrator(Cleaner):
         """
         residual, outcomes = self.residual, self.history.outcomes
         psf, gains = self.psfs.get(residual.data.thin), gains_of(residual)
-        if not (psf and outcomes[-1].finished) or gains_of(psf) == gains:
+        if not (psf and outcomes[-1].finished):
+            return
+        density = self.density_of(residual)
+        has_its_density = density == self.density_of(psf)  # unless the run has gone back
+        if has_its_density and gains_of(psf) == gains:
             return
         is_final = series is None or (series == FINAL and gains == self.gains)
-        weights = (each.statistics.get("gridded_weight", 0.0) for each in (psf, residual))
-        if not math.isclose(*weights, rel_tol=_SAME_WEIGHT if is_final else _NEARLY_SAME_WEIGHT):
-            self.make_psf(self._new_psf_name, residual.data, gains, self._latest_series)
+        weights = _weight_of(psf), _weight_of(residual)
+        tolerance = _SAME_WEIGHT if is_final else _NEARLY_SAME_WEIGHT
+        if not (has_its_density and math.isclose(*weights, rel_tol=tolerance)):
+            self.make_psf(self._new_psf_name, residual.data, gains, self._latest_series, density)
 
     def expire_old_images(self, series: str = "") -> None:
         """Mark the oldest images that the run can no longer need for deletion, once it holds too
@@ -1093,6 +1157,10 @@ class SelfCalibrator(Cleaner):
 def has_doubted(steps: Iterable[str]) -> bool:
     """Return whether a run's first solves showed no clear errors, by the names of its steps."""
     return f"gains-{UNCALIBRATED}" in steps
+
+
+def _weight_of(image: StepOutcome) -> float:
+    return image.statistics.get("gridded_weight", 0.0)
 
 
 def _is_empty(round: StepOutcome) -> bool:
