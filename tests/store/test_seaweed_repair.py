@@ -125,6 +125,27 @@ def test_an_object_that_is_being_deleted_is_not_taken_for_a_lost_copy(cluster, m
         assert not seaweed_copies.survey(http, cluster.filers[0], servers)[number].lacking
 
 
+@pytest.mark.parametrize("at_first", [[], ["a"]])
+@pytest.mark.parametrize("whole", [["a", "b"], ["a"]])
+def test_a_volume_that_is_made_during_a_survey_is_surveyed_too(at_first, whole):
+    holders = set(at_first)
+    entry = {"Mode": 0, "FullPath": "/buckets/skyfacet/new"}
+    entry["chunks"] = [{"fid": {"volume_id": 7}, "file_id": "7,01"}]
+
+    def answer(request: httpx.Request) -> httpx.Response:
+        host, path = request.url.host, request.url.path
+        if path == "/status":
+            return httpx.Response(200, json={"Volumes": [{"Id": 7}] * (host in holders)})
+        if path == "/buckets/":
+            holders.update("ab")
+            return httpx.Response(200, json={"Entries": [entry], "ShouldDisplayLoadMore": False})
+        return httpx.Response(200 if host in ("filer", *whole) else 404, json=entry)
+
+    with httpx.Client(transport=httpx.MockTransport(answer)) as http:
+        volume = seaweed_copies.survey(http, "filer", ["a", "b", "c"])[7]
+    assert (volume.servers, volume.whole) == ({"a", "b"}, whole)
+
+
 def test_a_folder_that_cannot_be_listed_is_not_taken_for_empty():
     def answer(request: httpx.Request) -> httpx.Response:
         exists = request.url.path == "/ailing" and "metadata" in request.url.params

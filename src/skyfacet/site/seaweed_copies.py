@@ -54,6 +54,17 @@ def survey(
     A name is made after all its copies and removed before them, so the store may be in use. A
     needle that no server has, as after a restore, makes no copy worse than another.
     """
+    volumes, grown = _survey_once(http, filer, servers, only)
+    if grown:  # a name led to each of these, so all their copies have been made by now
+        volumes = {number: volumes[number] for number in volumes.keys() - grown}
+        volumes |= _survey_once(http, filer, servers, grown)[0]
+    return volumes
+
+
+def _survey_once(
+    http: httpx.Client, filer: str, servers: Sequence[str], only: Collection[int] | None
+) -> tuple[dict[int, Volume], set[int]]:
+    """Also return the volumes that have gained a copy meanwhile, which was not asked."""
     held, volumes = holdings(http, servers), dict[int, Volume]()
 
     def needles() -> Iterator[tuple[Volume, str, str]]:
@@ -79,11 +90,13 @@ def survey(
             for (volume, _, _), failed in zip(batch, answers, strict=True):
                 volume.lacking.update(failed)
     # A server that no longer has a volume answers from another's copy.
-    still_held = holdings(http, servers)
+    still_held, grown = holdings(http, servers), set[int]()
     for number, volume in volumes.items():
-        if volume.servers:
-            volume.servers &= still_held.get(number, frozenset())
-    return volumes
+        holders = still_held.get(number, frozenset())
+        if holders - volume.servers:
+            grown.add(number)
+        volume.servers &= holders
+    return volumes, grown
 
 
 def holdings(http: httpx.Client, servers: Sequence[str]) -> dict[int, frozenset[str]]:
