@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 322 bugs, 293 are fixed, 27 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 324 bugs, 292 are fixed, 30 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -27,7 +27,7 @@ Of 322 bugs, 293 are fixed, 27 partly fixed and 2 open. [The known issues](../..
 | [A new catalog adopted another's store, and its sweep deleted a complete run there](second-catalog-sweeps-store.md) | fixed |
 | [A Ceph store that filled while its monitors had no quorum never answered again](overfilled-store-never-answers.md) | fixed |
 | [`site status` succeeded while Ceph lacked copies, or held nothing at all](status-succeeds-without-the-copies.md) | fixed |
-| [With SeaweedFS, `site status` succeeded whatever had been lost](seaweed-status-hides-lost-copies.md) | fixed |
+| [With SeaweedFS, `site status` succeeded whatever had been lost](seaweed-status-hides-lost-copies.md) | **partly fixed** |
 | [A scrub said that all was whole, although a declaration was lost or a record was unreadable](scrub-misses-objects.md) | fixed |
 | [Ingesting again did not mend a lost chunk, as the runbook said that it would](ingest-again-does-not-mend.md) | fixed |
 | [A suspended run slept for ten minutes after its lost chunk had been sent again](mended-run-sleeps-ten-minutes.md) | fixed |
@@ -345,7 +345,7 @@ Of 322 bugs, 293 are fixed, 27 partly fixed and 2 open. [The known issues](../..
 | [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | fixed |
 | [A series of images left an earlier run's image under the name given to `-o`](series-leaves-the-named-output-stale.md) | fixed |
 | [An unfinished run's early gains were exported as its own](unfinished-run-exports-its-first-gains.md) | fixed |
-| [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | fixed |
+| [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | **partly fixed** |
 | [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | fixed |
 | [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | **partly fixed** |
 | [A process kept the locations of chunks that it had misread once](misread-locations-are-kept.md) | fixed |
@@ -354,6 +354,8 @@ Of 322 bugs, 293 are fixed, 27 partly fixed and 2 open. [The known issues](../..
 | [A branch was planned without its parent's spectral terms](branch-plans-for-too-few-terms.md) | fixed |
 | [A read that a deletion overtook said that the store had lost an object](slow-read-calls-a-deleted-thing-lost.md) | fixed |
 | [A SeaweedFS master with an empty disk gave out a volume's number again](seaweed-empty-master-reuses-volume-numbers.md) | fixed |
-| [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | fixed |
+| [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | **partly fixed** |
 | [A pause discards finished facets while another is being rebuilt](pause-discards-finished-facets.md) | **open** |
 | [A self-calibration's uniform and Briggs weights counted samples that its gains had flagged](selfcal-density-keeps-flagged-samples.md) | fixed |
+| [After SeaweedFS's folders were copied back, a later volume made `site repair` fail for good](seaweed-restored-folders-lack-a-volume.md) | fixed |
+| [During an ingest, `site status` and `site repair` called SeaweedFS's new volumes lost](seaweed-status-calls-new-volumes-lost.md) | fixed |

@@ -6,8 +6,10 @@ from contextlib import ExitStack
 
 import pytest
 
+from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.site import seaweed, seaweed_copies, seaweed_numbers
 from skyfacet.state.backends import open_store
+from skyfacet.state.identity import OldStoreError, open_cluster_store
 from skyfacet.store import read, write
 from tests.support.servers import Seaweed, Server, wait_until
 
@@ -90,6 +92,29 @@ def test_no_key_is_given_out_again_after_every_disk_is_rolled_back(tmp_path):
             files = list(seaweed_copies.files(http, f"https://{cluster.filers[0]}", "/buckets"))
     keys = [chunk["fid"]["file_key"] for file in files for chunk in file.get("chunks") or []]
     assert len(set(keys)) == len(keys) > 40
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/seaweed-restored-folders-delete-new-data.md",
+)
+def test_a_node_refuses_volumes_that_are_all_older_than_their_names(tmp_path):
+    with Seaweed(tmp_path) as cluster:
+        store = open_cluster_store(cluster.url, MemoryCatalog())
+        store.mark(lasting=True)
+        with ExitStack() as stack:
+            for server in cluster.volumes:
+                stack.enter_context(server.rolled_back())
+            write(store, "later", os.urandom(10_000))
+            store.mark()
+        wait_until(lambda: cluster.volume_servers_known() == 0)
+        for server in cluster.volumes:
+            server.start()
+        cluster.wait_until_whole()
+        wait_until(lambda: all(map(open_store(cluster.url).get, ["ready", "identity/founder"])))
+        with pytest.raises(OldStoreError):
+            store.check()
 
 
 def test_a_half_written_snapshot_is_dropped_and_a_number_is_never_lowered(tmp_path):

@@ -81,8 +81,9 @@ def test_a_third_copy_is_removed(cluster):
     assert copies_on_disk(cluster, keys) == {2}
 
 
-def test_no_copy_is_deleted_while_each_has_objects_that_another_lacks(cluster):
-    keys = fill(cluster)
+def split_a_volume(cluster: Seaweed) -> int:
+    """Return a volume of which each server has a read-only copy, and none has all the objects."""
+    fill(cluster)
     source = max(cluster.volumes, key=lambda server: len(volume_files(server)))
     number, file = max(volume_files(source).items(), key=lambda item: item[1].stat().st_size)
     [third] = [server for server in cluster.volumes if number not in volume_files(server)]
@@ -99,13 +100,28 @@ def test_no_copy_is_deleted_while_each_has_objects_that_another_lacks(cluster):
         server.start()
     wait_until(lambda: cluster.volume_servers_known() == 2)
     while file.stat().st_size == 8:
-        keys += fill(cluster, 5)
+        fill(cluster, 5)
     start_again(cluster, third)
     mark = f"volume.mark -readonly -volumeId {number} -node"
     shell(cluster, *(f"{mark} {address(server)}" for server in cluster.volumes))
+    return number
+
+
+def test_no_copy_is_deleted_while_each_has_objects_that_another_lacks(cluster):
+    number = split_a_volume(cluster)
     with pytest.raises(RuntimeError, match=rf"No one server gives .* \[{number}\]"):
         repair(cluster)
     assert all(number in volume_files(server) for server in cluster.volumes)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=RuntimeError,
+    reason="journal/bugs/seaweed-repair-deletes-the-current-copies.md",
+)
+def test_copies_that_each_lack_objects_are_merged(cluster):
+    split_a_volume(cluster)
+    repair(cluster)
 
 
 def test_an_object_that_is_being_deleted_is_not_taken_for_a_lost_copy(cluster, monkeypatch):

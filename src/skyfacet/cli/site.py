@@ -111,9 +111,17 @@ def repair(
     # running. Give it once after each restore. Its time was not measured. See
     # journal/etcd-restarts.md.
     after_restore: Annotated[bool, typer.Option(help="Once, before any node starts.")] = False,
+    # Lets a site go on without the SeaweedFS volumes that no server has. It is off because a disk
+    # that is not mounted looks the same. Give it only if they are gone for good. It has no gain to
+    # measure. See journal/bugs/seaweed-restored-folders-lack-a-volume.md.
+    drop_lost_volumes: Annotated[
+        bool, typer.Option(help="Give up SeaweedFS's objects in volumes that no server has.")
+    ] = False,
 ) -> None:
     """Restore every object's copies, after a machine has lost or rolled back its disk."""
     found = _open(site)
+    if drop_lost_volumes and found.seaweed:
+        found.seaweed.drop_lost_volumes(found.tls)
     if found.store:
         found.store.repair(found.tls)
         if after_restore:

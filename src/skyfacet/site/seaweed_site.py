@@ -5,6 +5,7 @@ from contextlib import suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
+from urllib.parse import quote
 
 import httpx
 import msgspec
@@ -16,7 +17,10 @@ from skyfacet.site.etcd import Member
 from skyfacet.site.seaweed_copies import Volume
 from skyfacet.store.s3 import S3Store
 
-_LOST = "No server has SeaweedFS's volumes {}, which hold objects: check that each disk is mounted"
+_LOST = (
+    "No server has SeaweedFS's volumes {}, which hold objects: check that each disk is mounted, "
+    'or see "Giving up lost volumes" in docs/storage.md.'
+)
 
 
 class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -160,6 +164,32 @@ class SeaweedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 if any(map(is_gone, entry.get("chunks", []))):
                     print(f"Dropping {entry['FullPath']}, which was deleted after the backup")
                     http.delete(filer + entry["FullPath"]).raise_for_status()
+
+    def drop_lost_volumes(self, keys: Keys) -> None:
+        """Drop the name of each object that has bytes in a volume that no server has.
+
+        No bytes are deleted, so the names in a backup of etcd hold if the volume turns up again.
+        """
+        filer = f"https://{self._filer}"
+        try:
+            with seaweed_copies.client(keys, 60) as http:
+                if absent := self._absent_servers(http):
+                    raise UnavailableError(f"{absent[0]}, so nothing is given up.")
+                held = seaweed_copies.holdings(http, self._volume_addresses)
+
+                @cache
+                def is_lost(volume: int) -> bool:
+                    return volume not in held and (  # unless it was made just now
+                        volume not in seaweed_copies.holdings(http, self._volume_addresses)
+                    )
+
+                for entry in seaweed_copies.files(http, filer, f"/buckets/{self.bucket}"):
+                    if any(is_lost(each["fid"]["volume_id"]) for each in entry.get("chunks") or []):
+                        print(f"Dropping {entry['FullPath']}, whose volume is lost")
+                        name = filer + quote(entry["FullPath"])
+                        http.delete(name, params={"skipChunkDeletion": "true"}).raise_for_status()
+        except httpx.HTTPError as error:
+            raise UnavailableError(f"SeaweedFS's lost volumes cannot be dropped: {error}") from None
 
     def _absent_servers(self, http: httpx.Client) -> list[str]:
         """A sentence for each server that is silent, or that the masters have not heard from."""
