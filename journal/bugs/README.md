@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 324 bugs, 292 are fixed, 30 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 327 bugs, 294 are fixed, 31 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -359,3 +359,6 @@ Of 324 bugs, 292 are fixed, 30 partly fixed and 2 open. [The known issues](../..
 | [A self-calibration's uniform and Briggs weights counted samples that its gains had flagged](selfcal-density-keeps-flagged-samples.md) | fixed |
 | [After SeaweedFS's folders were copied back, a later volume made `site repair` fail for good](seaweed-restored-folders-lack-a-volume.md) | fixed |
 | [During an ingest, `site status` and `site repair` called SeaweedFS's new volumes lost](seaweed-status-calls-new-volumes-lost.md) | fixed |
+| [Three refusals of ordinary work, which the fixes to exports brought](odd-complex-column-stops-an-export.md) | fixed |
+| [Exports to sets that lay near each other could refuse each other](parallel-exports-refuse-each-other.md) | fixed |
+| [A residual without gains was read with the next export's scaled weights](residual-column-gets-the-next-exports-weights.md) | **partly fixed** |

@@ -1,6 +1,6 @@
 # A sample midway between two solutions took another than in DP3
 
-Scripts: `h5parm-ties-go-the-other-way`, `h5parm-ties-differ-after-other-averaging`. State: fixed.
+Scripts: `h5parm-ties-go-the-other-way`, `h5parm-ties-differ-after-other-averaging`, `last-releases-h5parm-takes-a-neighbours-gains`. State: fixed.
 
 Found by: an independent tester of the clients and connectors.
 
@@ -25,3 +25,5 @@ The third was the expected failure. It gave a private function no grid to go by,
 
 **What is left.** DP3's own choice between two equally near solutions changes with `timeslotsperparmupdate` and with its selection, so Skyfacet follows its defaults on the whole file.
 A dump that is farther from DP3's grid than its tolerance takes the solution that is nearest to its own time.
+
+**A regression.** An independent tester found that 30df955's files, which have no mark, were taken for another program's, so that a dump could get its neighbour's gains. They are now known by their layout, as a second case of `test_a_dump_keeps_its_own_gains_in_an_earlier_file_that_left_it_no_margin` shows.

@@ -102,10 +102,12 @@ def test_no_dump_is_within_rounding_of_another_intervals_gains(tmp_path, roundin
         assert gains_on_a_grid(tmp_path / "g.h5", dumps + moved, 8) == wanted == [1, 1, 1, 2]
 
 
-def test_a_dump_keeps_its_own_gains_in_an_earlier_file_that_left_it_no_margin(tmp_path):
+@pytest.mark.parametrize("has_mark", [True, False])
+def test_a_dump_keeps_its_own_gains_in_an_earlier_file_that_left_it_no_margin(tmp_path, has_mark):
     write_counting_gains(path := tmp_path / "g.h5", 5e9 + np.array([8, 24 - 2e-6]), 0)
     with h5py.File(path, "a") as file:
-        file.attrs.pop("skyfacet_has_margins", None)
+        for name in ["skyfacet_has_margins"] if has_mark else list(file.attrs):  # as 30df955
+            del file.attrs[name]
     dumps = 5e9 + np.array([0, 8, 16 - 4e-6, 24 - 2e-6])
     assert gains_on_a_grid(path, dumps, 8) == [1, 1, 1, 2]
 

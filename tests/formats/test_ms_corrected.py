@@ -169,6 +169,14 @@ def test_a_column_that_keeps_its_flags_is_read_and_named_if_its_weights_change(
     MeasurementSet(path, "CORRECTED_DATA")
 
 
+def test_a_column_whose_export_added_no_flags_loses_none(tmp_path):
+    path = build(tmp_path / "a.ms", blemished=False)
+    write_corrected_column(path, correction(path, 20))
+    for level in (2, 20):
+        write_corrected_column(path, correction(path, level, column="OTHER"))
+    MeasurementSet(path, "CORRECTED_DATA")
+
+
 def test_the_guides_commands_restore_weights_that_had_no_spectrum(tmp_path, monkeypatch):
     originals = cells(path := build(tmp_path / "obs.ms", MIXED, blemished=False))
     write_corrected_column(path, correction(path, 2))

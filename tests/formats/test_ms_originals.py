@@ -9,7 +9,7 @@ from itertools import product
 
 import numpy as np
 import pytest
-from casacore.tables import makearrcoldesc, maketabdesc, table, taql
+from casacore.tables import makearrcoldesc, makescacoldesc, maketabdesc, table, taql
 
 from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
@@ -573,6 +573,44 @@ def test_data_keep_their_weights_when_a_column_made_from_an_export_is_exported(t
         np.testing.assert_array_equal(weights_read(path, "PEELED", 1), scaled)
         for name, field in product(("DATA", "OTHER"), (0, 1)):
             np.testing.assert_array_equal(weights_read(path, name, field), raw[field])
+
+
+@pytest.mark.parametrize("spectrum", [True, False])
+def test_a_column_that_was_exported_without_gains_keeps_the_originals(path, spectrum):
+    with edit(path) as main:
+        main.removecols([] if spectrum else ["WEIGHT_SPECTRUM"])
+    raw = weights_read(path)
+    for level in (2, 20, 3):
+        write_corrected_column(path, correction(path, 0, column="RES_DATA"))
+        np.testing.assert_array_equal(weights_read(path, "RES_DATA"), raw)
+        write_corrected_column(path, correction(path, level))
+        np.testing.assert_array_equal(weights_read(path, "RES_DATA"), raw)
+    update(path, "RES_DATA = CORRECTED_DATA")
+    np.testing.assert_array_equal(weights_read(path, "RES_DATA"), weights_stored(path))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/residual-column-gets-the-next-exports-weights.md",
+)
+def test_so_does_a_residual_whose_outliers_were_flagged(path):
+    write_corrected_column(path, correction(path, 20))
+    predicted = [
+        (each.sampling, np.where(each.sampling.rows[:, None] % 7, 0 * each.visibilities, np.nan))
+        for each in all_chunks(MeasurementSet(path))
+    ]
+    write_corrected_column(path, correction(path, 0, column="RES_DATA"), predicted)
+    wanted = weights_read(path, "RES_DATA")
+    write_corrected_column(path, correction(path, 20))
+    np.testing.assert_array_equal(weights_read(path, "RES_DATA"), wanted)
+
+
+def test_a_column_of_single_complex_numbers_is_no_data_column(path):
+    with edit(path) as main:
+        main.addcols(makescacoldesc("GAIN", 1j))
+    write_corrected_column(path, correction(path, 2))
+    assert column(path, "CORRECTED_DATA").any()
 
 
 NO_RECORD_OF_IT = pytest.mark.xfail(

@@ -324,6 +324,14 @@ def test_a_program_that_uses_no_locks_is_noticed(tmp_path, monkeypatch):
     assert_model(path, [PLAIN], [1])
 
 
+def test_a_set_is_not_in_use_while_an_export_nearby_looks_at_it(tmp_path):
+    path = build(tmp_path / "a.ms")
+    with (path / "table.dat").open("rb") as head:
+        looking = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[head.fileno()])
+    with looking, swap.open_for_swap(path):
+        pass
+
+
 def test_a_set_that_another_process_has_open_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     predicted = predictions(path)

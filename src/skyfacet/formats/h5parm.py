@@ -116,6 +116,21 @@ def write_h5parm(
                 solutions[f"{kind}000/weight"][own] = good
 
 
+def _is_ours(file: h5py.File) -> bool:
+    """Tell Skyfacet's files by their mark, or those of 30df955 by their exact layout."""
+    if marks.RUN_ATTRIBUTE in file.attrs:
+        return True
+    tables = [file.get(f"sol000/{kind}000") for kind in ("amplitude", "phase")]
+    return not file.attrs and all(
+        isinstance(each, h5py.Group)
+        and list(each.attrs) == ["TITLE"]
+        and set(each) == {"time", "freq", "ant", "dir", "val", "weight"}
+        and each["weight"].dtype == "f2"
+        and _texts(each["dir"])[:1] == [_CENTRE]
+        for each in tables
+    )
+
+
 def _created(path: Path, room: int) -> h5py.File:
     """Make sure of the room first, since HDF5 crashes if it cannot write as it closes a file."""
     with path.open("wb") as trial:
@@ -276,7 +291,7 @@ class H5parm:
         self.path, self._antennas = Path(path or text).absolute(), antennas
         with _reading(self.path) as file:
             self.stamp = change_stamp(self.path)
-            self._has_margins = _HAS_MARGINS in file.attrs or marks.RUN_ATTRIBUTE not in file.attrs
+            self._has_margins = _HAS_MARGINS in file.attrs or not _is_ours(file)
             wanted = set(filter(None, names.split(",")))
             solutions = file[self._choose_set(file, wanted)]
             tables = self._choose_tables(solutions, wanted)

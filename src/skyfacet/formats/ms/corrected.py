@@ -164,7 +164,13 @@ def write_corrected_column(
             pairs = zip(fields, corrections, strict=True)
             old.record(draft, {f.number: f.source if given.gains else None for f, given in pairs})
             if sources:
-                record_weights(main, draft, sources, old, writer.unflagged)
+                flagless = sources.keys() - writer.flagging
+                raw = {
+                    f.number
+                    for f, given in zip(fields, corrections, strict=True)
+                    if not given.gains
+                }
+                record_weights(main, draft, sources, old, writer.unflagged, flagless, raw)
         return replace(writer.report, kept=old.kept_as, outdated=tuple(sorted(writer.outdated)))
 
 
@@ -320,6 +326,7 @@ class _Writer:
         self.report = CorrectionReport(" and ".join(dict.fromkeys(each.source for each in fields)))
         self.outdated = set[str]()  # the other corrected columns whose weights or flags change
         self.unflagged = dict[int, list[str]]()  # by field, those of them that lose flags
+        self.flagging = set[int]()  # the fields in which flags are added
         self._main, self._fields, self._originals, self._draft = main, fields, originals, draft
         _, target, correction, source, *_ = fields[0]
         self._column = correction.column
@@ -410,6 +417,8 @@ class _Writer:
         counted = ~labels["excluded"]
         self.report.usable += int(np.count_nonzero(~flags[counted]))
         self.report.flagged += int(np.count_nonzero(added[counted]))
+        if added[counted].any():
+            self.flagging.add(field.number)
         if field.others:
             if (cells["FLAG"] & ~(flags | added))[counted].any():
                 self.unflagged[field.number] = field.others

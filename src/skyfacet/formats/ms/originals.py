@@ -8,7 +8,7 @@ next export keeps it.
 import json
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from contextlib import suppress
 from functools import cache, partial
 from itertools import product
@@ -170,10 +170,13 @@ def record_weights(
     sources: Sources,
     replaced: "DataColumn",
     unflagged: Mapping[int, list[str]],
+    flagless: Set[int],
+    raw: Set[int],
 ) -> None:
     """Record a draft's finished weights and flags, which were made from these `sources`.
 
     `unflagged` has the corrected columns of each field in which flags have been taken back.
+    `flagless` are the fields that get no flags, and `raw` those that are written without gains.
     """
     draft.sync()
     originals = joint_originals(main, sources)
@@ -199,8 +202,15 @@ def record_weights(
     are_moved = originals.spectrum == WEIGHTS or originals.rewritten
     renamed = {ORIGINAL_WEIGHTS: moved} if are_moved else {}
     for field, older in _older_columns(main, sources, replaced, renamed).items():
-        outdated = {*earlier.get(str(field), {}).get("outdated", ()), *unflagged.get(field, ())}
-        own[str(field)] |= {"older": older, "outdated": sorted(outdated - {replaced.name})}
+        before, written = earlier.get(str(field), {}), {replaced.name}
+        immune = set(before.get("flagless", ())) - written  # their own exports added no flags
+        outdated = {*before.get("outdated", ()), *unflagged.get(field, ())} - immune - written
+        immune |= written if field in flagless else set()
+        own[str(field)] |= {
+            "older": older,
+            "outdated": sorted(outdated),
+            "flagless": sorted(immune),
+        }
     if originals.spectrum != WEIGHTS:
         for field, (_, read) in sources.items():
             own[str(field)]["kept"] = ORIGINAL_WEIGHTS if originals.rewritten else read.spectrum
@@ -213,6 +223,10 @@ def record_weights(
     else:
         anew = {"kept": ORIGINAL_WEIGHTS, "older": {}}
         earlier = {key: each | anew for key, each in earlier.items()}
+    for source in (own[str(field)] for field in raw & flagless):
+        source["older"][replaced.name] = _describe_like_its_source(
+            main, draft, replaced.name, source
+        )
     record = {
         "sources": earlier | own,
         "has_originals": has_originals
@@ -234,6 +248,20 @@ def record_weights(
         for field, (_, read) in sources.items()
     }
     draft.table.putcolkeyword(draft.names[WEIGHTS], _RECORD, json.dumps(scaled))
+
+
+def _describe_like_its_source(
+    main: Table, draft: Draft, column: str, source: dict[str, Any]
+) -> dict[str, Any]:
+    """Describe a draft's uncorrected column, which needs the same weights as an older one."""
+    name = draft.names[column]
+    return {
+        "column": column,
+        "probes": {row: _probe(draft.table, name, int(row)) for row in source["probes"]},
+        "times": _file_times(draft.table, name),
+        "checksum": checksum(main, column, draft),
+        "kept": source.get("kept", ORIGINAL_WEIGHTS),
+    }
 
 
 def _scaled_rows(
@@ -262,8 +290,8 @@ def _require_unscaled(main: Table, column: str, field: int) -> None:
             if [_probe(main, column, row), _probe(main, WEIGHTS, row)] in pairs:
                 raise BadInputError(
                     f"{main.name()} has weights that an export scaled to suit corrected data, and "
-                    f"has lost the originals that suit {column}: use the set that it was copied "
-                    f"from, or write {WEIGHTS} anew."
+                    f"has lost the originals that suit {column}: name the corrected column with "
+                    f"--column, use the set that it was copied from, or write {WEIGHTS} anew."
                 )
 
 

@@ -442,9 +442,13 @@ def _is_open_here(path: Path) -> bool:
 
 
 def _is_open_elsewhere(path: Path) -> bool:
-    """Return whether another process that /proc shows has the table open, with a lock or none."""
+    """Return whether another process that /proc shows has the table open, with a lock or none.
+
+    No program keeps `table.dat` open. An export to a set nearby reads it: see `joined_set_with`.
+    """
     others = {each.name for each in Path("/proc").iterdir()} - {Path("/proc/self").resolve().name}
-    return any(_descriptors_in(path, each) for each in others if each.isdigit())
+    held = (_descriptors_in(path, each) for each in others if each.isdigit())
+    return any(files.keys() - {"table.dat"} for files in held)
 
 
 def _descriptors_in(folder: Path, process: str = "self") -> dict[str, int]:

@@ -93,7 +93,8 @@ def file_stamps(table: Table) -> list[tuple[int, int]]:
 
 def data_columns(main: Table) -> list[str]:
     """List the columns that can hold visibilities."""
-    return [name for name in main.colnames() if main.coldatatype(name).endswith("complex")]
+    complex_ = (name for name in main.colnames() if main.coldatatype(name).endswith("complex"))
+    return [name for name in complex_ if not main.isscalarcol(name)]
 
 
 def column_stamps(table: Table, columns: Collection[str]) -> list[tuple[int, ...]] | None:
