@@ -1,6 +1,6 @@
 # A request whose commit failed kept a name, or left an object
 
-Scripts: `refused-regroup-keeps-its-name`. State: partly fixed.
+Scripts: `refused-regroup-keeps-its-name`, `racing-regroups-leave-their-plans`, `open-that-races-leaves-contents`. State: partly fixed.
 
 Found by: an independent tester of the core.
 
@@ -14,5 +14,8 @@ Found by: an independent tester of the core.
 `test_a_regrouping_that_is_sent_again_is_charged_once` relied on a reservation that outlived a failed submission. It now has room for one copy, and fails the first try both before its commit and after it.
 
 **Cost.** None.
+
+**Review.** An independent tester found that a regrouping which was refused for its name now left its plans in the store, and that an `open` which lost a race had always left its contents. The name is now checked before anything is stored, and such an `open` deletes what it wrote (`test_a_regrouping_whose_name_is_taken_meanwhile_leaves_no_object` and `test_an_open_that_loses_the_name_leaves_no_object`).
+It found the changed test weaker, since that no longer showed that a reservation is not charged again. `test_a_regrouping_whose_first_try_commits_while_it_is_planned_is_charged_once` is the case that it asked for.
 
 **Why it stays open.** An object is stored before the commit that names it, and a commit that got no answer may yet happen, so its sender cannot delete the object. A sweep of the folders that the catalog does not know would find it. But after a restore of the catalog those folders are the only trace of newer data, and deleting them would lose those. The object is at most 8 MiB.

@@ -2,6 +2,7 @@ import re
 import shutil
 import time
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, Un
 from skyfacet.formats.ms import write_simulation
 from skyfacet.service import callers
 from skyfacet.service.app import create_app
+from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.service.quotas import StorageUsage
 from skyfacet.service.server import serving
@@ -283,3 +285,34 @@ def test_a_regrouping_that_was_never_queued_keeps_no_name(service, monkeypatch):
         patch.setattr(Runs, "_submission_preconditions", fail)
         assert service.http.put("/runs/first", json=request).status_code == 503
     assert service.http.put("/runs/second", json=request).status_code == 200
+
+
+def test_a_regrouping_whose_name_is_taken_meanwhile_leaves_no_object(service, monkeypatch):
+    def submit(*arguments, plain=Runs.submit):
+        Observations(service.catalog, service.store).open("copy", "bob", SIMULATION.pointing, "x")
+        return plain(*arguments)
+
+    service.add_node()
+    service.simulate()
+    monkeypatch.setattr(Runs, "submit", submit)
+    with pytest.raises(ConflictError, match="Another observation"):
+        service.client.regroup("obs", "copy")
+    assert not list(service.store.keys("runs/"))
+
+
+def test_a_regrouping_whose_first_try_commits_while_it_is_planned_is_charged_once(
+    service, monkeypatch
+):
+    def plan(context, work):
+        submission = work()
+        run, observations = submission.run, Observations(service.catalog, service.store)
+        also = partial(observations.reservation, "copy", "ann", run.observation, run.id)
+        Runs(service.catalog, service.store).submit(submission, also)
+        monkeypatch.setattr(StorageUsage, "_refusal", lambda *_: "There is no room.")
+        return submission
+
+    service.add_node()
+    service.simulate()
+    ann = service.user("ann", max_bytes=2**40)
+    monkeypatch.setattr(Context, "run_in_child_process", plan)
+    assert ann.regroup("obs", "copy").state == "queued"

@@ -1,10 +1,12 @@
 """A self-calibration whose steps on record are another version's begins again."""
 
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
 from skyfacet.errors import ConflictError
+from skyfacet.science.weighting import Weighting
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import FencedRun, StepEndedError
@@ -103,6 +105,7 @@ def test_it_begins_again_with_the_safeguards_of_this_version(tmp_path):
     driven.end_step()
     workflow = workflow_of(driven.runs.store, driven.run)
     assert workflow.is_strict and workflow.reweighs_model
+    assert replace(workflow, weighting=Weighting("uniform")).renewed().renews_density
 
 
 @pytest.mark.xfail(strict=True, raises=ConflictError, reason=THINNED)

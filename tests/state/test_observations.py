@@ -510,3 +510,12 @@ def test_an_open_that_fails_to_commit_leaves_no_object(catalog, store):
     for place in (deletion := Deletion(catalog, store)).list_deleted_folders():
         deletion.empty(place)
     assert not list(store.keys("observations/"))
+
+
+@pytest.mark.parametrize("owner", ["ann", "bob"])
+def test_an_open_that_loses_the_name_leaves_no_object(catalog, store, owner):
+    rest = POINTING, "source", None, Simulation("faint", 1).contents
+    rival = partial(Observations(catalog, store).open, "obs", owner, *rest)
+    with suppress(ConflictError):
+        Observations(Watched(catalog, "commit", at_step(0, rival)), store).open("obs", "ann", *rest)
+    assert list(store.keys("observations/")) == [rival().contents.key]

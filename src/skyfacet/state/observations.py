@@ -173,10 +173,24 @@ class Observations:
             raise BadInputError("Give either the contents or the number of senders.")
         id = uuid.uuid4().hex
         wanted = Observation(name, id, owner, pointing, fingerprint, recipe=recipe, senders=senders)
-        found = self._create(wanted, lambda: contents)
+        stored = list[str]()
+
+        def to_store() -> Contents | None:
+            stored.extend([f"{folder(id)}contents"] if contents else [])
+            return contents
+
+        try:
+            found = self._create(wanted, to_store)
+        except ConflictError:  # another has won the name, so nothing will ever refer to this id
+            delete_many(self._store, stored)
+            raise
+        if found.id != id:
+            delete_many(self._store, stored)
         if contents and found.contents and found.id != id:
             for form in encodings(contents):
                 mend(self._store, found.contents, form)
+            if self._is_gone(found):  # its folder may have been emptied already
+                self._store.delete(found.contents.key)
         return found
 
     def declare(

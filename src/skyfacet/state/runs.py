@@ -259,7 +259,9 @@ class Runs:
         self._earlier_steps = lru_cache(maxsize=4 * RECENT)(self._read_earlier_steps)
         self._lately_ended: dict[str, Run] = {}
 
-    def submit(self, submission: Submission, also: Callable[[], Change] | None = None) -> Run:
+    def submit(
+        self, submission: Submission, also: Callable[[], Change] = lambda: ({}, {}, [])
+    ) -> Run:
         """Queue a run, durably. Submitting the same id again returns the run as it now stands.
 
         `also` is called before each try, and gives a change that belongs in the same commit.
@@ -272,20 +274,17 @@ class Runs:
         if self.catalog.get(f"runs/{id}") is None:
             expect = self._submission_preconditions(id, needs)
             submission.require_room_to_grow()
+            more = also()
             for ref, document in submission.documents.items():  # a refusal leaves none of them
                 write(self.store, ref.key, document)
             put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
-            while True:
-                more = also() if also else ({}, {}, [])
-                if (
-                    self.catalog.commit({**expect, **more[0]}, {**put, **more[1]}, more[2])
-                    is not None
-                ):
-                    return new
+            while self.catalog.commit(expect | more[0], put | more[1], more[2]) is None:
                 if self.catalog.get(f"runs/{id}"):
                     break
-                expect = self._submission_preconditions(id, needs)
+                expect, more = self._submission_preconditions(id, needs), also()
+            else:
+                return new
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (new.owner, new.kind, observation.id):
             raise ConflictError(f"Another run has the id {id}: submit this one under a new id.")

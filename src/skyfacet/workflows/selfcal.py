@@ -164,7 +164,8 @@ class SelfCalibrate(Clean):
         return self.is_strict or not self.thinned
 
     def renewed(self) -> "SelfCalibrate":
-        return replace(self, is_strict=True, reweighs_model=True)
+        renews = self.weighting.needs_density
+        return replace(self, is_strict=True, reweighs_model=True, renews_density=renews)
 
     def steps(self, history: StepHistory) -> None:
         run = SelfCalibrator(self, history)
