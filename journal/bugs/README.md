@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 327 bugs, 294 are fixed, 31 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 328 bugs, 295 are fixed, 31 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -362,3 +362,4 @@ Of 327 bugs, 294 are fixed, 31 partly fixed and 2 open. [The known issues](../..
 | [Three refusals of ordinary work, which the fixes to exports brought](odd-complex-column-stops-an-export.md) | fixed |
 | [Exports to sets that lay near each other could refuse each other](parallel-exports-refuse-each-other.md) | fixed |
 | [A residual without gains was read with the next export's scaled weights](residual-column-gets-the-next-exports-weights.md) | **partly fixed** |
+| [With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy](seaweed-repair-deletes-the-only-sound-copy.md) | fixed |

@@ -16,8 +16,8 @@ from tests.support.servers import Seaweed, Server, wait_until
 
 
 @pytest.fixture
-def cluster(tmp_path) -> Iterator[Seaweed]:
-    with Seaweed(tmp_path, volumes=3) as cluster:
+def cluster(tmp_path, request) -> Iterator[Seaweed]:
+    with Seaweed(tmp_path, volumes=getattr(request, "param", 3)) as cluster:
         yield cluster
 
 
@@ -79,6 +79,34 @@ def test_a_third_copy_is_removed(cluster):
     start_again(cluster, away)
     repair(cluster)
     assert copies_on_disk(cluster, keys) == {2}
+
+
+@pytest.mark.parametrize("cluster", [3, 4], indirect=True)
+def test_the_only_sound_copy_is_kept_after_a_flipped_bit_was_copied(cluster):
+    data = os.urandom(2 * 2**20)  # of which a server checks nothing for a HEAD
+    write(open_store(cluster.url), "large", data)
+    places = {
+        file: server
+        for server in sorted(cluster.volumes, key=address)
+        for file in volume_files(server).values()
+        if data in file.read_bytes()
+    }
+    rotten, sound = places
+    with rotten.open("r+b") as disk:
+        disk.seek(rotten.read_bytes().index(data) + 1000)
+        disk.write(bytes([data[1000] ^ 1]))
+    places[sound].kill()
+    wait_until(lambda: cluster.volume_servers_known() == len(cluster.volumes) - 1)
+    repair(cluster)
+    start_again(cluster, places[sound])
+    if len(cluster.volumes) == 3:  # none is free to take a second sound copy
+        with pytest.raises(RuntimeError, match="still lack a copy"):
+            repair(cluster)
+        assert data in sound.read_bytes()
+    else:
+        repair(cluster)
+        copies = (volume_files(server).values() for server in cluster.volumes)
+        assert sum(data in file.read_bytes() for files in copies for file in files) == 2
 
 
 def split_a_volume(cluster: Seaweed) -> int:

@@ -19,6 +19,7 @@ import threading
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -218,7 +219,9 @@ def repair(gateway: str, masters: Masters, keys: KeysFolder, copies: Copies) -> 
     with suppress(RuntimeError):  # as when they choose a full disk
         _shell_once(masters, keys, "lock", add_volumes, add_needles, "unlock")
     # They also decline to mend a copy that is read-only or was ever vacuumed.
-    servers, survey = _volume_servers(masters, keys), patiently(seaweed_copies.survey)
+    servers = _volume_servers(masters, keys)
+    # Before a copy is deleted the others are read, since they may share one flipped bit.
+    survey = partial(patiently(seaweed_copies.survey), read_above=copies)
     with seaweed_copies.client(Keys(keys), 60) as http:
         volumes = survey(http, gateway, servers)
         changed = set(volumes)

@@ -4,6 +4,9 @@ SeaweedFS's own comparison passes over read-only volumes, and takes needles with
 the same. So each server is asked for each needle by its file id, which includes a random cookie.
 """
 
+import base64
+import hashlib
+import math
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -47,40 +50,52 @@ def client(keys: Keys, seconds: float) -> httpx.Client:
 
 
 def survey(
-    http: httpx.Client, filer: str, servers: Sequence[str], only: Collection[int] | None = None
+    http: httpx.Client,
+    filer: str,
+    servers: Sequence[str],
+    only: Collection[int] | None = None,
+    read_above: float = math.inf,
 ) -> dict[int, Volume]:
     """Ask `servers` for every needle of every bucket, or for those in `only` these volumes.
 
     A name is made after all its copies and removed before them, so the store may be in use. A
     needle that no server has, as after a restore, makes no copy worse than another.
+    The bytes are read and checked only in volumes that have more copies than `read_above`.
     """
-    volumes, grown = _survey_once(http, filer, servers, only)
+    volumes, grown = _survey_once(http, filer, servers, only, read_above)
     if grown:  # a name led to each of these, so all their copies have been made by now
         volumes = {number: volumes[number] for number in volumes.keys() - grown}
-        volumes |= _survey_once(http, filer, servers, grown)[0]
+        volumes |= _survey_once(http, filer, servers, grown, read_above)[0]
     return volumes
 
 
 def _survey_once(
-    http: httpx.Client, filer: str, servers: Sequence[str], only: Collection[int] | None
+    http: httpx.Client,
+    filer: str,
+    servers: Sequence[str],
+    only: Collection[int] | None,
+    read_above: float,
 ) -> tuple[dict[int, Volume], set[int]]:
     """Also return the volumes that have gained a copy meanwhile, which was not asked."""
     held, volumes = holdings(http, servers), dict[int, Volume]()
 
-    def needles() -> Iterator[tuple[Volume, str, str]]:
+    def needles() -> Iterator[tuple[Volume, str, dict[str, Any]]]:
         for file in files(http, f"https://{filer}", "/buckets"):
             for chunk in file.get("chunks") or []:
                 number = chunk["fid"]["volume_id"]
                 if only is None or number in only:
                     volume = volumes.setdefault(number, Volume(held.get(number, frozenset())))
                     volume.buckets.add(file["FullPath"].split("/")[2])
-                    yield volume, file["FullPath"], chunk["file_id"]
+                    yield volume, file["FullPath"], chunk
 
-    def lacking(volume: Volume, path: str, file_id: str) -> list[str]:
+    def lacking(volume: Volume, path: str, chunk: dict[str, Any]) -> list[str]:
+        file_id = chunk["file_id"]
         codes = {at: http.head(f"https://{at}/{file_id}").status_code for at in volume.servers}
         if set(codes.values()) <= {httpx.codes.NOT_FOUND}:
             return []
         failed = [server for server, code in codes.items() if code != httpx.codes.OK]
+        if len(volume.servers) > read_above:
+            failed += _damaged(http, volume.servers.difference(failed), chunk)
         return failed if failed and _is_named(http, filer, path, file_id) else []
 
     listing = needles()
@@ -131,6 +146,26 @@ def entries(http: httpx.Client, filer: str, folder: str) -> Iterator[dict[str, A
             return  # not made yet, or deleted meanwhile
         page = answer.raise_for_status().json()
         yield from page["Entries"] or []
+
+
+def _damaged(http: httpx.Client, servers: Collection[str], chunk: dict[str, Any]) -> list[str]:
+    """Read a needle, and return the servers whose bytes are not those that were written.
+
+    If none has those, copies that are all alike make none worse than another.
+    """
+    digests = {at: _md5(http, f"https://{at}/{chunk['file_id']}") for at in servers}
+    if len(found := set(digests.values())) == 1 and "" not in found:
+        return []
+    return [at for at, digest in digests.items() if digest != chunk.get("e_tag")]
+
+
+def _md5(http: httpx.Client, url: str) -> str:
+    """Return a needle's digest as a filer writes it, or nothing if it cannot be read whole."""
+    try:
+        data = http.get(url).raise_for_status().content
+    except (httpx.HTTPStatusError, httpx.RemoteProtocolError, httpx.DecodingError):
+        return ""  # a server that meets a wrong checksum may break off
+    return base64.b64encode(hashlib.md5(data, usedforsecurity=False).digest()).decode()
 
 
 def _status(http: httpx.Client, server: str) -> Any:
