@@ -61,7 +61,7 @@ class Answers(httpx.HTTPTransport):
 
     def __init__(self) -> None:
         super().__init__(limits=httpx.Limits(max_connections=None))
-        self._refusals: list[tuple[httpx.Request, httpx.Response]] = []
+        self._refusals: list[tuple[httpx.Request, httpx.Response, list[Fence]]] = []
         self._fences: list[Fence] = []
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
@@ -70,7 +70,8 @@ class Answers(httpx.HTTPTransport):
             self._fences.append(fence := Fence(fence_keys(request.url.params["path"])))
         response = super().handle_request(request)
         if response.status_code >= 400:
-            self._refusals.append((request, response))
+            earlier = self._fences.copy() if response.status_code == 412 else []
+            self._refusals.append((request, response, earlier))
         if fence and response.status_code < 500:
             fence.version = int(response.read()) if response.is_success else 0
         return response
@@ -79,18 +80,27 @@ class Answers(httpx.HTTPTransport):
     def seen(self) -> list[str]:
         return [self._describe(*each) for each in self._refusals]
 
-    def _describe(self, request: httpx.Request, response: httpx.Response) -> str:
+    def _describe(
+        self, request: httpx.Request, response: httpx.Response, earlier: list[Fence]
+    ) -> str:
         what = request.url.path.split("/")[1]
-        if response.status_code == 412 and self._had_to_be_fenced(request, response):
+        if response.status_code == 412 and self._had_to_be_fenced(request, response, earlier):
             return f"412 with cause for {what}"
         advice = "with" if "Retry-After" in response.headers else "WITHOUT"
         return f"{response.status_code} {advice} Retry-After for {what}"
 
-    def _had_to_be_fenced(self, request: httpx.Request, response: httpx.Response) -> bool:
-        """Tell whether the refusal gives a new fence, and later ones rewrote all four keys."""
+    def _had_to_be_fenced(
+        self, request: httpx.Request, response: httpx.Response, earlier: list[Fence]
+    ) -> bool:
+        """Tell whether fences that were asked for before a refusal came rewrote all four keys.
+
+        The refusal gives the oldest version of those keys, so it must name one of these fences.
+        """
         carried, given = (int(each.headers.get(FENCE_HEADER, 0)) for each in (request, response))
-        later = (fence.keys for fence in self._fences if fence.version > carried)
-        return 0 < carried < given and fence_keys(request.url.path) <= set().union(*later)
+        own = fence_keys(request.url.path)
+        causes = [fence for fence in earlier if fence.version >= given and fence.keys & own]
+        is_named = any(fence.version in (given, math.inf) for fence in causes)
+        return 0 < carried < given and is_named and own <= set().union(*(f.keys for f in causes))
 
 
 class Crowd:

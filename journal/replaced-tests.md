@@ -40,8 +40,10 @@ The judge of `tests/test_overload.py` allowed only 429 and 503. But [a subject's
 The judge was wrong to forbid that. The status is documented, nothing has been changed, and the answer gives the fence with which the client sends the command again. The service cannot do without it either: a request for a fence that was given up
 can be carried out late, and it then looks like a later command. All 40 users of the test share one token. By calculation, a command that waits while 40 others take fences is refused twice in a million times, and once in a thousand if 200 do.
 
-The judge now records every fence. It excuses a 412 only if the answer gives a newer fence, and fences that were later than the command's, or got no answer, cover all four of its keys. It works those keys out for itself,
+The judge now records every fence. It excuses a 412 only if the answer gives a newer fence, and fences that were asked for before that answer came cover all four of its keys. Each must be at least as new as the fence that the answer gives, and one must be that very fence. A fence that got no answer may have any version. The judge works those keys out for itself,
 so the earlier bug of one key for each subject would still fail it. Any other 412 fails the test as before. `test_the_judge_excuses_a_412_only_if_other_fences_took_all_four_keys` makes such a collision on a real service.
+
+An independent tester found that the first version of this judge [also counted fences that were taken after the refusal](bugs/overload-judge-excuses-a-412-afterwards.md), which made it looser than was meant. That test now takes such a fence too.
 
 ## A simulated pause that changed on its way
 

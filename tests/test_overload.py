@@ -36,4 +36,5 @@ def test_the_judge_excuses_a_412_only_if_other_fences_took_all_four_keys(tmp_pat
                 other = next(path for path in paths if key in fence_keys(path))
                 (http if place < shared else service.http).post("/fences", params={"path": other})
             http.delete(own, headers={FENCE_HEADER: fence})
+            http.post("/fences", params={"path": own})  # too late to be the cause
     assert answers.seen == [verdict]
