@@ -41,6 +41,8 @@ class DamagedError(SkyfacetError):
     """The object's reference, if it was read whole, so that another node can try it."""
     ranges: tuple[tuple[Any, int], ...] = ()
     """References to what was read, each with its start. One at least is bad if this is true."""
+    spare_ranges: tuple[tuple[Any, int], ...] = ()
+    """The same for another copy that would have done instead, if one was tried."""
 
 
 class MissingObjectError(DamagedError):

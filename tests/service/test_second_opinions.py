@@ -10,13 +10,14 @@ import pytest
 from skyfacet.errors import UnavailableError
 from skyfacet.service import second_opinions
 from skyfacet.service.app import create_app
+from skyfacet.service.limits import REQUESTER
 from skyfacet.service.routes import results
 from skyfacet.service.server import serving
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.nodes import LEASE, LIVE_BEATS
 from skyfacet.state.records import Lease, encode
 from skyfacet.state.users import CLUSTER
-from tests.support.service import NEW, TOKEN
+from tests.support.service import NEW, SIMULATION, TOKEN
 
 CHUNK = "/observations/obs/chunks/0"
 FAULTS = {
@@ -150,13 +151,93 @@ def test_only_a_node_may_ask_for_a_second_opinion(service, question):
     assert service.http.get(second_opinions.PATH, headers=headers).status_code == 401
 
 
+@pytest.fixture
+def stolen(service, node, monkeypatch):
+    """Give a question that a stranger got at the port of node `other`, and that node."""
+    questions = []
+
+    async def squatter(node, headers, seconds):
+        questions.append(headers)
+        return second_opinions.DAMAGED
+
+    other, sick = node("other"), node("sick", Misreading(service.store, "/chunks/"))
+    monkeypatch.setattr(second_opinions, "_opinion_of", squatter)
+    answer = sick.http.get(CHUNK)
+    return questions[0], other, answer
+
+
+def replay(question, node):
+    return httpx.get(node.url + second_opinions.PATH, headers=question, trust_env=False).status_code
+
+
+def test_a_stranger_cannot_confirm_a_misreading(stolen):
+    assert "if another node agrees" in stolen[2].text
+
+
+def test_a_question_is_answered_only_once_and_at_its_own_address(stolen, node):
+    question, other, _ = stolen
+    assert [replay(question, each) for each in (node("third"), other, other)] == [401, 204, 401]
+
+
+def test_a_question_expires_by_the_beat_of_the_lease(service, stolen):
+    service.catalog.commit({}, {LEASE: encode(Lease(beat=LIVE_BEATS))})
+    assert replay(*stolen[:2]) == 401
+
+
+def test_a_second_opinion_is_charged_to_the_user_who_caused_it(service, node, monkeypatch):
+    users = []
+
+    def verify(context, id, rows):
+        users.append(REQUESTER.get().user)
+        return ["It is damaged."], True
+
+    monkeypatch.setattr(results, "_verify", verify)
+    node("other")
+    node("own").http.post("/runs/run/verify").raise_for_status()
+    assert users == [CLUSTER.name] * 2
+
+
+def test_a_run_that_has_no_result_yet_is_not_called_damaged(service, node, monkeypatch):
+    async def finds_it_complete(*question):
+        raise UnavailableError("Another node finds it sound.")
+
+    service.add_node()
+    service.simulate("simulated")
+    run = service.client.invert("simulated", SIMULATION.image).id
+    monkeypatch.setattr(second_opinions.SecondOpinions, "_ask", finds_it_complete)
+    answer = service.http.post(f"/runs/{run}/verify")
+    assert answer.status_code == 200 and "has no result" in answer.json()["problems"][0]
+
+
+@pytest.mark.parametrize("misreading", [*FAULTS, "missing"])
+@pytest.mark.parametrize("fault", ["flipped", "missing"])
+def test_a_node_that_alone_misreads_a_mended_chunk_does_not_call_it_lost(
+    service, node, fault, misreading
+):
+    damage(service, fault=fault)
+    service.put_chunk("obs", 0).raise_for_status()
+    sound = node("sound")
+    answer = node("sick", Misreading(service.store, "-replaces-", misreading)).http.get(CHUNK)
+    assert answer.status_code == 503 and sound.url in answer.json()["message"]
+    damage(service, "-replaces-")
+    assert sound.http.get(CHUNK).status_code == 500
+
+
+def test_a_node_that_alone_misreads_a_spare_does_not_call_a_table_beyond_repair(service, node):
+    damage(service, "/table/0-")
+    node("sound")
+    sick = Misreading(Misreading(service.store, "/chunks/"), "/spare/0-")
+    answer = node("sick", sick).put_chunk("obs", 0)
+    assert answer.status_code == 503 and "finds it sound" in answer.json()["message"]
+
+
 @pytest.mark.parametrize("is_real", [False, True])
 def test_verifying_lists_problems_only_if_another_node_finds_some(
     service, node, monkeypatch, is_real
 ):
     def verify(context, id, rows):
         assert (id, rows) == ("run", True)
-        return ["It is damaged."] * (is_real or isinstance(context.store, Misreading))
+        return ["It is damaged."] * (is_real or isinstance(context.store, Misreading)), True
 
     monkeypatch.setattr(results, "_verify", verify)
     node("sound")

@@ -26,7 +26,6 @@ from skyfacet.store import (
     damage_to,
     is_in_memory,
     read_ranges,
-    reading,
     write,
 )
 
@@ -119,12 +118,13 @@ class StoredChunk:
         except (DamagedError, SuspectObjectError) as error:
             try:
                 return read_ranges(store, self._replacement_key, start, ranges)
-            except MissingObjectError:
-                if isinstance(error, MissingObjectError):
-                    with reading(*error.ranges):
-                        raise MissingObjectError(self.key, self._replacement_key) from None
-            except DamagedError:
-                pass
+            except DamagedError as second:
+                if isinstance(error, MissingObjectError) and isinstance(second, MissingObjectError):
+                    lost = MissingObjectError(self.key, self._replacement_key)
+                    lost.ranges, lost.spare_ranges = error.ranges, second.ranges
+                    raise lost from None
+                if isinstance(error, DamagedError):
+                    error.spare_ranges = second.ranges
             raise
 
     def is_in_memory(self, store: Store) -> bool:

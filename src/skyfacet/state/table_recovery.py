@@ -115,7 +115,7 @@ def _beyond_repair(ref: Ref) -> DamagedError:
         f"The store has lost or damaged {ref.key} and its spare copy, and the chunks that are "
         "there cannot rebuild it: restore it, or delete the observation and ingest it again."
     )
-    error.ranges = ((ref, 0),)
+    error.ranges, error.spare_ranges = ((ref, 0),), ((spare_of(ref), 0),)
     return error
 
 

@@ -6,6 +6,7 @@ An image is readable once its step ends; a predicted chunk, once whole.
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from typing import Annotated
 
@@ -30,6 +31,7 @@ from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.deconvolution.sources import with_blank_indices
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.limits import REQUESTER
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
@@ -142,9 +144,10 @@ async def verify_run(
 ) -> VerificationResult:
     """Read every result of a complete run back, and check its checksums and counts."""
     began = time.monotonic()
-    found = await _verify_in_child(context, id, rows)
-    seconds = 10 + 4 * (time.monotonic() - began)  # the other node may be slower
-    problems = await request.app.state.opinions.confirm_problems(id, rows, found, seconds)
+    problems, is_complete = await _verify_in_child(context, id, rows)
+    if is_complete:  # any other run lacks a result, which is no damage and may soon change
+        seconds = 10 + 4 * (time.monotonic() - began)  # the other node may be slower
+        problems = await request.app.state.opinions.confirm_problems(id, rows, problems, seconds)
     return VerificationResult(problems=problems)
 
 
@@ -152,29 +155,36 @@ async def verify_run(
 async def give_second_opinion(context: Shared, request: Request) -> Response:
     """Tell another node whether this one too finds the damage that it has found."""
     sealed = request.headers.get(second_opinions.QUESTION_HEADER, "")
-    question = request.app.state.opinions.open(sealed)
+    question = await request.app.state.opinions.open(sealed)
+    REQUESTER.set(replace(REQUESTER.get(), user=question.user))
 
     def is_damaged() -> bool:
-        return any(certain_damage_to(context.store, *each) for each in question.ranges)
+        copies = filter(None, (question.ranges, question.spare_ranges))
+        return all(any(certain_damage_to(context.store, *each) for each in copy) for copy in copies)
 
     try:
         if question.run:
-            found = bool(await _verify_in_child(context, question.run, question.rows))
+            problems, _ = await _verify_in_child(context, question.run, question.rows)
+            found = bool(problems)
         else:
             found = await context.confirming.run(is_damaged)
     except DamagedError:  # which must not set off a further question
         found = True
     opinion = second_opinions.DAMAGED if found else second_opinions.SOUND
-    return Response(status_code=204, headers={second_opinions.OPINION_HEADER: opinion})
+    word = request.app.state.opinions.sign(question, opinion)
+    return Response(status_code=204, headers={second_opinions.OPINION_HEADER: word})
 
 
-async def _verify_in_child(context: Context, id: str, rows: bool) -> list[str]:
+async def _verify_in_child(context: Context, id: str, rows: bool) -> tuple[list[str], bool]:
     work = partial(_verify, context, id, rows)
     return await context.verifying.run(partial(context.run_in_child_process, work, deadline=False))
 
 
-def _verify(context: Context, id: str, rows: bool) -> list[str]:
-    """Read a run's results back, and list any problems. Its owner's quota bounds the time."""
+def _verify(context: Context, id: str, rows: bool) -> tuple[list[str], bool]:
+    """Read a run's results back, and return any problems and whether it was complete.
+
+    Its owner's quota bounds the time.
+    """
     problems = context.runs.verify(run := context.runs.get(id))
     for each in run.observation.originals if rows and run.kind == "predict" else ():
         try:
@@ -183,7 +193,7 @@ def _verify(context: Context, id: str, rows: bool) -> list[str]:
             problems.append(f"{each.name} has been deleted, and its prediction cannot be read.")
         except DamagedError as error:
             problems.append(str(error))
-    return problems
+    return problems, run.state == "complete"
 
 
 @router.get("/tiles/{index}", response_class=Response, responses=BINARY_RESPONSE)
