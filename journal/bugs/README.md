@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 332 bugs, 299 are fixed, 31 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 332 bugs, 298 are fixed, 32 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -362,7 +362,7 @@ Of 332 bugs, 299 are fixed, 31 partly fixed and 2 open. [The known issues](../..
 | [Three refusals of ordinary work, which the fixes to exports brought](odd-complex-column-stops-an-export.md) | fixed |
 | [Exports to sets that lay near each other could refuse each other](parallel-exports-refuse-each-other.md) | fixed |
 | [A residual without gains was read with the next export's scaled weights](residual-column-gets-the-next-exports-weights.md) | **partly fixed** |
-| [With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy](seaweed-repair-deletes-the-only-sound-copy.md) | fixed |
+| [With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy](seaweed-repair-deletes-the-only-sound-copy.md) | **partly fixed** |
 | [A node that alone misread a mended chunk had it confirmed as lost](misread-replacement-is-confirmed-as-lost.md) | fixed |
 | [The overload test excused a 412 by fences that were taken after it](overload-judge-excuses-a-412-afterwards.md) | fixed |
 | [A stranger could replay a node's question for ever](stranger-replays-a-second-opinion.md) | fixed |

@@ -1,6 +1,6 @@
 # With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy
 
-Scripts: `seaweed-repair-deletes-the-only-sound-copy`. State: fixed.
+Scripts: `seaweed-repair-deletes-the-only-sound-copy`. State: partly fixed.
 
 Found by: an independent tester of the SeaweedFS fixes.
 
@@ -14,4 +14,5 @@ A copy with a damaged needle is not whole, so the sound one is kept, and is copi
 **Test.** `tests/store/test_seaweed_repair.py::test_the_only_sound_copy_is_kept_after_a_flipped_bit_was_copied`
 
 **Cost.** When a server returns after its copies were rebuilt, the repair reads all three copies of each of its volumes, from one process. That was not timed on a large store.
-`site status` still reads no bytes, so it does not count a flipped bit as a lost copy.
+
+**Why it stays open.** `site status` still reads no bytes, so it can succeed while only one copy is sound, and an operator may then replace that one's machine. Only reading every copy would show it, which for 400 TB cannot be done before each stop. `test_the_survey_of_a_status_finds_a_flipped_bit` is expected to fail.

@@ -109,6 +109,23 @@ def test_the_only_sound_copy_is_kept_after_a_flipped_bit_was_copied(cluster):
         assert sum(data in file.read_bytes() for files in copies for file in files) == 2
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/seaweed-repair-deletes-the-only-sound-copy.md",
+)
+def test_the_survey_of_a_status_finds_a_flipped_bit(cluster):
+    write(open_store(cluster.url), "large", data := os.urandom(2 * 2**20))
+    files = (file for server in cluster.volumes for file in volume_files(server).values())
+    rotten = next(file for file in files if data in file.read_bytes())
+    with rotten.open("r+b") as disk:
+        disk.seek(rotten.read_bytes().index(data) + 1000)
+        disk.write(bytes([data[1000] ^ 1]))
+    with seaweed_copies.client(cluster.keys, 60) as http:
+        found = seaweed_copies.survey(http, cluster.filers[0], list(map(address, cluster.volumes)))
+    assert any(volume.lacking for volume in found.values())
+
+
 def split_a_volume(cluster: Seaweed) -> int:
     """Return a volume of which each server has a read-only copy, and none has all the objects."""
     fill(cluster)
