@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 332 bugs, 298 are fixed, 32 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 332 bugs, 297 are fixed, 33 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -211,7 +211,7 @@ Of 332 bugs, 298 are fixed, 32 partly fixed and 2 open. [The known issues](../..
 | [A chain's directions were subtracted in the wrong place, and from the wrong Stokes parameter](directions-at-another-centre.md) | fixed |
 | [Gains were written to the wrong antennas of a set that numbers them otherwise](export-to-renumbered-antennas.md) | fixed |
 | [A disk that was mounted after `serve` had started was marked as old for good](late-mount-condemns-current-disks.md) | fixed |
-| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | fixed |
+| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | **partly fixed** |
 | [After the list of members changed, current disks of etcd were called old](moved-member-condemns-another.md) | fixed |
 | [A notebook wrote a prediction when it was asked for a residual](notebook-residual-writes-the-model.md) | fixed |
 | [A model that was turned by `PC01_01` was predicted as if north were up](old-pc-keywords-ignored.md) | fixed |

@@ -1,6 +1,6 @@
 # One node that misread the store made downloads of a sound run fail
 
-Scripts: `misreading-api-calls-sound-data-damaged`, `one-api-still-calls-sound-data-damaged`, `client-takes-one-nodes-word-twice`. State: fixed.
+Scripts: `misreading-api-calls-sound-data-damaged`, `one-api-still-calls-sound-data-damaged`, `client-takes-one-nodes-word-twice`, `misreading-node-with-no-peer-answers-500`. State: partly fixed.
 
 Found by: the independent audit of the promises.
 
@@ -22,4 +22,5 @@ For the client, `tests/client/test_connection.py::test_damage_is_believed_only_w
 
 **Cost.** Protocol: the nodes' APIs call each other's `GET /second-opinion`, which takes no token. Real damage is read by two nodes, and a damaged run is verified by two, for each request. Each frozen node that is asked delays the answer by 5 s, and that of a verification by 10 s and four times its own length. If no other node confirms the damage, that answer is 503, for as long as the frozen node counts as alive. An independent tester saw real damage get 503 for about 20 s with a frozen follower. With the only possible leader frozen, the lease stops beating and that node goes on counting as alive, so it got 503 for all of the 50 s that were tried. A client that knows of other nodes but can reach none reports real damage after 30 s.
 
-**What is left.** Two nodes that misread the same object agree. If a run has some real damage, a misreading node's list of its problems can be too long. Such a node can also ask for a sound chunk to be sent again, which harms nothing.
+**What is left.** A misreading node that can reach no other still answers 500, as the independent audit showed. It cannot tell that from real damage, which must be reported too. `test_a_misreading_node_with_no_peer_does_not_report_damage` is expected to fail.
+Two nodes that misread the same object agree. If a run has some real damage, a misreading node's list of its problems can be too long. Such a node can also ask for a sound chunk to be sent again, which harms nothing.

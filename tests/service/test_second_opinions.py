@@ -127,6 +127,18 @@ def test_damage_that_no_other_node_can_be_asked_about_is_reported_as_such(servic
     assert key in answer.text and "if another node agrees" in answer.text
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/misreading-api-calls-sound-data-damaged.md",
+)
+def test_a_misreading_node_with_no_peer_does_not_report_damage(service, node):
+    own = node("own", Misreading(service.store, "/chunks/"))
+    with port(listens=False) as (_, url):
+        service.add_node("other", url=url)
+        assert own.http.get(CHUNK).status_code != 500
+
+
 def test_damage_waits_for_a_node_that_cannot_tell_yet(service, node):
     node("other", Misreading(service.store, "/chunks/", "away"))
     answer = node("sick", Misreading(service.store, "/chunks/")).http.get(CHUNK)
