@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 332 bugs, 297 are fixed, 33 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 334 bugs, 298 are fixed, 34 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -367,3 +367,5 @@ Of 332 bugs, 297 are fixed, 33 partly fixed and 2 open. [The known issues](../..
 | [The overload test excused a 412 by fences that were taken after it](overload-judge-excuses-a-412-afterwards.md) | fixed |
 | [A stranger could replay a node's question for ever](stranger-replays-a-second-opinion.md) | fixed |
 | [Verifying a run as it completed blamed a sound machine](verify-of-a-finishing-run-blames-the-machine.md) | fixed |
+| [After a restore during an upgrade, an added member joined again and again](added-member-rejoins-for-ever.md) | fixed |
+| [One old disk from another restore replaced the catalog in use](old-disk-of-an-earlier-restore-wins.md) | **partly fixed** |

@@ -1,6 +1,6 @@
 # A restore that had been given up replaced the catalog of a later one
 
-Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`, `abandoned-restore-wins-by-its-clock`. State: fixed.
+Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`, `abandoned-restore-wins-by-its-clock`. State: fixed, at a cost for the second.
 
 Found by: an independent tester of the fixes.
 
@@ -26,7 +26,7 @@ Either way they then copied it, the commit that they had made since was gone, an
 **Fix.** Every disk records the *origin* of its catalog, which is the restore's first count, and `site/restores.py` decides between two origins. Counts are compared only within one.
 A restored catalog is *in use* once most members have held it. It then gives way in two cases only, and neither rests on a clock.
 
-- The other restore is known to have come after it, because the restoring machine had held this catalog, or had met it and waited. The restorer's former record shows that, or else the others have heard that machine count in their catalog.
+- The other restore is known to have come after it, because the disk that it replaced had held this catalog, or had met it and waited. Only the restorer's former record shows that: [the others' word has no date](old-disk-of-an-earlier-restore-wins.md).
   A machine with an abandoned restore has done neither, since its disk has held that restore all along.
 - Most members are running another restore, on proved disks.
 
@@ -40,7 +40,7 @@ Real clusters of three and five members also went through 84 random rounds of re
 One round needed an operator for the reason below. Another showed that two restores on slow clocks could get the same count, so the margin is now random: `test_two_restores_on_slow_clocks_are_told_apart`. The last 22 rounds were on the final code.
 `python -m tests.faults.disks` made 26 restarts with seed 6, and kept everything. A cluster was also restored and upgraded while some members ran the earlier launcher.
 
-**Cost.** A second restore must be made twice if its machine never held the first. If two catalogs have each been in use, neither has a running majority, and the later has the earlier clock, the members wait for an operator.
+**Cost.** A second restore must be made twice if its disk never held the first, as a new disk has not. So `second-restore-on-a-new-disk-fails`, which makes it once, [again finds the site waiting](old-disk-of-an-earlier-restore-wins.md). If two catalogs have each been in use, neither has a running majority, and the later has the earlier clock, the members wait for an operator.
 That takes the loss of most disks as well. Each member keeps one more copy of the catalog after each restore, until it is removed by hand. The record has three more fields and the testimony one, which earlier versions ignore.
 
 **What is left.** Restores that earlier versions made have no origin, and are ordered by their counts. So upgrade every member before you restore.

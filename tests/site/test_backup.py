@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import msgspec
 import numpy as np
 import psutil
 import pytest
@@ -17,6 +18,7 @@ from astropy.io import fits
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.site import etcd_backup, seaweed
 from skyfacet.site.disks import Disk
+from skyfacet.site.witness import key_of
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import User, Users
@@ -270,11 +272,84 @@ def test_a_member_from_an_earlier_restore_on_a_fast_clock_joins_the_one_in_use(s
     assert receipts(cluster) == [{"receipts/last"}] * 3
 
 
-def test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept(stopped):
+def start_and_stop_once_the_first_waits(cluster: EtcdCluster) -> None:
+    """Check that the first member's restore waits for the operator, and condemns no other disk."""
+    for server in cluster.servers:
+        server.start()
+    disks = [server.directory for server in cluster.servers]
+    wait_until(lambda: any(Disk.of_etcd(each).record.condemned for each in disks))
+    assert not any(Disk.of_etcd(each).record.condemned for each in disks[1:])
+    wait_until(lambda: cluster.servers[0].has_logged("was restored from a backup"))
+    for server in cluster.servers:
+        server.stop()
+
+
+def test_an_abandoned_restore_waits_though_its_machine_has_since_joined_the_one_in_use(stopped):
+    cluster, file = stopped
+    first = cluster.servers[0]
+    for index in (1, 0):
+        etcd_backup.restore(file, cluster.servers[index].directory, index, cluster.members)
+    unmounted = first.directory.rename(file.with_name("unmounted"))
+    use_and_stop(cluster, 0, 1, 2)
+    joined = first.directory.rename(file.with_name("joined"))
+    unmounted.rename(first.directory)
+    start_and_stop_once_the_first_waits(cluster)
+    first.wipe()
+    joined.rename(first.directory)
+    for server in cluster.servers:
+        server.start()
+    cluster.wait_until_whole()
+    assert receipts(cluster) == [{"receipts/since"}] * 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/old-disk-of-an-earlier-restore-wins.md"
+)
+def test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock(stopped):
+    cluster, file = stopped
+    old, current, third = cluster.servers
+    restore_ahead(cluster, file, 0)
+    use_and_stop(cluster, 0, 2)
+    third.wipe()
+    etcd_backup.restore(file, current.directory, 1, cluster.members)
+    use_and_stop(cluster, 1, 2)
+    for server in (old, third):
+        server.start()
+    wait_until(lambda: cluster.members[0].testimony() and cluster.members[2].testimony())
+    current.directory.with_suffix(".log").unlink()
+    current.start()
+    wait_until(lambda: current.has_logged("The disk is"))
+    assert current.has_logged("The disk is current")
+
+
+def test_a_new_member_keeps_a_restored_catalog_whose_origin_its_guide_does_not_know(stopped):
+    cluster, file = stopped
+    _, new, restorer = cluster.servers
+    etcd_backup.restore(file, restorer.directory, 2, cluster.members)
+    use_and_stop(cluster, 0, 2)
+    new.wipe()
+    for index in (0, 2):  # the guide is as an earlier version left it, and nobody knows the new one
+        record = Disk.of_etcd(cluster.servers[index].directory).record
+        heard = record.heard.copy()
+        heard.pop(key_of((cluster.members[1].host, cluster.members[1].witness_port)), None)
+        changed = msgspec.structs.replace(record, heard=heard, origin=record.origin if index else 0)
+        path = cluster.servers[index].directory / "member/launcher.json"
+        path.write_bytes(msgspec.json.encode(changed))
+    for server in cluster.servers:
+        server.start()
+    wait_until(lambda: Disk.of_etcd(new.directory).record.count)
+    assert Disk.of_etcd(new.directory).record.count > record.origin
+    cluster.wait_until_whole()
+    assert receipts(cluster) == [{"receipts/since"}] * 3
+
+
+def test_a_second_restore_on_a_new_disk_once_repeated_replaces_the_first_which_is_kept(stopped):
     cluster, file = stopped
     etcd_backup.restore(file, cluster.servers[1].directory, 1, cluster.members)
     use_and_stop(cluster, 0, 1, 2)
     cluster.servers[0].wipe()
+    etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
+    start_and_stop_once_the_first_waits(cluster)
     etcd_backup.restore(file, cluster.servers[0].directory, 0, cluster.members)
     assert_serves_the_backup(cluster)
     assert len(list(cluster.servers[2].directory.glob("replaced-*/wal"))) == 2

@@ -30,7 +30,14 @@ CASES = {
     "a copy on a minority and a restore": (holder(C, EARLY, A), restored(B, LATE)),
     "a restore by a stranger to the catalog in use": (restored(A, LATE), holder(B, EARLY, C, D)),
     "a restore after another catalog": (restored(A, LATE, EARLY + 1), holder(B, EARLY, C, D)),
-    "a catalog in use and a restore by its holder": (holder(B, EARLY, A, C), restored(A, LATE)),
+    "a restore by a machine that may have joined since": (
+        restored(A, LATE),
+        holder(B, EARLY, A, C),
+    ),
+    "a catalog in use and a restore over its copy": (
+        holder(B, EARLY, A, C),
+        restored(A, LATE, EARLY),
+    ),
     "a catalog in use and a restore that had met it": (
         holder(B, EARLY, C, D),
         restored(A, LATE, EARLY),
@@ -56,6 +63,12 @@ def test_only_the_first_gives_way(case):
 )
 def test_a_copy_alone_cannot_replace_a_catalog_in_use(one, other):
     assert not one.gives_way_to(other) and not other.gives_way_to(one)
+
+
+def test_an_old_copy_of_a_restorers_disk_cannot_replace_a_catalog_that_it_has_joined_since():
+    heard = dict.fromkeys(MEMBERS, LATE + 1000)
+    old = Standing.of(Record(count=LATE + 9, heard=heard, origin=LATE, follows=0), A, MEMBERS)
+    assert not successors(holder(B, EARLY, A, C), [old], [old], 5)
 
 
 @pytest.mark.parametrize(("mine", "theirs"), [(EARLY, LATE), (LATE, EARLY)])

@@ -215,7 +215,7 @@ class Launcher:
             guide.call("cluster/member/remove", ID=old["ID"])
         self.witness.set_disk_aside(testimony)
         added = guide.call("cluster/member/add", peerURLs=[self._me.peer_url], isLearner=True)
-        self.witness.adopt_new_disk()
+        self.witness.adopt_new_disk(testimony.count or 0)
         self._failed_starts = 0
         return [member["peerURLs"][0] for member in added["members"]]
 

@@ -21,20 +21,19 @@ class Standing(msgspec.Struct, frozen=True):
     count: int
     origin: int  # see `Record`
     follows: int | None  # see `Record`
-    holders: frozenset[int]  # the members that are known to have held this catalog
     outdated: frozenset[int]  # a restored disk's: the members whose disks it was to replace
-    has_majority: bool  # of holders, in the present list of members
+    has_majority: bool  # most of the present members are known to have held this catalog
     is_in_use: bool  # never without an origin, since a founded catalog precedes every restore
 
     @classmethod
     def of(cls, record: Record, member: int, members: Sequence[int]) -> "Standing":
         origin, heard = record.origin, record.heard_by_key(members)
         is_restorer = record.follows is not None
-        holders = frozenset({member, *(key for key in members if heard.get(key, 0) > origin)})
+        holders = {member, *(key for key in members if heard.get(key, 0) > origin)}
         outdated = frozenset(key for key in members if is_restorer and heard.get(key, 0) >= origin)
         has_majority = origin > 0 and len(holders) > len(members) // 2
         is_in_use = has_majority or (is_restorer and not record.is_restored)
-        facts = holders, outdated, has_majority, is_in_use
+        facts = outdated, has_majority, is_in_use
         return cls(member, record.count, origin, record.follows, *facts)
 
     def gives_way_to(self, other: "Standing") -> bool:
@@ -49,8 +48,11 @@ class Standing(msgspec.Struct, frozen=True):
         return self.member in other.outdated or other.has_majority
 
     def _may_be_abandoned_for(self, other: "Standing") -> bool:
-        """Whether this disk was restored on a machine that had not held or met that catalog."""
-        return self.follows not in (None, other.origin) and self.member not in other.holders
+        """Whether this disk was restored over one that had not held or met that catalog.
+
+        That its machine has held that catalog proves nothing: it may have done so afterwards.
+        """
+        return self.follows not in (None, other.origin)
 
 
 def successors(

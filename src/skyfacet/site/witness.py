@@ -198,9 +198,13 @@ class Witness:
         if self._disk.has_data():
             self._vouch(1)
 
-    def adopt_new_disk(self) -> None:
-        """Count on a disk that has just been made, from beyond the reach of any earlier one."""
-        self._vouch(_COUNT_MARGIN)
+    def adopt_new_disk(self, guides_count: int = 0) -> None:
+        """Count on a disk that has just been made, from beyond the reach of any earlier one.
+
+        It also passes the count of the guide that it copies. If an earlier version gave that no
+        origin, only its count shows which restores its catalog is no older than.
+        """
+        self._vouch(_COUNT_MARGIN, guides_count)
 
     def guides(self) -> dict[int, Testimony]:
         """Ask which voters run a catalog that this one may join, and that is not to give way."""
@@ -252,9 +256,9 @@ class Witness:
             log.warning("%s: %s", self._role, message)
         self._last_said = message
 
-    def _vouch(self, margin: int) -> None:
+    def _vouch(self, margin: int, floor: int = 0) -> None:
         heard, record = self._heard_of_me(self._ask_all()), self._disk.record
-        self._disk.adopt(max(record.count, record.origin, heard) + margin)
+        self._disk.adopt(max(record.count, record.origin, heard, floor) + margin)
         self.is_proved = True
 
     @property
