@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 334 bugs, 298 are fixed, 34 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 335 bugs, 298 are fixed, 35 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -342,7 +342,7 @@ Of 334 bugs, 298 are fixed, 34 partly fixed and 2 open. [The known issues](../..
 | [A run that waited to be tried alone shut small runs out](suspected-run-blocks-the-queue.md) | fixed |
 | [An MSv4 with corrected data was imaged raw without the usual remark](msv4-corrected-group-goes-unmentioned.md) | fixed |
 | [The guide's command left the weights scaled if `WEIGHT_SPECTRUM` had been empty](restoring-an-empty-spectrum-keeps-scaled-weights.md) | fixed |
-| [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | fixed |
+| [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | **partly fixed** |
 | [A series of images left an earlier run's image under the name given to `-o`](series-leaves-the-named-output-stale.md) | fixed |
 | [An unfinished run's early gains were exported as its own](unfinished-run-exports-its-first-gains.md) | fixed |
 | [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | **partly fixed** |
@@ -369,3 +369,4 @@ Of 334 bugs, 298 are fixed, 34 partly fixed and 2 open. [The known issues](../..
 | [Verifying a run as it completed blamed a sound machine](verify-of-a-finishing-run-blames-the-machine.md) | fixed |
 | [After a restore during an upgrade, an added member joined again and again](added-member-rejoins-for-ever.md) | fixed |
 | [One old disk from another restore replaced the catalog in use](old-disk-of-an-earlier-restore-wins.md) | **partly fixed** |
+| [An export of one field gave another field's uncorrected columns the scaled weights](kept-column-of-another-field-gets-scaled-weights.md) | fixed |

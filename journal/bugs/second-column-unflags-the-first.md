@@ -1,6 +1,6 @@
 # An export to a second column unflagged the uncorrected samples of the first
 
-Scripts: `second-column-unflags-the-first`. State: fixed.
+Scripts: `second-column-unflags-the-first`. State: partly fixed.
 
 Found by: an independent tester of the clients and connectors.
 
@@ -12,8 +12,11 @@ Found by: an independent tester of the clients and connectors.
 An export of the same gains, as for a residual, changes neither, and leaves the first column readable.
 The script does not expect a refusal, and stops for want of the image. With that allowed for, all three of its ways are refused.
 
-**Test.** `tests/formats/test_ms_corrected.py::test_a_column_is_refused_while_another_export_has_taken_its_flags_back`, and the test after it.
+**Test.** `tests/formats/test_ms_corrected.py::test_a_column_is_refused_while_another_export_has_taken_its_flags_back`, and `test_a_column_that_keeps_its_flags_is_read_and_named_if_its_weights_change`.
 
 **Cost.** Two calibrations that flag different samples cannot both be imaged from one set's columns: image `DATA` with `--gains`. An export beside another corrected column reads the weights once more. Its record has the new field `outdated`.
 
-**What is left.** Other programs read every column with the set's flags, as formats.md says. So does Skyfacet where an earlier version made the second export, and in a deep copy of some rows.
+**Why it stays open.** The refusal needs the second export's record, and a checksum of the whole column to show that no other program has written it since. An earlier version made no such record, and the checksum says nothing of a deep copy of some rows.
+In both cases Skyfacet reads the first column with the set's flags, as other programs always do, and as it does any column that was made from that one.
+Refusing every column that fails its checksum would also refuse one that another program has calibrated anew. A checksum of each row of each corrected column would settle the copy, and has not been tried.
+Both cases of `tests/formats/test_ms_corrected.py::test_samples_that_were_left_uncorrected_are_never_read_as_corrected` are expected to fail.

@@ -1,8 +1,9 @@
 """Corrected data, weights and flags, checked one sample at a time."""
 
+import json
 import multiprocessing
 import signal
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -157,6 +158,27 @@ def test_a_column_is_refused_while_another_export_has_taken_its_flags_back(tmp_p
     MeasurementSet(path, "OTHER", 0)
     write_corrected_column(path, correction(path, 2, 0))
     MeasurementSet(path, "CORRECTED_DATA", 0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/second-column-unflags-the-first.md"
+)
+@pytest.mark.parametrize("case", ["a copy of some rows", "an earlier version"])
+def test_samples_that_were_left_uncorrected_are_never_read_as_corrected(tmp_path, case):
+    path = build(tmp_path / "a.ms", blemished=False)
+    write_corrected_column(path, correction(path, 2))
+    write_corrected_column(path, correction(path, 3, column="OTHER"))
+    with edit(path) as main:
+        if case == "an earlier version":
+            record = json.loads(main.getcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT"))
+            del record["sources"]["0"]["outdated"]
+            main.putcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT", json.dumps(record))
+        else:
+            with main.query("ANTENNA2 != 4") as some:
+                some.copy(str(path := tmp_path / "b.ms"), deep=True).close()
+    with suppress(BadInputError):
+        for chunk in all_chunks(MeasurementSet(path, "CORRECTED_DATA")):
+            assert not chunk.weights[chunk.sampling.antennas[:, 1] == 2].any()
 
 
 @pytest.mark.parametrize(("first", "outdated"), [(2, ()), (20, ("CORRECTED_DATA",))])

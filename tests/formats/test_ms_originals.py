@@ -606,6 +606,38 @@ def test_so_does_a_residual_whose_outliers_were_flagged(path):
     np.testing.assert_array_equal(weights_read(path, "RES_DATA"), wanted)
 
 
+@pytest.mark.parametrize("source", ["DATA", "CORRECTED_DATA"])
+@pytest.mark.parametrize("kind", ["corrected", "model"])
+def test_a_field_keeps_its_originals_in_columns_that_another_fields_export_writes(
+    tmp_path, source, kind
+):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    add_column(path, "CORRECTED_DATA", 2 * column(path, "DATA"))
+    raw, ours = weights_read(path, field=1), column(path, "FIELD_ID") == 1
+    write_corrected_column(path, correction(path, 2, 1, "SELFCAL_DATA", source))
+    if kind == "model":
+        kept = write_model_column(path, predictions(path, field=0), "CORRECTED_DATA")
+    else:
+        kept = write_corrected_column(path, correction(path, 3, 0)).kept
+    write_corrected_column(path, correction(path, 3, 0, "NEW_DATA"))
+    for name in (kept, "CORRECTED_DATA", "NEW_DATA"):
+        np.testing.assert_array_equal(weights_read(path, name, 1), raw)
+    update(path, "NEW_DATA = SELFCAL_DATA where FIELD_ID == 1")
+    found = weights_read(path, "NEW_DATA", 1)
+    np.testing.assert_array_equal(found[ours], weights_stored(path)[ours])
+
+
+def test_fields_that_are_exported_without_gains_in_turn_all_keep_the_originals(tmp_path):
+    path = build(tmp_path / "a.ms", [WEIGHTED], fields=2, blemished=False)
+    raw = weights_read(path, field=0)
+    write_corrected_column(path, correction(path, 2, 0))
+    for field in (0, 1):
+        residual = correction(path, 0, field, "RES_DATA")
+        write_corrected_column(path, residual, predictions(path, field=field))
+    write_corrected_column(path, correction(path, 2, 0))
+    np.testing.assert_array_equal(weights_read(path, "RES_DATA", 0), raw)
+
+
 def test_a_column_of_single_complex_numbers_is_no_data_column(path):
     with edit(path) as main:
         main.addcols(makescacoldesc("GAIN", 1j))

@@ -10,7 +10,6 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Set
 from contextlib import suppress
-from functools import cache, partial
 from itertools import product
 from typing import Any, NamedTuple
 
@@ -223,9 +222,9 @@ def record_weights(
     else:
         anew = {"kept": ORIGINAL_WEIGHTS, "older": {}}
         earlier = {key: each | anew for key, each in earlier.items()}
-    for source in (own[str(field)] for field in raw & flagless):
-        source["older"][replaced.name] = _describe_like_its_source(
-            main, draft, replaced.name, source
+    for field in raw & flagless:
+        own[str(field)]["older"][replaced.name] = _describe_like_its_source(
+            main, draft, replaced.name, field, own[str(field)]
         )
     record = {
         "sources": earlier | own,
@@ -251,7 +250,7 @@ def record_weights(
 
 
 def _describe_like_its_source(
-    main: Table, draft: Draft, column: str, source: dict[str, Any]
+    main: Table, draft: Draft, column: str, field: int, source: dict[str, Any]
 ) -> dict[str, Any]:
     """Describe a draft's uncorrected column, which needs the same weights as an older one."""
     name = draft.names[column]
@@ -259,7 +258,7 @@ def _describe_like_its_source(
         "column": column,
         "probes": {row: _probe(draft.table, name, int(row)) for row in source["probes"]},
         "times": _file_times(draft.table, name),
-        "checksum": checksum(main, column, draft),
+        "checksum": checksum(main, column, draft, field),
         "kept": source.get("kept", ORIGINAL_WEIGHTS),
     }
 
@@ -314,7 +313,7 @@ def _older_columns(
     names |= {"MODEL_DATA": None, replaced.name: replaced.kept_as}
     if replaced.kept_as in names:
         names[replaced.kept_as] = numbered(main, replaced.kept_as)
-    found, whole = {field: dict[str, Any]() for field in sources}, cache(partial(checksum, main))
+    found = {field: dict[str, Any]() for field in sources}
     for (field, (source, its)), (name, new) in product(sources.items(), names.items()):
         if name == source or not new or is_temporary(name):
             continue
@@ -328,7 +327,7 @@ def _older_columns(
                     "column": new,
                     "probes": _probes(main, name, field),
                     "times": _file_times(main, name),
-                    "checksum": whole(name),
+                    "checksum": checksum(main, name, field=field),
                     "kept": {WEIGHTS: ORIGINAL_WEIGHTS, **renamed}.get(
                         read.spectrum, read.spectrum
                     ),
@@ -342,11 +341,25 @@ def _older_column(
     """Find the record of a column that was there before an export, if it has not changed since."""
     if "older" not in source:  # an earlier version recorded none
         return source if _is_older_data(main, column, field) else None
-    if not (older := source["older"].get(column)):
-        return None
-    changed = _changed_share(main, older)
-    is_same = changed is None or (not changed and older["checksum"] == checksum(main, column))
-    return dict(older) if is_same else None
+    older = source["older"].get(column)
+    if older and (_changed_share(main, older) is None or _has_values(main, column, field, older)):
+        return dict(older)
+    # An export of other fields records nothing of this one, but moves its values or copies them.
+    written = _record_of(main, column).get("written", [field])
+    if column.startswith(_KEPT) or field not in written:
+        known = source, *source["older"].values()
+        return next((each for each in known if _has_values(main, column, field, each)), None)
+    return None
+
+
+def _has_values(main: Table, column: str, field: int, known: dict[str, Any]) -> bool:
+    """Return whether a field has the values that were recorded of this column, or of another."""
+    if _changed_share(main, known | {"column": column}):
+        return False
+    if "checksum" in known:
+        return bool(known["checksum"] == checksum(main, column, field=field))
+    has_rows = "has_checksums" in known and ROW_CHECKSUM in main.colnames()
+    return has_rows and _rows_unlike_their_checksums(main, column, field) == ()
 
 
 def _is_older_data(main: Table, column: str, field: int) -> bool:
@@ -375,6 +388,7 @@ class DataColumn:
         self.name, self._main = name, main
         self.corrected = {int(k): v for k, v in record["corrected"].items()} if is_ours else {}
         self.kept_as = None if is_ours else kept_name(main, name)
+        self._written = record.get("written", self.corrected) if is_ours else ()
 
     def record(self, draft: Draft, fields: Mapping[int, str | None]) -> None:
         """Mark the finished draft of this column as Skyfacet's own.
@@ -387,7 +401,11 @@ class DataColumn:
         sources = {**self.corrected, **fields}
         corrected = {key: source for key, source in sources.items() if source}
         if corrected or self.name != "MODEL_DATA":
-            record = {"checksum": checksum(self._main, self.name, draft), "corrected": corrected}
+            record = {
+                "checksum": checksum(self._main, self.name, draft),
+                "corrected": corrected,
+                "written": sorted({*self._written, *fields}),
+            }
             draft.table.putcolkeyword(temporary, _RECORD, json.dumps(record))
         if corrected_from := next(filter(None, fields.values()), None):
             draft.table.putcolkeyword(temporary, _CORRECTED_FROM, corrected_from)
@@ -399,11 +417,11 @@ def kept_name(main: Table, column: str) -> str | None:
     return None if disposable else _KEPT + column
 
 
-def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
-    """Hash the values of an array column, or of its draft, and which rows have any."""
+def checksum(main: Table, column: str, draft: Draft | None = None, field: int | None = None) -> str:
+    """Hash an array column or its draft, and which rows have values, in one field or in all."""
     table, column = (draft.table, draft.names[column]) if draft else (main, column)
     digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
-    for key, rows, _ in _pieces(main):
+    for key, rows, _ in _pieces(main, field):
         if len(rows := rows[filled(select(table, rows), column)]):
             digests[key, "rows"].update(rows.astype("<i8"))
             digests[key, "values"].update(select(table, rows).getcol(column).tobytes())
@@ -536,8 +554,10 @@ def _file_times(table: Table, column: str) -> list[int]:
     return [file.stat().st_mtime_ns for file in manager_files(table, column)]
 
 
-def _pieces(table: Table) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
-    """Yield all rows in pieces that fit in memory, each with its data description and shape."""
+def _pieces(
+    table: Table, field: int | None = None
+) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
+    """Yield a field's rows, or all, in pieces that fit in memory, with description and shape."""
     shapes: dict[int, tuple[int, int]] = {}
     for span in segments(table):
         descriptions = read_column(table, "DATA_DESC_ID", span)
@@ -548,7 +568,10 @@ def _pieces(table: Table) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
             near = descriptions[start : start + step]
             for key in np.unique(near).tolist():
                 rows = np.flatnonzero(near == key) + span.start + start
-                yield key, rows, (len(rows), *shapes[key])
+                if field is not None:
+                    rows = rows[select(table, rows).getcol("FIELD_ID") == field]
+                if len(rows):
+                    yield key, rows, (len(rows), *shapes[key])
 
 
 def _probes(main: Table, column: str, field: int) -> dict[str, str]:
@@ -583,12 +606,11 @@ def _rows_unlike_their_checksums(main: Table, column: str, field: int) -> tuple[
         The starts and stops of their runs, or None if the whole field is new.
     """
     is_new, any_is_old = np.zeros(main.nrows(), bool), False
-    for _, rows, (_, *cell) in _pieces(main):
-        if len(rows := rows[select(main, rows).getcol("FIELD_ID") == field]):
-            view = select(main, rows)
-            data = read_cells(view, [column], np.zeros((len(rows), *cell), np.complex64))
-            is_new[rows] = new = (row_checksums(data) != view.getcol(ROW_CHECKSUM)).ravel()
-            any_is_old = any_is_old or not new.all()
+    for _, rows, shape in _pieces(main, field):
+        view = select(main, rows)
+        data = read_cells(view, [column], np.zeros(shape, np.complex64))
+        is_new[rows] = new = (row_checksums(data) != view.getcol(ROW_CHECKSUM)).ravel()
+        any_is_old = any_is_old or not new.all()
     return _runs(is_new) if any_is_old else None
 
 
@@ -708,12 +730,8 @@ def _compare_with_corrected(
     """Judge the rows of a field, or of all, where an earlier version left no checksums of them."""
     is_scaled, is_old, is_copied = np.zeros((3, main.nrows()), bool)
     corrected, any_differs = corrected_columns(main, source), False
-    for key, rows, (_, *cell) in _pieces(main):
-        if field is not None:
-            rows = rows[select(main, rows).getcol("FIELD_ID") == field]
-        if not len(rows):
-            continue
-        view, shape = select(main, rows), (len(rows), *cell)
+    for key, rows, shape in _pieces(main, field):
+        view = select(main, rows)
         now, kept = (read_weights(view, name, shape) for name in (WEIGHTS, originals))
         before = read_cells(view, [source], np.zeros(shape, np.complex128))
         matters = ~np.isclose(now, kept, rtol=_SAME_WEIGHT, atol=0, equal_nan=True)
