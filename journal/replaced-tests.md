@@ -54,3 +54,6 @@ That could not fail a sound system, since the user resumes any run that is pause
 
 `test_the_judge_passes_a_true_record_and_no_other` failed once in a full run under heavy load. Its user races a deletion against a submission, and the deletion won, as it may. The judge rightly passed that record, but there was no image whose weights could be tampered with.
 In this test the deletion now waits until the submission has been answered. Its seeds, tamperings and assertions are the same, and the audits still race the two.
+
+An independent review found it as strict. With a deletion made to win, the earlier test failed at `other_weights`, after the judge had passed the true record. With the same deletion held back, it passed, as did both cases of the new test.
+The test no longer meets the race, which it did only by chance. `tests/service/test_deletion.py` forces each of its two orders, and the held deletion is still judged.
