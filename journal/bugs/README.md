@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 335 bugs, 298 are fixed, 35 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 337 bugs, 299 are fixed, 36 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -370,3 +370,5 @@ Of 335 bugs, 298 are fixed, 35 partly fixed and 2 open. [The known issues](../..
 | [After a restore during an upgrade, an added member joined again and again](added-member-rejoins-for-ever.md) | fixed |
 | [One old disk from another restore replaced the catalog in use](old-disk-of-an-earlier-restore-wins.md) | **partly fixed** |
 | [An export of one field gave another field's uncorrected columns the scaled weights](kept-column-of-another-field-gets-scaled-weights.md) | fixed |
+| [The antennas' own errors in a few channels are taken for a line](antennas-own-narrow-errors-pass-for-a-line.md) | **partly fixed** |
+| [A steady source under a changing ionosphere was taken for a flare](ionosphere-passes-for-a-flare.md) | fixed |

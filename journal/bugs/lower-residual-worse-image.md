@@ -121,6 +121,7 @@ In `tests/workflows/test_comparison.py`, the cases with `varying_sources`. The t
 **Cost.** The 300 runs read the data 15.8 times where they took 15.5, and 110 keep gains where 114 did. Six images became over 5% worse and one better, though none of the six is over 5% worse than cleaning alone.
 An artefact of a far source can pass for a varying source. So seed 310042 gives up gains that had lowered its error from 30 to 8 sigmas, since they left 53% of the residual. Seed 310257 gives up gains that had lowered it from 8.6 to 2.6.
 A narrow feature that all the antennas share is not corrected, nor is a source whose beam changes it by over half.
+An independent tester then found that the first two rules also took [a changing ionosphere](ionosphere-passes-for-a-flare.md) and [narrow errors of the antennas](antennas-own-narrow-errors-pass-for-a-line.md) for the sky.
 
 **Tried and dropped.** Holding every direction's common amplitude still mended fewer misses, since the phases went on absorbing, and it would leave a turning beam uncorrected. Limiting the common bandpass to what independent antennas give by chance left seeds 20066 and 40100.
 Having no directions inside the image mended most misses, but the trial has no true errors in directions, and real data do.

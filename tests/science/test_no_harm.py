@@ -46,10 +46,15 @@ from tests.support.true_sky import TrueSky
 
 FAINT = Source(-41, -26, 0.2), Source(30, 8, 0.137), Source(-41, -7, 0.094), Source(-2, -34, 0.064)
 BRIGHT = Source(-21, 13, 2), Source(30, 8, 0.9), Source(-40, -27, 0.4), Source(-2, -34, 0.2)
+STEADY = Source(10, 5, 2), Source(-35, 30, 1), Source(40, -38, 0.5), Source(-20, -30, 0.2)
+STEADY += (Source(25, 44, 0.05),)
 FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size": 256}
 THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
 NO_MODEL_FITS = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
+)
+PASSES_FOR_A_LINE = pytest.mark.xfail(
+    raises=AssertionError, reason="journal/bugs/antennas-own-narrow-errors-pass-for-a-line.md"
 )
 TOO_FEW_READS = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
@@ -338,6 +343,41 @@ def test_a_glitch_that_brightens_its_dump_is_not_taken_for_a_flare():
     assert not run.history.warnings and case.errors(run).image < 3
 
 
+class Stormy(Case):
+    """Towards the second source, the phases are 75 degrees out for 8 dumps, and then calm down."""
+
+    def _visibilities(self, source, uvw, frequencies, dumps) -> np.ndarray:
+        phases = np.random.default_rng([self.seed, 7]).normal(size=(self.dumps, self.antennas))
+        phases *= np.radians(75) * (source == self.sources[1])
+        phases[8:] *= 0.1
+        first, second = np.triu_indices(self.antennas, 1)
+        turns = np.exp(1j * (phases[:, first] - phases[:, second])).reshape(-1, 1)
+        return super()._visibilities(source, uvw, frequencies, dumps) * turns
+
+
+def test_a_source_that_its_own_phases_dim_for_a_while_is_not_taken_for_a_flare():
+    case = Stormy(1, STEADY, dumps=12, degrees=15)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).flux < 0.05  # cleaning alone has 0.22
+
+
+class Scalloped(Case):
+    """In every eighth channel, each antenna has a steady phase of its own, of about 20 degrees."""
+
+    def _visibilities(self, source, uvw, frequencies, dumps) -> np.ndarray:
+        own = np.random.default_rng([self.seed, 7]).normal(size=(self.antennas, 1))
+        phases = np.radians(20) * own * (np.arange(self.channels) % 8 == 0)
+        first, second = np.triu_indices(self.antennas, 1)
+        turns = np.tile(np.exp(1j * (phases[first] - phases[second])), (self.dumps, 1))
+        return super()._visibilities(source, uvw, frequencies, dumps) * turns
+
+
+def test_the_antennas_own_phases_in_a_few_channels_are_not_taken_for_lines():
+    case = Scalloped(1, STEADY, dumps=12, channels=32)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).image < 1.3  # cleaning alone has 2.1
+
+
 class Deaf(Case):
     """One antenna receives only noise."""
 
@@ -612,6 +652,15 @@ def test_the_bandpass_still_follows_a_notch_of_one_antenna():
     errors = np.zeros((12, 32), complex)
     errors[:, 9], errors[3, 9] = -0.3 / 11, -0.3  # its baselines share it with the others
     assert bandpass_for(errors)[3, 9].real < -0.25
+
+
+@pytest.mark.parametrize("amplitude", [0.05, pytest.param(0.3, marks=PASSES_FOR_A_LINE)])
+def test_the_bandpass_follows_the_antennas_own_errors_in_one_bin(amplitude):
+    own = np.random.default_rng(1).normal(size=(12, 2)) @ [amplitude, 0.4j]
+    own -= own.mean()
+    errors = np.zeros((12, 32), complex)
+    errors[:, 9] = np.exp(own) * np.exp(own).mean().conj() - 1
+    assert bandpass_for(errors)[:, 9].imag == pytest.approx(own.imag, abs=0.15)
 
 
 def test_the_bandpass_still_follows_a_ripple_that_all_antennas_share():

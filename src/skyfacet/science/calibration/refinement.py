@@ -67,6 +67,7 @@ _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
 _VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
+_ONLY_PHASES = 1 / 3  # the most of a change that may show in amplitudes, if phases are its cause
 _BINS_AROUND_LINE = 15
 _WIDESPREAD = 0.7  # median over mean: 0.94 if all are in error, and near 0.5 if only a few are
 _SIGNIFICANT_SIGMAS = 3.0
@@ -261,8 +262,10 @@ def refine_fast_terms(
     offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
     asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
     varying = [
-        cautious and in_image and _varies(step, own)
-        for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True)
+        cautious and in_image and _varies(step, own, _only_decorrelates(part, good))
+        for step, own, part, in_image in zip(
+            steps, precisions, parts[: len(steps)], [True, *inside], strict=True
+        )
     ]
     estimate = _centred(before + _change_of_steady(asked, precisions, inside, varying), combined)
     new = [_shrunk(estimate, combined, None if amplitudes else before)]
@@ -625,14 +628,32 @@ def _delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Flo
     return (values * weights) @ values.T
 
 
-def _varies(step: _Step, precisions: Floats) -> bool:
+def _only_decorrelates(sums: Floats, good: NDArray[np.bool_]) -> bool:
+    """Return whether a part of the sky keeps its power on each baseline while it seems to fade.
+
+    Errors of phase do that, if their size changes with time. A flare's power goes with its
+    brightness, and noise or other sources only make the power change more.
+    """
+    totals = (sums * good[..., None]).sum(axis=1)
+    totals = totals[totals[:, columns.POWER_SQUARES] > 0]
+    if not len(totals):
+        return False
+    brightness = 1 + totals[:, columns.REAL.start] / totals[:, columns.POWER.start]
+    powers = totals[:, columns.SCATTER] / totals[:, columns.POWER_SQUARES] + 2 * brightness - 1
+    return bool(powers.std() < _ONLY_PHASES * (brightness**2).std())
+
+
+def _varies(step: _Step, precisions: Floats, decorrelates: bool) -> bool:
     """Return whether all the antennas see a part of the sky come and go, in time or frequency.
 
     Errors differ between antennas, so that is the sky's own doing. Where such a source is absent
     its phases are random, and gains that followed them would take it out of the image.
+    If it only `decorrelates`, its changes with time do not count.
     """
     common = _mean(step.linear.real, precisions, 1)
     pooled = precisions.sum(axis=1, keepdims=True) / 2  # each baseline is in two antennas' sums
+    if decorrelates:
+        common[..., 0] = _mean(common, pooled, 0)[..., 0]
     freedom = FAST_TERMS * np.count_nonzero(pooled[..., 0, 0])
     chance = freedom + _SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom)
     return bool(_chi_squares(common, pooled).sum() - chance > _VARYING**2 * pooled[..., 0, 0].sum())
@@ -768,7 +789,7 @@ def refine_bandpass(
         - 1
     )
     if cautious:
-        steady = ~_bins_of_lines(old + change, precision)
+        steady = ~_bins_of_lines(old + change, precision) | _only_turned(old, 1 + change, present)
         change, power, precision = change * steady, power * steady, precision * steady
     reliable = 1 / (1 + (precision * _RELIABLE_VARIANCE + 1e-30) ** -2)
     exact = np.log(np.abs(1 + change).clip(_MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
@@ -814,6 +835,25 @@ def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
     lines[used] = np.nanmedian(sigmas, axis=0) > _SIGNIFICANT_SIGMAS
     lines[used] &= medians > _WIDESPREAD * np.nanmean(sizes, axis=0)
     return lines
+
+
+def _only_turned(
+    old: NDArray[np.complex64], ratios: Complex, present: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return the bins in which the antennas ask for phases, and for hardly any amplitudes.
+
+    Those are their own errors, since a line that turned the phases would change the amplitudes too.
+
+    Args:
+        old: [antenna, bin], the logarithm of the bandpass.
+        ratios: Likewise, of the corrected data to the model. The partners' phases dim each of them.
+        present: Likewise, which have data.
+    """
+    turns = np.angle(ratios)
+    coherence = np.abs((np.exp(1j * turns) * present).sum(axis=0)) / present.sum(axis=0).clip(1)
+    amplitudes = old.real + np.log(np.abs(ratios).clip(1e-300) / coherence.clip(1e-6))
+    sizes = np.linalg.norm(np.array([amplitudes, old.imag + turns]) * present, axis=1)
+    return np.asarray(sizes[0] < _ONLY_PHASES * sizes[1])
 
 
 def _smooth_part(
