@@ -57,3 +57,17 @@ In this test the deletion now waits until the submission has been answered. Its 
 
 An independent review found it as strict. With a deletion made to win, the earlier test failed at `other_weights`, after the judge had passed the true record. With the same deletion held back, it passed, as did both cases of the new test.
 The test no longer meets the race, which it did only by chance. `tests/service/test_deletion.py` forces each of its two orders, and the held deletion is still judged.
+
+## The tests that the last fixes changed
+
+An independent review read the changes that six commits made to existing tests. One test is looser, and the others are as strict or stricter.
+
+| Change | Verdict |
+|---|---|
+| `test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept` now repeats the restore (db5cf07) | **Looser about availability, and not restored.** It required one restore to be enough. It now requires that restore to wait and to condemn no other disk, and then makes it again. Its checks of the data and of the kept catalogs are the same. The old demand rested on [a rule that lost a commit](bugs/old-disk-of-an-earlier-restore-wins.md). The wait is a known issue, but that page's expected failure shows another case. |
+| The case "a catalog in use and a restore by its holder" in `tests/site/test_restores.py` (db5cf07) | Reversed, by the same change of rule. The same two disks are still judged in both directions, and now the restore must give way. A new case keeps the old outcome for a restore whose own record shows the order. |
+| The overload judge's excuse for a 412 (2bbd683) | Stricter. Every 412 that it excuses was excused before, and its test keeps both verdicts. |
+| The stand-in for `_verify` in `tests/service/test_second_opinions.py` (576ffbf) | As strict. It also says that the run is complete, so the other node is still asked. No assertion changed. |
+| `test_it_begins_again_with_the_safeguards_of_this_version` (d267212) | Stricter. It gains one assertion. |
+| The `cluster` fixture in `tests/store/test_seaweed_repair.py` (3d23b99) | As strict. The earlier tests still get three volume servers. |
+| The same file (4c73210) | As strict. A test was added, and none was changed. |
