@@ -36,7 +36,7 @@ def test_a_run_that_kills_all_its_workers_whenever_it_runs_is_convicted() -> Non
         assert deaths.record({}, now + 1) == []  # another of its workers, noticed later
 
 
-@pytest.mark.parametrize("period", [3, 10, 60, 600])
+@pytest.mark.parametrize("period", [3, 10, 60, 600, 3600])
 def test_regular_kills_convict_nobody(period: int) -> None:
     assert not is_convicted(range(period, 200 * period, period))
 
@@ -47,6 +47,13 @@ def test_spells_of_random_kills_seldom_convict() -> None:
         return accumulate(RESTART_SECONDS + dice.expovariate(1 / 20) for _ in range(30))
 
     assert sum(is_convicted(spell(seed)) for seed in range(300)) <= 1
+
+
+def test_one_long_trial_costs_a_run_no_more_than_ten_minutes_of_rest() -> None:
+    deaths = RunQuarantine()
+    for death in range(1, STRIKES + 2):
+        deaths.record({"run": RunProgressAtCrash(0.5, 3600)}, now := 4000.0 * death)
+    assert deaths.is_resting("run", now + 600) and not deaths.is_resting("run", now + 603)
 
 
 def test_deaths_in_company_make_suspects_but_no_verdict() -> None:

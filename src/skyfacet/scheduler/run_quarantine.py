@@ -2,7 +2,7 @@
 
 As in `unit_quarantine`, counting cannot do it. A run that loses a facet worker three times,
 and never gets further than the first time, is put on trial: it has the cluster to itself, and after
-each death it rests, holding nothing, for much longer than all its trials have lasted. Any other
+each death it rests, holding nothing, in the end far longer than all its trials lasted. Any other
 death voids the trials so far, and whatever kills at random would far sooner strike in a rest.
 Its facets avoid the nodes where they have died, and only deaths on enough nodes convict it.
 """
@@ -20,6 +20,9 @@ STRIKES = 3
 ECHO_SECONDS = 2.0
 """The seconds within which several workers' deaths count as one, since one bad unit may kill
 many."""
+
+MAX_EARLY_REST = 600.0
+"""The most seconds of a rest, until the next trial could convict. Most suspects are innocent."""
 
 
 class RunProgressAtCrash(NamedTuple):
@@ -101,6 +104,8 @@ class RunQuarantine:
                 case.trial_nodes.add(node)
                 self._echoing = [case]
                 rest = (sum(latest := case.trials[-TRIALS:]) + 1) * 2 ** len(latest)
+                if len(case.trials) < TRIALS - 1:
+                    rest = min(rest, MAX_EARLY_REST)
                 case.rests_until = self._echoes_until + rest
         return [run for run, tenant in tenants.items() if self.is_suspect(run, tenant.reach)]
 
