@@ -71,3 +71,8 @@ An independent review read the changes that six commits made to existing tests. 
 | `test_it_begins_again_with_the_safeguards_of_this_version` (d267212) | Stricter. It gains one assertion. |
 | The `cluster` fixture in `tests/store/test_seaweed_repair.py` (3d23b99) | As strict. The earlier tests still get three volume servers. |
 | The same file (4c73210) | As strict. A test was added, and none was changed. |
+
+## A planted bug that four episodes missed
+
+`test_a_planted_bug_is_caught[no-fence]` played four episodes, and after unrelated fixes none of them had a deposed coordinator commit. Seven of that seed's first sixteen do, so any change could fail the test about one time in ten.
+It now plays those sixteen, and demands four catches, which is the same rate. The other planted bugs are judged as before.

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 337 bugs, 299 are fixed, 36 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
@@ -372,3 +372,4 @@ Of 337 bugs, 299 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [An export of one field gave another field's uncorrected columns the scaled weights](kept-column-of-another-field-gets-scaled-weights.md) | fixed |
 | [The antennas' own errors in a few channels are taken for a line](antennas-own-narrow-errors-pass-for-a-line.md) | **partly fixed** |
 | [A steady source under a changing ionosphere was taken for a flare](ionosphere-passes-for-a-flare.md) | fixed |
+| [A sound run rested for twice as long as its first trial had lasted](long-trial-long-rest.md) | fixed |
