@@ -64,7 +64,7 @@ An independent review read the changes that six commits made to existing tests. 
 
 | Change | Verdict |
 |---|---|
-| `test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept` now repeats the restore (db5cf07) | **Looser about availability, and not restored.** It required one restore to be enough. It now requires that restore to wait and to condemn no other disk, and then makes it again. Its checks of the data and of the kept catalogs are the same. The old demand rested on [a rule that lost a commit](bugs/old-disk-of-an-earlier-restore-wins.md). The wait is a known issue, but that page's expected failure shows another case. |
+| `test_a_second_restore_on_a_new_disk_replaces_the_first_which_is_kept` now repeats the restore (db5cf07) | **Looser about availability, and not restored.** It required one restore to be enough. It now requires that restore to wait and to condemn no other disk, and then makes it again. Its checks of the data and of the kept catalogs are the same. The old demand rested on [a rule that lost a commit](bugs/old-disk-of-an-earlier-restore-wins.md). The wait is a known issue, and has since been given an expected failure of its own. |
 | The case "a catalog in use and a restore by its holder" in `tests/site/test_restores.py` (db5cf07) | Reversed, by the same change of rule. The same two disks are still judged in both directions, and now the restore must give way. A new case keeps the old outcome for a restore whose own record shows the order. |
 | The overload judge's excuse for a 412 (2bbd683) | Stricter. Every 412 that it excuses was excused before, and its test keeps both verdicts. |
 | The stand-in for `_verify` in `tests/service/test_second_opinions.py` (576ffbf) | As strict. It also says that the run is complete, so the other node is still asked. No assertion changed. |
@@ -76,3 +76,6 @@ An independent review read the changes that six commits made to existing tests. 
 
 `test_a_planted_bug_is_caught[no-fence]` played four episodes, and after unrelated fixes none of them had a deposed coordinator commit. Seven of that seed's first sixteen do, so any change could fail the test about one time in ten.
 It now plays those sixteen, and demands four catches, which is the same rate. The other planted bugs are judged as before.
+
+An independent review saw seven catches, in episodes 4 to 9 and 11, and accepts the change: four episodes were too few, the seed and the judge are the same, and the rate demanded is equal. It is not strictly as strict, since it passes this very case, which the old test failed,
+but it also fails a judge that catches only one to three, and at the present rate chance would fail it about once in 30 changes.

@@ -13,3 +13,16 @@ Found by: the project's simulation.
 **Test.** `tests/scheduler/test_run_quarantine.py::test_one_long_trial_costs_a_run_no_more_than_ten_minutes_of_rest`, and that seed, which is unchanged.
 
 **Cost.** With long trials, a run's rests add up to as little as 24 trials' time before a verdict, where they made 34. So deaths at random are a little likelier to convict it.
+
+**What an independent review measured.** It drove `RunQuarantine` alone, with and without the limit. The sound run never got further and never ended.
+
+| Deaths | Before | After |
+|---|---|---|
+| Regular, at 541 periods from 3 s to 5.5 hours | none convicts | none convicts |
+| 30 at random, an hour apart on average, in 50,000 seeds | 277 convict | 379 convict |
+| Six an hour apart, and a seventh 22 to 59 hours later | none convicts | **all convict** |
+| A daily burst of 1 to 12, 15 or 30 minutes apart, for 30 days | none convicts | **bursts of 5 to 7 and of 9 to 11 convict** |
+| A guilty run, with trials of 5 s to 10 hours | convicted at its seventh death | the same, and with trials of an hour after 31 hours, not 41 |
+
+So the limit opens a new way to fail a sound run. Regular deaths over ten minutes apart used to strike in an early rest, which voided the trials. Now they count as three trials, and one more death after the long rest convicts.
+The daily bursts also convicted a run whose progress grew with its time since admission, but that run must stay in one pass for over a day. This was not tried on a cluster.

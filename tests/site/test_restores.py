@@ -71,6 +71,19 @@ def test_an_old_copy_of_a_restorers_disk_cannot_replace_a_catalog_that_it_has_jo
     assert not successors(holder(B, EARLY, A, C), [old], [old], 5)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/old-disk-of-an-earlier-restore-wins.md"
+)
+def test_a_second_restore_on_an_empty_disk_need_not_be_repeated():
+    """These are also the records of "a restore by a machine that may have joined since".
+
+    So a fix must record something new, which tells the two apart, and give it to this test.
+    """
+    second, in_use = restored(A, LATE), holder(B, EARLY, A, C)
+    assert not successors(second, [in_use], [], 5)
+    assert successors(in_use, [second], [], 5) == {LATE}
+
+
 @pytest.mark.parametrize(("mine", "theirs"), [(EARLY, LATE), (LATE, EARLY)])
 def test_a_catalog_in_use_gives_way_once_most_members_run_another_restore(mine, theirs):
     others = [holder(each, theirs, A, B, C) for each in (A, B, C)]
