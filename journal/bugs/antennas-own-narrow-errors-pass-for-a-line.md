@@ -14,7 +14,7 @@ Found by: an independent tester of the self-calibration fixes.
 
 **Test.** `test_the_antennas_own_phases_in_a_few_channels_are_not_taken_for_lines` and `test_the_bandpass_follows_the_antennas_own_errors_in_one_bin` in `tests/science/test_no_harm.py`. The second is an expected failure for large errors of amplitude.
 
-**Cost.** An independent review found that four of 19 skies got 9 to 21% worse in one process, all with equal emission and absorption in one channel beside the brightest source. It did not compare them with cleaning alone. None was measured. Nothing that is stored changes.
+**Cost.** An independent review found that four of 19 skies got 9 to 21% worse in one process, all with equal emission and absorption in one channel beside the brightest source. It did not compare them with cleaning alone. Nothing that is stored changes.
 
 **What is left.** Narrow errors of most antennas still pass for a line if their amplitudes are over a third of their phases, in radians. The bin then takes its neighbours' gains, and the errors stay in the data.
 A limit of a half already let one step of seed 20066's line through. The full test is whether gains would leave the bin at the noise. That needs each bin's scatter, where `SlowSums` has only the total, and so a new form of checkpoint. It has not been tried.
