@@ -49,11 +49,17 @@ def test_spells_of_random_kills_seldom_convict() -> None:
     assert sum(is_convicted(spell(seed)) for seed in range(300)) <= 1
 
 
-def test_one_long_trial_costs_a_run_no_more_than_ten_minutes_of_rest() -> None:
+def test_one_long_trial_costs_no_rest_and_a_guilty_run_only_one_trial_more() -> None:
     deaths = RunQuarantine()
-    for death in range(1, STRIKES + 2):
-        deaths.record({"run": RunProgressAtCrash(0.5, 3600)}, now := 4000.0 * death)
-    assert deaths.is_resting("run", now + 600) and not deaths.is_resting("run", now + 603)
+    for death in range(1, STRIKES + TRIALS + 2):
+        deaths.record({"run": RunProgressAtCrash(0.5, 3600)}, now := 1e6 * death)
+        assert deaths.is_resting("run", now + 3600) == (death > STRIKES + 1)
+        assert deaths.is_guilty("run") == (death == STRIKES + TRIALS + 1)
+
+
+@pytest.mark.parametrize("kills", [5, 6, 7, 9, 10, 11])
+def test_a_daily_burst_of_kills_convicts_nobody(kills: int) -> None:
+    assert not is_convicted(86_400 * day + 1800 * n for day in range(1, 9) for n in range(kills))
 
 
 def test_deaths_in_company_make_suspects_but_no_verdict() -> None:

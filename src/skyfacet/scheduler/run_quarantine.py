@@ -2,7 +2,7 @@
 
 As in `unit_quarantine`, counting cannot do it. A run that loses a facet worker three times,
 and never gets further than the first time, is put on trial: it has the cluster to itself, and after
-each death it rests, holding nothing, in the end far longer than all its trials lasted. Any other
+each death it rests, holding nothing, for much longer than all its trials have lasted. Any other
 death voids the trials so far, and whatever kills at random would far sooner strike in a rest.
 Its facets avoid the nodes where they have died, and only deaths on enough nodes convict it.
 """
@@ -21,8 +21,8 @@ ECHO_SECONDS = 2.0
 """The seconds within which several workers' deaths count as one, since one bad unit may kill
 many."""
 
-MAX_EARLY_REST = 600.0
-"""The most seconds of a rest, until the next trial could convict. Most suspects are innocent."""
+LONG_TRIAL = 300.0
+"""The seconds beyond which a first trial is once not counted, to spare a sound run a long rest."""
 
 
 class RunProgressAtCrash(NamedTuple):
@@ -40,6 +40,7 @@ class _Case:
     strikes: int = 0
     trials: list[float] = field(default_factory=list)  # how long each lasted
     rests_until: float = -math.inf
+    was_excused: bool = False
     nodes: set[str] = field(default_factory=set)  # of all its deaths
     trial_nodes: set[str] = field(default_factory=set)
 
@@ -99,13 +100,13 @@ class RunQuarantine:
             case = self._cases[run]
             case.strikes += 1
             case.nodes.add(node)
-            if on_trial:
+            if on_trial and seconds > LONG_TRIAL and not (case.trials or case.was_excused):
+                case.was_excused = True
+            elif on_trial:
                 case.trials.append(seconds)
                 case.trial_nodes.add(node)
                 self._echoing = [case]
                 rest = (sum(latest := case.trials[-TRIALS:]) + 1) * 2 ** len(latest)
-                if len(case.trials) < TRIALS - 1:
-                    rest = min(rest, MAX_EARLY_REST)
                 case.rests_until = self._echoes_until + rest
         return [run for run, tenant in tenants.items() if self.is_suspect(run, tenant.reach)]
 
