@@ -12,7 +12,7 @@ export OPENBLAS_NUM_THREADS := 1
 export OMP_NUM_THREADS := 1
 
 # A test worker may run a cluster of a dozen processes, so it gets two cores and 6 GiB.
-WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.machine import *; \
+WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.system.machine import *; \
 	print(max(1, min(usable_cores() // 2, usable_memory() // (6 << 30), 12)))')
 SEED ?= $(shell date +%s)
 SEED := $(SEED)

@@ -14,8 +14,8 @@ from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.parallel import in_processes, in_threads
 from skyfacet.data.chunks import Chunk
-from skyfacet.machine import usable_cores
 from skyfacet.simulate import Simulation
+from skyfacet.system.machine import usable_cores
 
 PROMISED_ERROR = 1e-6
 

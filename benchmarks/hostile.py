@@ -39,8 +39,8 @@ from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Cleaning, Client
 from skyfacet.client.ingest import simulation_of
 from skyfacet.data.sky import Pointing
-from skyfacet.machine import api_processes
 from skyfacet.store import checksum
+from skyfacet.system.machine import api_processes
 from tests.support.clusters import LocalCluster, killable_children, local_cluster, wait_for
 
 ENDLESS_RUNS = 8

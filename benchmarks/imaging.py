@@ -14,7 +14,7 @@ from benchmarks.cycle import MIB, Cycle
 from skyfacet import reference
 from skyfacet.client import RunOptions, RunStatus, Weighting
 from skyfacet.client.models import Model
-from skyfacet.machine import usable_cores
+from skyfacet.system.machine import usable_cores
 
 BRIGGS = Weighting("briggs", 0.0)
 

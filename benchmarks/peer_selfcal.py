@@ -23,9 +23,9 @@ from casacore.tables import taql
 from benchmarks import setting
 from skyfacet.data.sky import Beam
 from skyfacet.formats.ms import write_simulation
-from skyfacet.machine import usable_cores
 from skyfacet.science.weighting import Weighting
 from skyfacet.simulate import Simulation
+from skyfacet.system.machine import usable_cores
 from tests.support.true_sky import TrueSky
 
 MASKS = 20, 10, 6, 5

@@ -15,9 +15,9 @@ from skyfacet.client.models import Model
 from skyfacet.client.parallel import in_processes, in_threads
 from skyfacet.client.results import RemoteImage
 from skyfacet.errors import BadInputError
-from skyfacet.machine import usable_cores
 from skyfacet.simulate import Simulation
 from skyfacet.simulate.skies import SOURCE, Sky
+from skyfacet.system.machine import usable_cores
 
 _INSIDE = 4  # random pixels of each facet
 _ROWS_AT_ONCE = 2**13

@@ -11,7 +11,6 @@ import numpy as np
 import psutil
 
 from benchmarks import setting
-from skyfacet import allocator
 from skyfacet.catalog import MAX_KEYS, Catalog
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_catalog, open_store
@@ -19,6 +18,7 @@ from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.chunk_objects import locate
 from skyfacet.state.chunk_table import ROW, summarise
 from skyfacet.state.observations import Observations, entries_for
+from skyfacet.system import allocator
 
 
 def main(arguments: argparse.Namespace) -> None:

@@ -13,9 +13,9 @@ from pydantic import ByteSize, TypeAdapter
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.cli.parsing import settings
 from skyfacet.client import Client
-from skyfacet.machine import usable_cores
 from skyfacet.node.local import temporary_cluster
 from skyfacet.simulate import PRESETS
+from skyfacet.system.machine import usable_cores
 
 SHAPES: dict[str, dict[str, float]] = {
     "snapshot": {"dumps": 1, "antennas": 360, "size": 4096},

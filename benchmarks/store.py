@@ -23,10 +23,10 @@ import msgspec
 import numpy as np
 import psutil
 
-from skyfacet import allocator
 from skyfacet.errors import UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, Store, find_damage, read, write
+from skyfacet.system import allocator
 
 
 @dataclass(frozen=True)

@@ -16,16 +16,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks import unit_costs
-from skyfacet.allocator import peak_memory, reset_peak_memory, return_memory
 from skyfacet.client.display import print_figures
 from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkOrPart
-from skyfacet.machine import usable_cores
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.simulate import Simulation
 from skyfacet.simulate.presets import TRUE_DUMPS
+from skyfacet.system.allocator import peak_memory, reset_peak_memory, return_memory
+from skyfacet.system.machine import usable_cores
 
 GIB = 2**30
 STORED_BYTES = 12.2  # for a visibility, with its weight and its share of the coordinates

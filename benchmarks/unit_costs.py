@@ -14,16 +14,16 @@ from functools import partial
 import numpy as np
 from scipy.optimize import nnls
 
-from skyfacet.allocator import peak_memory, reset_peak_memory, return_memory
 from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Chunk, Sampling, footprints
 from skyfacet.data.parts import ChunkOrPart, ChunkPart
-from skyfacet.machine import usable_cores
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, memory
 from skyfacet.planning.boxes import chunk_boxes
 from skyfacet.planning.costs import TRANSFORM_SECONDS, CostModel, WorkAmounts
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.simulate import Simulation
+from skyfacet.system.allocator import peak_memory, reset_peak_memory, return_memory
+from skyfacet.system.machine import usable_cores
 from skyfacet.transform import Unit, Workspace, cut_contributions, join_contributions
 
 GIB = 2**30

@@ -22,7 +22,7 @@ from skyfacet.client import Calibration, RunOptions, RunStatus, Weighting
 from skyfacet.client.ingest import simulation_of
 from skyfacet.client.models import Model
 from skyfacet.client.parallel import in_processes
-from skyfacet.machine import usable_cores
+from skyfacet.system.machine import usable_cores
 
 ROBUST = 0.0
 ERRORS = {"gain_phase": 30, "gain_amplitude": 0.1, "gain_seconds": 36000}

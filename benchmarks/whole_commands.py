@@ -18,7 +18,7 @@ from benchmarks.commands import timed
 from benchmarks.cycle import Cycle
 from skyfacet.api.schemas import SimulationRecipe
 from skyfacet.client import Client, RunOptions, RunStatus
-from skyfacet.machine import usable_cores
+from skyfacet.system.machine import usable_cores
 
 
 def main(arguments: argparse.Namespace) -> None:

@@ -22,9 +22,9 @@ from skyfacet.client import Client, RunOptions
 from skyfacet.client.models import Model
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.machine import usable_cores
 from skyfacet.node.local import temporary_cluster
 from skyfacet.simulate import Simulation
+from skyfacet.system.machine import usable_cores
 
 PRESET, SEED = "demo", 0
 FACETS = 4

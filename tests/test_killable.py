@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from skyfacet.errors import UnavailableError
-from skyfacet.killable import ChildDiedError, DeadlineError, ForkServer, StoppedError
+from skyfacet.system.killable import ChildDiedError, DeadlineError, ForkServer, StoppedError
 from tests.support.clusters import await_end
 
 SERVER = ForkServer("numpy")
@@ -86,7 +86,7 @@ def test_a_frozen_child_meets_its_deadline_though_the_work_is_too_large_to_send(
 
 def test_a_caller_that_is_killed_leaves_nothing_running():
     script = (
-        "import functools, os, time; from skyfacet.killable import ForkServer;"
+        "import functools, os, time; from skyfacet.system.killable import ForkServer;"
         "server = ForkServer(); child = server.fork();"
         "print(child.call(os.getpid, 60, lambda: True), flush=True);"
         "child.call(functools.partial(time.sleep, 3600), 3600, lambda: True)"

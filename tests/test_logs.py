@@ -7,7 +7,7 @@ import pytest
 
 PROGRAM = """
 import logging, os
-from skyfacet.logs import log_to_stderr
+from skyfacet.system.logs import log_to_stderr
 log_to_stderr("INFO", "api")
 try:
     raise ValueError(os.environ["AWS_SECRET_ACCESS_KEY"])

@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from skyfacet.client import Client
-from skyfacet.logs import FORMAT
+from skyfacet.system.logs import FORMAT
 from tests.support.clusters import local_cluster, signal_all, wait_for
 from tests.support.commands import Shell
 from tests.support.metrics import samples

@@ -12,7 +12,8 @@ from skyfacet.client.models import Model
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.service.workflows import build_workflow
+from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.backends import open_store
 from skyfacet.workflows import new_submission
@@ -67,7 +68,7 @@ def test_sub_bands_with_unlike_facets_are_averaged_whatever_is_killed(cluster):
         return make_plan(image, source.footprints(), resources, options), resources
 
     builder, runs = WorkflowBuilder(context, "unlike", plan_for), context.runs
-    workflow, documents = builder.build(new), builder.documents
+    workflow, documents = build_workflow(builder, new), builder.documents
     plans = [documents.contents[each.data.plan] for each in workflow.replay(()).forecast]
     assert [Plan.decode(plan).layout.facet_count for plan in plans] == [9, 4, 16, 4]
     fields = {"owner": "me", "kind": "invert", "observation": builder.observation}

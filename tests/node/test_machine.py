@@ -1,7 +1,7 @@
 import pytest
 
 from skyfacet.errors import BadInputError
-from skyfacet.machine import affordable_cores, memory_caps, own_address
+from skyfacet.system.machine import affordable_cores, memory_caps, own_address
 
 GIB = 2**30
 

@@ -10,7 +10,6 @@ from skyfacet import reference
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
-from skyfacet.killable import StoppedError
 from skyfacet.operations import Invert, Psf, Residual, ResidualAndSolve, Solve, refine
 from skyfacet.science.calibration import (
     Calibration,
@@ -20,10 +19,11 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
     antenna_sums,
 )
-from skyfacet.science.calibration.chain import BandpassBins
+from skyfacet.science.calibration.chain import BandpassBins, flux_of
 from skyfacet.science.calibration.gain_table import ChainTable, chain_dtype
 from skyfacet.state.gains import open_gains
 from skyfacet.state.records import SimulationSpec
+from skyfacet.system.killable import StoppedError
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workflows.calibrate import Calibrate
 from tests.support.inline import WHOLE, InlineCluster
@@ -242,7 +242,7 @@ def test_directions_are_found_fitted_and_subtracted() -> None:
     np.testing.assert_allclose(found, places, atol=0.1 * pixel)
     ratios = cluster.simulation.frequencies / cluster.simulation.preset.frequency
     for direction, true in zip(table.directions[1:], (3 * ratios**-4, 0.5), strict=True):
-        fitted = direction.flux(table.band, cluster.simulation.frequencies)
+        fitted = flux_of(direction, table.band, cluster.simulation.frequencies)
         np.testing.assert_allclose(fitted, true, rtol=0.02)
     true = np.exp(1j * phases[:, None] / ratios[:, None])
     assert rms_error(values_of(cluster, gains, 0), true) < 0.15 * phases.std()
@@ -420,7 +420,7 @@ def test_a_solve_gives_the_same_chain_on_any_scale_of_its_model(calibration, res
     for scale in (1, 0.01, 4, 1000):
         gains = solved(cluster, scale * pixels, calibration, *passes, residual=residual)
         table = cluster.gains(gains)
-        fluxes = [each.flux(table.band, table.frequencies) for each in table.directions]
+        fluxes = [flux_of(each, table.band, table.frequencies) for each in table.directions]
         found.append((values_of(cluster, gains), fluxes))
         if residual and scale == 1000:  # which is still of the model as it was given
             assert cluster.pixels(gains).min() < -1500
@@ -470,7 +470,9 @@ def test_another_runs_chain_is_refined_alike_on_any_scale_of_the_model(calibrati
 
 def fluxes_of(cluster, gains) -> np.ndarray:
     table = cluster.gains(gains)
-    return np.array([e.flux(table.band, cluster.simulation.frequencies) for e in table.directions])
+    return np.array(
+        [flux_of(e, table.band, cluster.simulation.frequencies) for e in table.directions]
+    )
 
 
 @pytest.mark.parametrize("calibration", [ABSOLUTE, AMPLITUDES])

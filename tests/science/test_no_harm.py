@@ -34,7 +34,7 @@ from skyfacet.science.calibration.refinement import refine_bandpass, refine_fast
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -181,7 +181,7 @@ def give_model(monkeypatch, case: Case, sources: tuple[Source, ...]) -> None:
     model = true.result.image(sky.service.store)
     for tile in filter(None, model.tiles):
         case.service.store.put(tile.key, read(sky.service.store, tile))
-    monkeypatch.setattr(WorkflowBuilder, "_find_image", lambda *_: model)
+    monkeypatch.setattr(WorkflowBuilder, "find_image", lambda *_: model)
 
 
 def from_model(monkeypatch, case: Case, sources: tuple[Source, ...]):
@@ -252,7 +252,7 @@ def test_a_branch_does_not_trust_gains_that_drew_a_far_source(monkeypatch, model
         give_model(monkeypatch if model == "stored" else for_parent, case, BRIGHT)
         parent = case.service.unfinished("model-3-1", **case.request, model="model")
     if model == "deleted":
-        monkeypatch.setattr(WorkflowBuilder, "_find_image", Mock(side_effect=NotFoundError("")))
+        monkeypatch.setattr(WorkflowBuilder, "find_image", Mock(side_effect=NotFoundError("")))
     run = branch_of(monkeypatch, case, parent, count)
     cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
     assert not run.has_gains and not harms(case.errors(run), case.errors(cleaned))
@@ -309,7 +309,7 @@ def test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers(monkey
     case = Case(3, BRIGHT, degrees=20)
     parent = replace(case.service.unfinished("image", **case.request), state="complete")
     monkeypatch.setattr(Runs, "get", lambda *_: parent)
-    monkeypatch.setattr("skyfacet.service.workflows.workflow_of", stored)
+    monkeypatch.setattr("skyfacet.service.workflows.branch.workflow_of", stored)
     origin = Parent(run=parent.id, cycle=1)
     assert case.service.workflow(**case.request, parent=origin, cycles=[]).screened == has_looked
 
@@ -507,7 +507,7 @@ def test_a_branch_copies_only_images_that_it_would_make_alike(monkeypatch, setti
     monkeypatch.setattr(Runs, "get", lambda *_: parent)
     request |= settings
     if most := request.pop("thinning", None):
-        monkeypatch.setattr("skyfacet.service.workflows.MAX_THINNING", most)
+        monkeypatch.setattr("skyfacet.service.workflows.selfcal.MAX_THINNING", most)
     branch = case.service.workflow(**request, parent=Parent(run=parent.id, cycle=1))
     assert branch.thinned
     assert branch.copies.keys() - {"model-1", "gains-1"} == copied
@@ -525,7 +525,7 @@ def test_a_model_from_the_sample_is_averaged_over_the_band_as_the_image_is():
 def test_by_default_only_a_large_observation_has_a_limit_on_reads(monkeypatch):
     case = Case(3, BRIGHT, antennas=5, dumps=24, channels=2048, band=THINNED["band"])
     small = case.service.workflow(**case.request)
-    monkeypatch.setattr("skyfacet.service.workflows.SMALL_OBSERVATION", 1000)
+    monkeypatch.setattr("skyfacet.service.workflows.selfcal.SMALL_OBSERVATION", 1000)
     large = case.service.workflow(**case.request)
     assert small.thinned and (small.max_reads, large.max_reads) == (None, 6)
 

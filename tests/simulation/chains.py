@@ -13,6 +13,7 @@ from skyfacet.data.parts import ChunkPart, chunk_index
 from skyfacet.planning.plan import Plan
 from skyfacet.science.calibration import GainSolveSetup
 from skyfacet.science.calibration.antenna_sums import UnitAntennaSums, columns_for
+from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.directions import Direction
 from skyfacet.science.calibration.gain_table import ChainTable, logarithms_of
 from skyfacet.science.calibration.refinement import (
@@ -97,7 +98,7 @@ def errors_of_pass(
     bandpass = was if statistics.spoils_bandpass else bandpass
 
     def fluxes(directions: list[Direction]) -> np.ndarray:
-        own = (each.flux(old.band, old.bins.middles) for each in directions if not each.inside)
+        own = (flux_of(each, old.band, old.bins.middles) for each in directions if not each.inside)
         return np.concatenate([[1], *own])
 
     spectra = list(map(refine_spectrum, old.directions, sums.slow.spectra))

@@ -15,10 +15,9 @@ from types import SimpleNamespace
 from typing import TypeVar
 from unittest.mock import patch
 
-from skyfacet import allocator, runtime
+from skyfacet import runtime
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.killable import ForkServer, StoppedError
 from skyfacet.node import dismissals, engine, membership, processes, supervisor
 from skyfacet.node.processes import LaunchSpec
 from skyfacet.node.settings import API_TOKEN, ENGINE_TLS, NodeSettings, Ports
@@ -39,6 +38,8 @@ from skyfacet.state.commits import DeposedError
 from skyfacet.state.identity import IdentifiedStore, identity_key
 from skyfacet.state.runs import Runs
 from skyfacet.store.hedged import HedgedStore
+from skyfacet.system import allocator
+from skyfacet.system.killable import ForkServer, StoppedError
 from skyfacet.workers import gridder, unit_log
 from skyfacet.workers.facet_worker import FacetWorker
 from tests.faults.inside.hooks import plan_as_if_large

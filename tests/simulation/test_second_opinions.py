@@ -9,7 +9,6 @@ import pytest
 
 from skyfacet.coordinator.passes import base
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
-from skyfacet.killable import DeadlineError
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.schedule import Schedule
 from skyfacet.scheduler.unit_quarantine import STRIKES, TRIALS
@@ -17,6 +16,7 @@ from skyfacet.state import probes
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
 from skyfacet.state.nodes import leader_of
+from skyfacet.system.killable import DeadlineError
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated

@@ -12,7 +12,6 @@ from skyfacet.coordinator import loop
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes import base
 from skyfacet.errors import SuspectObjectError
-from skyfacet.killable import ChildDiedError
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.scheduler.blame import NodeBlame
@@ -21,6 +20,7 @@ from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.drains import request_drain
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.runs import Runs
+from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_database, ceph_keys
 from skyfacet.site.ceph_rekeying import take_keyring
 from skyfacet.site.ceph_rotation import is_needed

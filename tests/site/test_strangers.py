@@ -15,7 +15,7 @@ import httpx
 import psutil
 import pytest
 
-from skyfacet.certificates import Authority, Keys
+from skyfacet.network.certificates import Authority, Keys
 from skyfacet.node.health_checks import GRPC_GREETING
 from skyfacet.state.backends import open_store
 from tests.support.ceph_stranger import AUTH_REFUSED, answers_without_a_key

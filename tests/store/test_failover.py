@@ -5,7 +5,7 @@ from contextlib import suppress
 import numpy as np
 
 from skyfacet.errors import UnavailableError
-from skyfacet.failover import Failover
+from skyfacet.network.failover import Failover
 
 
 def refuse(body: object) -> None:

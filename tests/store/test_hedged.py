@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from skyfacet.errors import NotFoundError, StoreFullError, UnavailableError
-from skyfacet.failover import Failover
+from skyfacet.network.failover import Failover
 from skyfacet.store import hedged
 from skyfacet.store.hedged import HedgedStore
 from skyfacet.store.memory import MemoryStore

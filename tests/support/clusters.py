@@ -140,7 +140,7 @@ def killable_children(processes: Iterable[psutil.Process], module: str) -> list[
     """Those that were forked by a fork server which imports this module."""
     family = {}
     for process in processes:
-        if "-m skyfacet.killable" in (command := _command(process)) and module in command:
+        if "-m skyfacet.system.killable" in (command := _command(process)) and module in command:
             with suppress(psutil.NoSuchProcess):
                 family[process.pid] = process, process.ppid()
     return [process for process, parent in family.values() if parent in family]

@@ -15,7 +15,8 @@ from skyfacet.planning import Plan, PlanOptions, WorkerResources
 from skyfacet.planning.parts import plan_with_parts
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
-from skyfacet.service.workflows import WorkflowBuilder
+from skyfacet.service.workflows import build_workflow
+from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.records import Provenance, Run, Step
 from skyfacet.store.memory import MemoryStore
@@ -67,7 +68,7 @@ class InlineService(InlineWorkers):
             return plan_with_parts(image, pages, _RESOURCES, options, source.sampling), _RESOURCES
 
         builder = WorkflowBuilder(self._context, "run", planner, finer_planner=planner)
-        return builder.build(new), builder.documents
+        return build_workflow(builder, new), builder.documents
 
     def unfinished(self, until: str, **request: Any) -> Run:
         """Return the record of a self-calibration that has just come to the step `until`."""

@@ -18,8 +18,8 @@ from pathlib import Path
 import httpx
 import psutil
 
-from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import UnavailableError
+from skyfacet.network.certificates import Authority, Keys
 from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_store
 

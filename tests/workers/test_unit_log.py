@@ -13,9 +13,9 @@ import numpy as np
 import psutil
 import pytest
 
-from skyfacet.machine import UNIT_LOG
 from skyfacet.operations.base import SubgridImages
 from skyfacet.scheduler.messages import WorkAbandonedError
+from skyfacet.system.machine import UNIT_LOG
 from skyfacet.transform import Unit, Workspace
 from skyfacet.workers import unit_log
 from skyfacet.workers.unit import extract_contributions

@@ -21,7 +21,7 @@ import httpx
 from skyfacet.catalog import Entry, check_commit, check_keys, key_range
 from skyfacet.catalog.etcd_space import NO_SPACE, EtcdSpace
 from skyfacet.errors import UnavailableError
-from skyfacet.failover import Failover
+from skyfacet.network.failover import Failover
 
 Json = dict[str, Any]
 

@@ -76,9 +76,9 @@ def up(
     """Run a whole cluster on this machine, in SKYFACET_HOME, until Ctrl-C."""
     _start_no_blas_threads()
     from skyfacet.client.address import default_home
-    from skyfacet.logs import FORMAT, log_to_stderr
     from skyfacet.node.local import LocalSettings, run_local
     from skyfacet.node.tls import Tls
+    from skyfacet.system.logs import FORMAT, log_to_stderr
 
     os.environ[FORMAT] = log_format
     _set_up_cache(cache_size, cache_folder)
@@ -213,12 +213,12 @@ def node(
     Give every node the same SKYFACET_TOKEN and SKYFACET_ENGINE_SECRET.
     """
     _start_no_blas_threads()
-    from skyfacet import machine
     from skyfacet.client.address import default_home
-    from skyfacet.logs import FORMAT
     from skyfacet.node.settings import NodeSettings, Ports
     from skyfacet.node.supervisor import run_node
     from skyfacet.node.tls import Tls
+    from skyfacet.system import machine
+    from skyfacet.system.logs import FORMAT
 
     os.environ[FORMAT] = log_format
     _set_up_cache(cache_size, cache_folder)

@@ -17,8 +17,8 @@ from skyfacet.client import Address, Client
 from skyfacet.client.address import default_home, users_token
 from skyfacet.client.display import aside
 from skyfacet.errors import ConflictError
-from skyfacet.machine import make_private_folder
 from skyfacet.node.processes import in_use, lock_folder
+from skyfacet.system.machine import make_private_folder
 
 _TEMPORARY = "temporary"
 """The folder that is locked while the local cluster is a temporary one, started by a command."""
@@ -105,8 +105,8 @@ class _TemporaryCluster(ExitStack):
         self.wanted = False
 
     def ensure(self) -> None:
-        from skyfacet.machine import usable_cores
         from skyfacet.node.local import temporary_cluster
+        from skyfacet.system.machine import usable_cores
 
         self.wanted = True
         # The cluster dies with the thread that starts it.

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from skyfacet.errors import BadInputError, UnauthorisedError, UnavailableError
-from skyfacet.machine import require_own_folder
+from skyfacet.system.machine import require_own_folder
 
 
 @dataclass(frozen=True)

@@ -43,9 +43,9 @@ from skyfacet.errors import (
     UnauthorisedError,
     UnavailableError,
 )
-from skyfacet.hedging import HedgedRequest
-from skyfacet.machine import loopback_sockets
+from skyfacet.network.hedging import HedgedRequest
 from skyfacet.store import Bytes, checksum
+from skyfacet.system.machine import loopback_sockets
 
 log = logging.getLogger(__name__)
 

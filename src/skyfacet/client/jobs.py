@@ -41,12 +41,12 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.machine import usable_memory
 from skyfacet.science.calibration import Calibration, Refinement, SkyCircle
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, Cycle, Strategy, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.suggestion import ImageSuggestion, ImagingLimits, suggest
 from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.system.machine import usable_memory
 
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel, Model

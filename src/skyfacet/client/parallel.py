@@ -17,8 +17,8 @@ from typing import TypeVar
 
 import psutil
 
-from skyfacet import allocator
 from skyfacet.errors import SkyfacetError
+from skyfacet.system import allocator
 
 A = TypeVar("A")
 R = TypeVar("R")

@@ -21,9 +21,7 @@ from pathlib import Path
 
 import httpx
 
-from skyfacet.allocator import ONE_ARENA
-from skyfacet.certificates import Keys
-from skyfacet.machine import LOOPBACK
+from skyfacet.network.certificates import Keys
 from skyfacet.node.processes import ONE_BLAS_THREAD, python_module
 from skyfacet.node.settings import (
     API_TOKEN,
@@ -35,6 +33,8 @@ from skyfacet.node.settings import (
 )
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.runtime import NODE_LABEL
+from skyfacet.system.allocator import ONE_ARENA
+from skyfacet.system.machine import LOOPBACK
 
 _SESSION = "skyfacet"
 _NODE_ID_BYTES = 28

@@ -17,8 +17,8 @@ from redis import Redis, RedisError
 from redis.backoff import NoBackoff
 from redis.retry import Retry
 
-from skyfacet.certificates import Keys, write_private
 from skyfacet.errors import BadInputError
+from skyfacet.network.certificates import Keys, write_private
 from skyfacet.node.settings import REDIS_SERVER, NodeSettings, redis_password
 
 _REPLY_SECONDS = 0.25

@@ -27,7 +27,6 @@ from typing import Any
 from skyfacet import errors
 from skyfacet.catalog import Catalog
 from skyfacet.catalog.socket_server import serve_catalog
-from skyfacet.certificates import write_private
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -35,14 +34,7 @@ from skyfacet.errors import (
     SkyfacetError,
     UnavailableError,
 )
-from skyfacet.logs import log_to_stderr
-from skyfacet.machine import (
-    LOOPBACK,
-    affordable_cores,
-    memory_caps,
-    usable_cores,
-    usable_memory,
-)
+from skyfacet.network.certificates import write_private
 from skyfacet.node.health_checks import ServerReplyCheck
 from skyfacet.node.logs import trim_logs
 from skyfacet.node.membership import read_view
@@ -75,6 +67,14 @@ from skyfacet.state.records import Lease, decode, encode
 from skyfacet.state.runs import Runs
 from skyfacet.state.versions import require_known_format
 from skyfacet.store import read
+from skyfacet.system.logs import log_to_stderr
+from skyfacet.system.machine import (
+    LOOPBACK,
+    affordable_cores,
+    memory_caps,
+    usable_cores,
+    usable_memory,
+)
 from skyfacet.workflows import workflow_of
 
 _START_SECONDS = 180.0

@@ -19,7 +19,6 @@ import psutil
 
 from skyfacet.catalog import ABSENT, Catalog, Entry
 from skyfacet.errors import UnavailableError
-from skyfacet.logs import identify
 from skyfacet.node.election import (
     BEAT_SECONDS,
     STEP_SECONDS,
@@ -46,6 +45,7 @@ from skyfacet.state.records import (
     encode,
 )
 from skyfacet.state.runs import Runs
+from skyfacet.system.logs import identify
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)

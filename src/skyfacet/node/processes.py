@@ -22,9 +22,9 @@ from typing import TextIO
 import psutil
 
 from skyfacet.errors import ConflictError
-from skyfacet.machine import make_private_folder
 from skyfacet.node.health_checks import HealthCheck
 from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.system.machine import make_private_folder
 
 log = logging.getLogger(__name__)
 

@@ -14,7 +14,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from skyfacet.machine import LOOPBACK, loopback_sockets, raise_file_limit
+from skyfacet.system.machine import LOOPBACK, loopback_sockets, raise_file_limit
 
 _DIAL_SECONDS = 2.0
 _REDIAL_SECONDS = 0.05

@@ -8,8 +8,8 @@ import time
 from contextlib import suppress
 from dataclasses import dataclass, replace
 
-from skyfacet.certificates import Authority
 from skyfacet.errors import BadInputError
+from skyfacet.network.certificates import Authority
 from skyfacet.node.health_checks import HTTP_GREETING
 from skyfacet.node.tls import Tls, client_hello
 

@@ -20,8 +20,6 @@ from pathlib import Path
 from threading import Event
 
 from skyfacet.errors import UnavailableError
-from skyfacet.logs import EPOCH, NODE, log_to_stderr
-from skyfacet.machine import LOOPBACK, UNIT_LOG, api_processes
 from skyfacet.node import engine
 from skyfacet.node.dismissals import DismissedWorkerKiller
 from skyfacet.node.head_state import RedisServer, redis_server
@@ -53,6 +51,8 @@ from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Leader, decode
 from skyfacet.state.versions import require_known_format
 from skyfacet.store.cache import FOLDER_VARIABLE
+from skyfacet.system.logs import EPOCH, NODE, log_to_stderr
+from skyfacet.system.machine import LOOPBACK, UNIT_LOG, api_processes
 
 log = logging.getLogger(__name__)
 

@@ -11,13 +11,6 @@ from typing import NamedTuple
 import numpy as np
 
 from skyfacet.errors import SkyfacetError, UnavailableError
-from skyfacet.killable import (
-    ChildDiedError,
-    DeadlineError,
-    ForkServer,
-    StoppedError,
-    call_with_scratch,
-)
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.survey import (
     CleaningInputs,
@@ -43,6 +36,13 @@ from skyfacet.science.deconvolution.minor_cycles import (
 from skyfacet.state.images import read_region
 from skyfacet.state.runs import write_document
 from skyfacet.store import Ref, Store, holds, read
+from skyfacet.system.killable import (
+    ChildDiedError,
+    DeadlineError,
+    ForkServer,
+    StoppedError,
+    call_with_scratch,
+)
 
 MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before its facet is tried elsewhere."""

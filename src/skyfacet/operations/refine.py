@@ -22,7 +22,6 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
-from skyfacet.killable import StoppedError
 from skyfacet.operations.base import Facet, Job, Visibilities
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
@@ -43,7 +42,7 @@ from skyfacet.science.calibration.antenna_sums import (
     blocks_of_shard,
     columns_for,
 )
-from skyfacet.science.calibration.chain import BandpassBins, Floats
+from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
@@ -69,6 +68,7 @@ from skyfacet.science.calibration.subtraction import ResidualRows, Residuals, Su
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
+from skyfacet.system.killable import StoppedError
 from skyfacet.transform import Subgrid
 
 MIN_DIRECTION_SNR = 3.0
@@ -473,7 +473,7 @@ class _FacetSums:
         places = cosines_of(image, rows + y - _EDGE_REACH, columns + x - _EDGE_REACH)
         points = np.column_stack([*places, pixels[rows, columns]])
         beside = outside.apparent_flux(self._sample(), image, points, source.l, source.m)
-        return bool(source.flux(band, np.array(band)).mean() < _MAX_REMNANT * beside)
+        return bool(flux_of(source, band, np.array(band)).mean() < _MAX_REMNANT * beside)
 
     def _patches(self) -> tuple[list[Patch], list[Patch], Candidates]:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
@@ -483,7 +483,9 @@ class _FacetSums:
         known = [place for each in self._table.directions for place in each.patches]
         fitter = PatchFitter(model.geometry, self._read_model, self._table.band, reference, known)
         band = self._table.band
-        fluxes = [float(each.flux(band, np.array(band)).mean()) for each in self._table.directions]
+        fluxes = [
+            float(flux_of(each, band, np.array(band)).mean()) for each in self._table.directions
+        ]
         refitted = [
             fitter.fit((y, x), brightest=max(fluxes) / refinement.scale)
             for y, x in known

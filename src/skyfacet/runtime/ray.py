@@ -20,8 +20,6 @@ from ray.actor import ActorHandle
 from ray.exceptions import RayError, RayTaskError
 from threadpoolctl import threadpool_limits
 
-from skyfacet import allocator
-from skyfacet.logs import log_to_stderr
 from skyfacet.runtime import (
     DEFAULT_POOL,
     NODE_LABEL,
@@ -40,6 +38,8 @@ from skyfacet.runtime import (
 from skyfacet.runtime.shared_memory import ReplyBufferPool
 from skyfacet.state.backends import open_store
 from skyfacet.state.identity import IdentifiedStore
+from skyfacet.system import allocator
+from skyfacet.system.logs import log_to_stderr
 
 NAMESPACE = "skyfacet"
 """The Ray namespace in which workers are named, so that any coordinator can find them."""

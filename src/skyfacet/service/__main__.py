@@ -5,14 +5,14 @@ import os
 
 from fastapi import FastAPI
 
-from skyfacet import allocator
-from skyfacet.logs import NODE, log_to_stderr
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.identity import open_cluster_store
+from skyfacet.system import allocator
+from skyfacet.system.logs import NODE, log_to_stderr
 
 
 def main() -> None:

@@ -24,7 +24,8 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.quotas import Usage, receipt_bytes, record_bytes, require_queue_space
 from skyfacet.service.regrouping import regrouping_workflow
-from skyfacet.service.workflows import WorkflowBuilder, duties_of
+from skyfacet.service.workflows import build_workflow
+from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
@@ -102,7 +103,7 @@ def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
         workflow = regrouping_workflow(context, new, observation, resources, builder.documents)
     else:
         try:
-            workflow, observation = builder.build(new), builder.observation
+            workflow, observation = build_workflow(builder, new), builder.observation
         except TooLittleMemoryError as refusal:
             raise _refusal_of_whole_run(context, new, refusal) from None
     members = observation.originals
@@ -144,7 +145,7 @@ def _refusal_of_whole_run(
     assert not isinstance(new, NewRegroup)
     for _ in range(_MAX_REPLANS):
         try:
-            WorkflowBuilder(context, "plan", planner).build(new)
+            build_workflow(WorkflowBuilder(context, "plan", planner), new)
             break
         except TooLittleMemoryError as refusal:
             enough = refusal.enough
@@ -192,7 +193,7 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     )
     longer = request.terabytes * 1e12 / stored if request.terabytes else 1.0
     builder = WorkflowBuilder(context, "plan", planner, longer)
-    workflow = builder.build(new)
+    workflow = build_workflow(builder, new)
     assert isinstance(workflow, SelfCalibrate)
     plan, cleaning = (
         Plan.decode(builder.documents.contents[ref])

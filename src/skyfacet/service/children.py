@@ -8,8 +8,8 @@ from contextlib import suppress
 from typing import TypeVar
 
 from skyfacet.errors import BadInputError, UnavailableError
-from skyfacet.killable import Child, ChildDiedError, DeadlineError, ForkServer, StoppedError
 from skyfacet.service.limits import MIB, REQUESTER, Limits
+from skyfacet.system.killable import Child, ChildDiedError, DeadlineError, ForkServer, StoppedError
 
 T = TypeVar("T")
 

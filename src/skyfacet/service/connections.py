@@ -19,7 +19,7 @@ from typing import Any
 import uvicorn
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 
-from skyfacet.machine import raise_file_limit
+from skyfacet.system.machine import raise_file_limit
 
 MAX_CONNECTIONS = 2000
 """The most open connections. Each may buffer some hundred kilobytes before any budget has seen

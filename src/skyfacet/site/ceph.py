@@ -26,7 +26,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from skyfacet.certificates import Keys, write_private
+from skyfacet.network.certificates import Keys, write_private
 from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission, give_up

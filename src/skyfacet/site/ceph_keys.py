@@ -8,7 +8,7 @@ import struct
 import uuid
 from pathlib import Path
 
-from skyfacet.certificates import Keys, write_private
+from skyfacet.network.certificates import Keys, write_private
 
 USER = "skyfacet"
 

@@ -21,7 +21,7 @@ from tempfile import NamedTemporaryFile
 
 import msgspec
 
-from skyfacet.certificates import sync, write_private
+from skyfacet.network.certificates import sync, write_private
 from skyfacet.site import ceph_database, ceph_keys
 
 log = logging.getLogger("launcher")

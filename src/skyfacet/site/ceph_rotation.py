@@ -17,8 +17,8 @@ from pathlib import Path
 from tempfile import NamedTemporaryFile
 from typing import Any
 
-from skyfacet.certificates import Keys
 from skyfacet.errors import ConflictError, UnavailableError
+from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_keys
 from skyfacet.store.ceph import connect, mon_host
 

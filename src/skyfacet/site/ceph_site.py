@@ -12,8 +12,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from skyfacet.certificates import Keys
 from skyfacet.errors import UnavailableError
+from skyfacet.network.certificates import Keys
 from skyfacet.site import ceph_keys, ceph_rotation
 from skyfacet.site.etcd import Member
 from skyfacet.store import ceph

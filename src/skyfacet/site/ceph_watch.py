@@ -23,7 +23,7 @@ from urllib.parse import unquote
 import msgspec
 import psutil
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts
 from skyfacet.store.ceph import LOST_OBJECT, index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table

@@ -19,8 +19,8 @@ from typing import Protocol
 
 import msgspec
 
-from skyfacet.certificates import Authority, Keys
 from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.network.certificates import Authority, Keys
 from skyfacet.node.processes import python_module
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, secrets_file

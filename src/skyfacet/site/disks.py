@@ -23,7 +23,7 @@ from pathlib import Path
 
 import msgspec
 
-from skyfacet.certificates import sync, write_private
+from skyfacet.network.certificates import sync, write_private
 
 UNCOUNTED = -1
 """The count of a disk that has never been counted on, and what is heard of one."""

@@ -28,7 +28,7 @@ from typing import Annotated, Any
 import httpx
 import typer
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk, DiskReplacedError, Verdict

@@ -17,8 +17,8 @@ from tempfile import TemporaryDirectory
 
 from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
-from skyfacet.certificates import Keys, sync
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
+from skyfacet.network.certificates import Keys, sync
 from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS

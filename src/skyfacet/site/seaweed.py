@@ -28,7 +28,7 @@ import tomli_w
 import typer
 from tenacity import retry, stop_after_delay, wait_fixed
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import seaweed_copies, seaweed_numbers
 from skyfacet.site.seaweed_copies import Volume

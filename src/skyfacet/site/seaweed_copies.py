@@ -17,7 +17,7 @@ from urllib.parse import quote
 
 import httpx
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 
 IS_FOLDER = 2**31  # in Go's file modes
 

@@ -13,7 +13,7 @@ from typing import Any
 
 import httpx
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.site import seaweed
 from skyfacet.site.seaweed_copies import IS_FOLDER, entries, files
 

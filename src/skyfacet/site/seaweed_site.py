@@ -10,8 +10,8 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from skyfacet.certificates import Keys
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
+from skyfacet.network.certificates import Keys
 from skyfacet.site import seaweed, seaweed_copies, seaweed_settings
 from skyfacet.site.etcd import Member
 from skyfacet.site.seaweed_copies import Volume

@@ -4,7 +4,7 @@ import os
 import secrets
 from pathlib import Path
 
-from skyfacet.certificates import Keys, write_private
+from skyfacet.network.certificates import Keys, write_private
 from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET
 
 NAMES = (API_TOKEN, ENGINE_SECRET, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")

@@ -20,7 +20,7 @@ from ssl import SSLContext
 
 import msgspec
 
-from skyfacet.certificates import Keys
+from skyfacet.network.certificates import Keys
 from skyfacet.site.disks import UNCOUNTED, Disk, Record, Verdict
 from skyfacet.site.positions import Position
 from skyfacet.site.restores import Standing, successors

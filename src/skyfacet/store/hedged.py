@@ -13,7 +13,7 @@ from contextlib import contextmanager
 from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
-from skyfacet.hedging import HedgedRequest
+from skyfacet.network.hedging import HedgedRequest
 from skyfacet.store import Bytes, Health, Store, read_or_suspect
 
 T = TypeVar("T")

@@ -15,7 +15,7 @@ from obstore import exceptions
 from obstore.store import S3Store as Bucket
 
 from skyfacet.errors import NotFoundError, SpoiltWriteError, UnavailableError
-from skyfacet.failover import Failover
+from skyfacet.network.failover import Failover
 from skyfacet.store import (
     Bytes,
     Health,

@@ -14,8 +14,7 @@ from typing import Any, ClassVar, Generic, TypeVar
 
 import psutil
 
-from skyfacet import allocator, runtime
-from skyfacet.logs import identify
+from skyfacet import runtime
 from skyfacet.operations.base import Job
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.runtime.shared_memory import SharedBufferAddress, copy_reply_to_shared_buffer
@@ -23,6 +22,8 @@ from skyfacet.scheduler.messages import WorkAbandonedError, WorkerHoldings
 from skyfacet.state.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
 from skyfacet.store.watched import WatchedStore
+from skyfacet.system import allocator
+from skyfacet.system.logs import identify
 
 log = logging.getLogger(__name__)
 

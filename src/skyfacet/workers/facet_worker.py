@@ -21,8 +21,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
-from skyfacet.killable import StoppedError
-from skyfacet.machine import usable_cores
 from skyfacet.operations.base import ContributionMessage, Job, PerFacet, Pixels
 from skyfacet.operations.minor_cycle import MINOR_CYCLE_PROCESSES
 from skyfacet.planning.memory import FOLD_THREADS
@@ -40,6 +38,8 @@ from skyfacet.scheduler.messages import (
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region
 from skyfacet.store import Ref, Store
+from skyfacet.system.killable import StoppedError
+from skyfacet.system.machine import usable_cores
 from skyfacet.transform import FacetModel, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor

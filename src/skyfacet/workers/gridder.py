@@ -16,7 +16,6 @@ from functools import partial
 from itertools import chain
 from typing import Any, ClassVar, TypeVar
 
-from skyfacet import allocator
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.parts import ChunkOrPart, chunk_index, counts_as_chunk
 from skyfacet.operations.base import (
@@ -49,6 +48,7 @@ from skyfacet.state.views import open_source
 from skyfacet.store import Store, write
 from skyfacet.store.cache import ChunkCache, CountingReader, node_disk
 from skyfacet.store.recording import RecordingStore
+from skyfacet.system import allocator
 from skyfacet.transform import (
     Unit,
     Workspace,

@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from skyfacet import allocator
 from skyfacet.planning.memory import IO_BYTES, MAX_SCRATCH, MIB
+from skyfacet.system import allocator
 from skyfacet.transform import Layout, Workspace
 from skyfacet.transform.towers import scratch_bytes
 

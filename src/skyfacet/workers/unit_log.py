@@ -27,10 +27,10 @@ import numpy as np
 import psutil
 from numpy.typing import NDArray
 
-from skyfacet.machine import UNIT_LOG
 from skyfacet.operations.base import ContributionMessage, SubgridImages
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
+from skyfacet.system.machine import UNIT_LOG
 from skyfacet.transform.contributions import rows_under_facets
 from skyfacet.workers.unit import extract_contributions
 

@@ -22,7 +22,6 @@ from skyfacet.errors import (
     SuspectObjectError,
     UnavailableError,
 )
-from skyfacet.killable import ChildDiedError
 from skyfacet.operations.base import Job, Operation, PassResults
 from skyfacet.runtime import Method
 from skyfacet.scheduler.blame import NodeBlame, Work
@@ -49,6 +48,7 @@ from skyfacet.scheduler.schedule import (
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.identity import IdentifiedStore
 from skyfacet.store import Ref, Store, exists
+from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder

@@ -9,11 +9,11 @@ from collections.abc import Collection
 
 import numpy as np
 
-from skyfacet import allocator
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import STORE_PAUSE, Schedule
 from skyfacet.state.records import LivePassProgress
+from skyfacet.system import allocator
 
 RATE_SAMPLES = 5
 COUNTS = (

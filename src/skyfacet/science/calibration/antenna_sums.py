@@ -28,6 +28,7 @@ from skyfacet.science.calibration.chain import (
     Visibilities,
     band_position,
     fast_basis,
+    flux_of,
 )
 from skyfacet.science.calibration.gain_sums import IntervalLocator, weights_for_solving
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
@@ -293,7 +294,7 @@ class UnitAntennaSums:
         ):
             if not direction.inside:
                 flux, runs = (
-                    direction.flux(band, middles),
+                    flux_of(direction, band, middles),
                     _loops.sum_in_bins(residuals, weights, sky, starts),
                 )
                 inverse = np.divide(1, flux, out=np.zeros_like(flux), where=flux != 0)

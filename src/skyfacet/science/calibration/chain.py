@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration import Span
-from skyfacet.science.calibration.directions import PointSource
+from skyfacet.science.calibration.directions import Direction, PointSource
 
 FAST_TERMS = 3
 SPECTRUM_TERMS = 6
@@ -52,6 +52,11 @@ def spectra_of(points: Sequence[PointSource], band: Span, frequencies: Floats) -
     """Return each point's flux in Jy, as [point, channel]."""
     x = band_position(band, frequencies)
     return np.reshape([np.polyval(each.spectrum[::-1], x) for each in points], (-1, len(x)))
+
+
+def flux_of(direction: Direction, band: Span, frequencies: Floats) -> Floats:
+    """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""
+    return spectra_of(direction.points, band, frequencies).sum(axis=0)
 
 
 def paths_of(points: Sequence[PointSource], uvw: Floats) -> Floats:

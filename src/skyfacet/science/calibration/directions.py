@@ -5,14 +5,11 @@ from __future__ import annotations
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import count
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import BRIGHT_PREFIX, Span
-
-if TYPE_CHECKING:
-    from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration import BRIGHT_PREFIX
 
 
 @dataclass(frozen=True)
@@ -47,12 +44,6 @@ class Direction:
     def is_automatic(self) -> bool:
         """Whether it was chosen for its brightness in the model, and not by a user's region."""
         return self.name.startswith(BRIGHT_PREFIX)
-
-    def flux(self, band: Span, frequencies: Floats) -> Floats:
-        """Return the apparent flux in Jy at some frequencies in Hz, within the gains' `band`."""
-        from skyfacet.science.calibration.chain import spectra_of
-
-        return spectra_of(self.points, band, frequencies).sum(axis=0)
 
 
 @dataclass(frozen=True)

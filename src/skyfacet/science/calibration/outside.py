@@ -23,6 +23,7 @@ from skyfacet.science.calibration.chain import (
     Floats,
     Visibilities,
     band_position,
+    flux_of,
     towards,
 )
 from skyfacet.science.calibration.directions import Direction, PointSource, unused_name
@@ -169,7 +170,9 @@ def _search(
         return []
     samples["weight"] = _even_weights(samples, search)
     uvw, weights = samples["uvw"][short], samples["weight"][short]
-    fluxes = (each.flux(band, np.array(band)).mean() for each in known[solved:] if not each.inside)
+    fluxes = (
+        flux_of(each, band, np.array(band)).mean() for each in known[solved:] if not each.inside
+    )
     unsolved = float(max(fluxes, default=0))
     for _ in range(_ROUNDS):
         pixels = invert(uvw, samples["value"][short].astype(np.complex64), weights, search)

@@ -1,0 +1,39 @@
+"""From a user's request to its workflow, with a module for each kind."""
+
+from dataclasses import replace
+
+from skyfacet.api.schemas import (
+    NewInvert,
+    NewPredict,
+    NewSelfcal,
+    NewSolve,
+)
+from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.service.workflows.clean import clean_workflow
+from skyfacet.service.workflows.image import image_workflow
+from skyfacet.service.workflows.predict import predict_workflow
+from skyfacet.service.workflows.selfcal import selfcal_workflow
+from skyfacet.service.workflows.solve import solve_workflow
+from skyfacet.workflows.base import Workflow
+
+
+def build_workflow(
+    builder: WorkflowBuilder, new: NewInvert | NewPredict | NewSolve | NewSelfcal
+) -> Workflow:
+    if isinstance(new, NewPredict):
+        return predict_workflow(builder, new)
+    if isinstance(new, NewSolve):
+        return solve_workflow(builder, new)
+    inputs = InvertInputs(builder.context, new)
+    builder.observation = inputs.whole.observation
+    builder.warnings += inputs.warnings
+    if isinstance(new, NewSelfcal):
+        return selfcal_workflow(builder, new, inputs)
+    model = builder.find_model(new.subtract, new) if new.subtract else None
+    found = builder.find_gains(new.gains)
+    gains = builder.documents.gains(found) if found else None
+    duties = replace(duties_of(new), chain=builder.chain_size(found))
+    if new.cleaning:
+        return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
+    return image_workflow(builder, new, inputs, duties, model, gains)

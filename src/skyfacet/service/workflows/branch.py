@@ -1,0 +1,191 @@
+"""What a self-calibration that branches from another takes over from it."""
+
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+from skyfacet.api.schemas import (
+    NewSelfcal,
+)
+from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.operations import Copy
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
+from skyfacet.science.calibration import (
+    safeguards,
+)
+from skyfacet.service.workflows.builder import WorkflowBuilder
+from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
+from skyfacet.state.records import THIN_DIRTY, Run, Step
+from skyfacet.workflows import Clean, SelfCalibrate, workflow_of
+from skyfacet.workflows.base import COARSE
+from skyfacet.workflows.calibrate import has_enough_unflagged_gains
+from skyfacet.workflows.selfcal import has_doubted
+
+
+class Legacy(NamedTuple):
+    """What a branch knows of its parent's gains. See the fields of `SelfCalibrate`."""
+
+    figures: dict[str, float]
+    anchored: bool = False
+    unjudged: bool = False
+    model: StoredImage | None = None
+    model_id: str | None = None
+    solves: tuple[dict[str, float], ...] = ()
+    doubted: bool = False
+    noise: float = 0.0
+
+
+def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfcal) -> Legacy:
+    """Find what a branch needs to judge the gains that its parent had at the end of a cycle.
+
+    A run judges its gains as it ends. Until then, a user's model vouches for them only if the
+    branch can still compare its image with that model.
+    """
+    workflow = workflow_of(builder.context.store, parent)  # or refused, if it was converted
+    if not isinstance(workflow, SelfCalibrate):
+        return Legacy({})
+    solve, figures = _last_gains(parent, series), {}
+    last: tuple[dict[str, float], ...] = ()
+    if solve:
+        solves = parent.accepted_steps[: parent.accepted_steps.index(solve) + 1]
+        earlier = workflow.inherited_figures, *(each.statistics for each in solves)
+        figures = solve.statistics if solve.reads_data else workflow.inherited_figures
+        if figures and any(each.get("moved_sky") for each in earlier):
+            figures = figures | {"moved_sky": 1.0}
+        own = (each.statistics for each in solves if "gains" in each.makes and each.reads_data)
+        last = (*workflow.inherited_solves, *own)[-2:]
+    doubted = workflow.inherits_doubt or has_doubted(each.name for each in parent.steps)
+    round = _last_model(parent, series)
+    noise = round.statistics.get("noise", workflow.inherited_noise) if round else 0.0
+    id = parent.provenance.settings.get("model") or workflow.given_model_id
+    legacy = Legacy(figures, model_id=id, solves=last, doubted=doubted, noise=noise)
+    if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
+        return legacy._replace(anchored=workflow.anchored or bool(workflow.model))
+    model = None
+    with suppress(NotFoundError, ConflictError):  # a run that has failed no longer keeps it
+        model = builder.find_image(id, None) if id else None
+    return legacy._replace(anchored=bool(model), unjudged=bool(figures), model=model)
+
+
+def has_screened(builder: WorkflowBuilder, parent: Run, threshold: float) -> bool:
+    """Return whether a run has ended with these outliers rejected, having found no sky in them.
+
+    Earlier versions may have rejected them without looking.
+    """
+    workflow = workflow_of(builder.context.store, parent)
+    assert isinstance(workflow, SelfCalibrate)
+    residuals = [step for step in parent.accepted_steps if step.kind == "image"]
+    has_looked = workflow.is_strict and parent.state == "complete"
+    return has_looked and residuals[-1].operation.get("outliers") == threshold
+
+
+def needed_finer(builder: WorkflowBuilder, parent: Run) -> bool:
+    workflow = workflow_of(builder.context.store, parent)
+    assert isinstance(workflow, SelfCalibrate)
+    return workflow.inherits_finer or any(
+        COARSE + name in parent.agenda.expired for name in ("dirty", THIN_DIRTY)
+    )
+
+
+def inherited_model(
+    builder: WorkflowBuilder, parent: Run | None, series: str
+) -> StoredImage | None:
+    step = _last_model(parent, series) if parent else None
+    return (
+        Input(None, step.manifest).image(builder.context.store) if step and step.manifest else None
+    )
+
+
+def inherited_gains(builder: WorkflowBuilder, parent: Run, series: str) -> StoredGains | None:
+    step = _last_gains(parent, series)
+    manifest = step.manifest if step else None
+    return Input(None, manifest).read(builder.context.store).gains if manifest else None
+
+
+def steps_copied_from_parent(
+    builder: WorkflowBuilder,
+    new: NewSelfcal,
+    parent: Run,
+    series: str,
+    clean: Clean,
+    thinned: Dataset | None,
+) -> dict[str, tuple[Copy, Dataset]]:
+    """Return the steps that copy a parent run's results, up to the end of one cycle, into a
+    branch.
+
+    A density, PSF or dirty image is copied only if the branch would make the same. The model
+    and gains hold whatever its settings are.
+    """
+    if parent.kind != "selfcal":
+        raise BadInputError(f"Run {parent.id} has no cycles: branch from a selfcal run.")
+    sound, data = parent.accepted_steps, clean.data
+    own = [step for step in sound if step.series == series]
+    if not own or any(each.series == series for each in parent.all_steps[parent.steps_done :]):
+        raise ConflictError(
+            f"Run {parent.id} has not finished a cycle {series}: `skyfacet status` lists those."
+        )
+    before = NewSelfcal.model_validate(parent.provenance.settings)
+    ours, theirs = (
+        [member.id for member in each.originals] for each in (data.observation, parent.observation)
+    )
+    if (theirs, before.image, before.selection) != (ours, new.image, new.selection):
+        raise BadInputError(
+            f"A branch needs the observations, selection, size and scale of run {parent.id}: "
+            f"`skyfacet settings {parent.id}` shows them."
+        )
+
+    def copy(step: Step, artifact: ArtifactKind, kind: str) -> tuple[Copy, Dataset]:
+        """Build the step that copies one artifact of the parent run, with the original's
+        counts.
+        """
+        assert step.manifest
+        original = builder.documents.result(step.manifest)
+        size = 0 if artifact == "gains" else PIXEL_BYTES * data.pixels
+        observation = replace(data.observation, accepted=step.observation.accepted)
+        operation = Copy(original=original, artifact=artifact, original_kind=kind, size=size)
+        return operation, replace(data, observation=observation, thin=step.thin)
+
+    if (model := _last_model(parent, series)) is None:
+        raise ConflictError(
+            f"Run {parent.id} went back, and kept no model of cycle {series}: choose another."
+        )
+    copies = {f"model-{series}": copy(model, "image", "model")}
+    if gains := _last_gains(parent, series):
+        copies[f"gains-{series}"] = copy(gains, "gains", "solve")
+    earlier = workflow_of(builder.context.store, parent)
+    assert isinstance(earlier, SelfCalibrate)
+    same = {"density": before.weighting == new.weighting}
+    same["psf"] = (
+        same["density"]
+        and earlier.band_edges == clean.band_edges
+        and before.options.accuracy <= new.options.accuracy
+    )
+    same["dirty"] = same["psf"] and earlier.outliers == new.strategy.outliers
+    samples = {each and each.observation.id for each in (earlier.thinned, thinned)}
+    same[THIN_DIRTY] = same["dirty"] and len(samples) == 1
+    for step in sound:
+        if step.name == "psf" and ("gains" in step.inputs or not step.reads_data):
+            continue  # it lacks the samples that gains flagged, as an older run's copy may
+        if same.get(step.name):
+            copies[step.name] = copy(step, step.makes[0], step.kind)
+    return copies
+
+
+def _back_from(run: Run, series: str) -> list[Step]:
+    """Return the steps that a run had accepted by the end of one of its cycles, the last first."""
+    sound = run.accepted_steps
+    end = max((place for place, step in enumerate(sound, 1) if step.series == series), default=0)
+    return list(reversed(sound[:end]))
+
+
+def _last_model(run: Run, series: str) -> Step | None:
+    return next((step for step in _back_from(run, series) if step.kind == "model"), None)
+
+
+def _last_gains(run: Run, series: str) -> Step | None:
+    """Return the step whose gains a run was using at the end of one of its cycles, if any."""
+    for step in _back_from(run, series):
+        if "gains" in step.makes and has_enough_unflagged_gains(step.statistics):
+            applied = not step.reads_data or safeguards.worth_applying(step.statistics)
+            return step if applied else None
+    return None

@@ -1,0 +1,301 @@
+"""What the building of every workflow needs: finding inputs, checking them, and planning passes."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+
+from skyfacet.api.schemas import (
+    NewInvert,
+    NewSelfcal,
+    NewSolve,
+    PlanRequest,
+    RunOptions,
+)
+from skyfacet.data.contents import Contents
+from skyfacet.data.sky import (
+    NEARLY_CENTRED,
+    Direction,
+    ImageGeometry,
+    direction_text,
+    same_centre,
+    separation,
+)
+from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.operations.base import Dataset, Input, Precision
+from skyfacet.operations.solve import Solver
+from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
+from skyfacet.planning.faceting import FINE_KERNELS, FINEST_ACCURACY
+from skyfacet.science.calibration import (
+    Calibration,
+    GainSolveSetup,
+    common_antennas,
+)
+from skyfacet.science.calibration.directions import Chain
+from skyfacet.science.calibration.gain_sums import weight_scale_for
+from skyfacet.science.calibration.gain_table import solution_dtype
+from skyfacet.science.weighting import NATURAL
+from skyfacet.service.cancelling import kernel_for
+from skyfacet.service.context import Context
+from skyfacet.service.inputs import ImageData
+from skyfacet.state.artifacts import StoredGains, StoredImage
+from skyfacet.state.gains import covers, gains_of, setup_of
+from skyfacet.state.records import Observation, Run, encode
+from skyfacet.state.sources import ChunkSource
+from skyfacet.store import checksum, read
+from skyfacet.workflows.base import RunDocuments
+
+_SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
+
+
+_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
+
+
+Planner = Callable[
+    [ChunkSource, ImageGeometry, ExtraPassWork | None, int | None], tuple[Plan, WorkerResources]
+]
+"""A function that plans a pass over some chunks, optionally with a given number of facets."""
+
+
+def duties_of(new: PlanRequest) -> ExtraPassWork:
+    """Return what an invert's heaviest step must do besides gridding: weight, subtract
+    or correct.
+    """
+    return ExtraPassWork(
+        weighting=new.weighting != NATURAL,
+        subtracting=new.subtract is not None,
+        correcting=new.gains is not None,
+        antialiasing=True,
+    )
+
+
+def term_count(model: StoredImage | None) -> int:
+    return len(model.term_planes) if model else 1
+
+
+class WorkflowBuilder:
+    """A builder that turns a user's request into a run's workflow, and stores nothing."""
+
+    observation: Observation
+    """The observation, or the view of several, that the run reads. It is set by `build`."""
+
+    def __init__(
+        self,
+        context: Context,
+        run: str,
+        planner: Planner,
+        longer: float = 1.0,
+        finer_planner: Planner | None = None,
+    ) -> None:
+        """`longer` is only for forecasts: it leaves room for so many times the dumps.
+
+        `finer_planner` makes the plans by which an image is repeated if it misses its accuracy.
+        """
+        self._finer_planner = finer_planner
+        self.longer = longer
+        self._model_error = 0.0
+        self.documents = RunDocuments(run)
+        self.fingerprints: dict[str, str] = {}
+        """The checksums of the model and the gains, for the run's provenance."""
+        self.warnings: list[str] = []
+        self.context, self.planner = context, planner
+
+    def dataset(
+        self, portion: ImageData, image: ImageGeometry, duties: ExtraPassWork | None
+    ) -> Dataset:
+        plan = self.planner(portion.source, image, duties, None)[0]
+        return self.documents.dataset(portion.observation, plan, portion.picks)
+
+    def fine_enough(
+        self, duties: ExtraPassWork, model: StoredImage | None, data: ImageData, options: RunOptions
+    ) -> ExtraPassWork:
+        """Ask for the kernel that predicts a model, if there is one, to the run's accuracy."""
+        if model is None:
+            return duties
+        kernel = kernel_for(self.context.store, model, data, options.accuracy, is_imaged=True)
+        self._model_error = kernel.reached or 0.0
+        return replace(duties, finer_accuracy=kernel.planned)
+
+    def imaged(
+        self,
+        new: NewInvert | NewSelfcal | NewSolve,
+        portion: ImageData,
+        plan: Plan,
+        duties: ExtraPassWork,
+        thin: bool = False,
+    ) -> Dataset:
+        """Register data whose image bounds its error, with the finest plan that there is room for.
+
+        Only a request can plan, so that plan is made now, though few runs will use it.
+        """
+        wanted = new.options.accuracy
+
+        def dataset(plan: Plan, kernel: float) -> Dataset:
+            data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
+            return replace(data, precision=Precision(wanted, kernel, None, self._model_error))
+
+        data = dataset(plan, first := min(wanted, duties.finer_accuracy))
+        for kernel in (each for each in _FINER_ACCURACIES if each < first):
+            if self._finer_planner:
+                with suppress(BadInputError, MemoryError):
+                    work = replace(duties, finer_accuracy=kernel)
+                    finer = self._finer_planner(portion.source, plan.layout.image, work, None)[0]
+                    spare = dataset(finer, kernel)
+                    return replace(
+                        data,
+                        precision=Precision(wanted, first, spare.plan, self._model_error),
+                        finer=spare,
+                    )
+        return data
+
+    def refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
+        return self.documents.image(name, image) if image else None
+
+    def find_model(self, id: str, imaging: PlanRequest | None = None) -> StoredImage:
+        """Find the model image with this id, perhaps for a run that images, and fingerprint it.
+
+        A run's dirty image may serve as a model, since predict is the adjoint of invert.
+        """
+        model = self.find_image(id, imaging.image if imaging else None)
+        self._require_centred(model)
+        if model.max_uv and not (imaging and imaging.weighting.uv_range[1] <= model.max_uv):
+            raise BadInputError(
+                f"The model {id} is a list whose pixels are too coarse for baselines beyond "
+                f"{model.max_uv:.6g} wavelengths: give the list again, to a run with finer pixels."
+            )
+        if model.unit != "Jy/pixel" and model.geometry.shape:  # it holds the whole square's pixels
+            raise BadInputError(
+                f"Run {id} made a dirty image that is not square, which cannot be a model: "
+                "name a run that has cleaned, or give its pixels in a FITS file in Jy/pixel."
+            )
+        tiles = [tile and tile.checksum for tile in model.tiles]
+        self.fingerprints[f"model {id}"] = checksum(encode(tiles))
+        if model.unit != "Jy/pixel":
+            self.warnings.append(
+                "The model is a dirty image in Jy/beam, whose pixels are taken as Jy/pixel: "
+                "for the sky's visibilities, name a run that has cleaned."
+            )
+        return model
+
+    def centre_for(
+        self, id: str, observation: Observation, asked: Direction | None
+    ) -> Direction | None:
+        """Return a model's centre if it is all but the data's, and otherwise what was asked for."""
+        model = self._stored_image(id)
+        centres = model.pointing.direction, asked or observation.pointing.direction
+        is_near = same_centre(*centres, model.geometry, NEARLY_CENTRED)
+        return centres[0] if is_near and not same_centre(*centres, model.geometry) else asked
+
+    def _require_centred(self, image: StoredImage, *pixels: float) -> None:
+        centres = image.pointing.direction, self.observation.pointing.direction
+        if not same_centre(*centres, image.geometry, *pixels):
+            raise BadInputError(
+                f"The model is not centred on the phase centre of {self.observation.name}: "
+                f"use one that is, or give --centre {direction_text(centres[0])}."
+            )
+
+    def _stored_image(self, id: str) -> StoredImage:
+        """Return the upload, or the image of the complete run, that has this id."""
+        model, runs = self.context.models.find(id), self.context.runs
+        if model is None:
+            with suppress(NotFoundError):
+                run = runs.complete(id)
+                model = runs.manifest(run, "model" if run.cleans else "image").image
+        if model is None:
+            raise NotFoundError(
+                f"There is no model {id}: name a FITS file or a complete invert run."
+            )
+        return model
+
+    def find_image(self, id: str, geometry: ImageGeometry | None) -> StoredImage:
+        """Return an upload or a run's image, if it suits the observation and has these pixels."""
+        model = self._stored_image(id)
+        if model.pointing.stokes != (stokes := self.observation.pointing.stokes):
+            raise BadInputError(
+                f"The model is of Stokes {model.pointing.stokes}: give one of {stokes}."
+            )
+        self._require_centred(model, NEARLY_CENTRED)
+        if geometry:
+            geometry.require_pixels_of(model.geometry)
+        return model
+
+    def find_gains(
+        self, id: str | None, refined_on: ImageGeometry | None = None
+    ) -> StoredGains | None:
+        """Return the final gains of the run `id`, or raise if they do not suit the observation.
+
+        `refined_on` has the pixels of the model against which they are to be improved, if any.
+        """
+        if id is None:
+            return None
+        run, observation = self.context.runs.complete(id), self.observation
+        name, gains = gains_of(self.context.runs, run)
+        intervals, contents = gains.solving.intervals, self.contents()
+        if intervals.antennas != common_antennas(contents):
+            raise BadInputError(
+                f"The gains of run {id} are not for the antennas of {observation.name}: "
+                "name a run that solved on these data."
+            )
+        solving = setup_of(self.context.store, run, gains)
+        sources = map(self.context.source, observation.originals)
+        if not all(covers(solving, each, observation.selection) for each in sources):
+            raise BadInputError(
+                f"The gains of run {id} do not cover all these times and channels: "
+                "select only what it solved on."
+            )
+        if gains.summary.flagged == gains.summary.solutions:
+            raise BadInputError(f"Every gain of run {id} is flagged: solve with longer intervals.")
+        if gains.chain and gains.chain.directions:
+            self._require_directions_suit(run, gains.chain, refined_on)
+        manifest = run.result_of(name)
+        assert manifest
+        self.fingerprints["gains"] = manifest.checksum
+        return gains
+
+    def _require_directions_suit(
+        self, run: Run, chain: Chain, refined_on: ImageGeometry | None
+    ) -> None:
+        """Raise unless the directions of a run's chain are sources in these data too.
+
+        Their fluxes are apparent ones, and their patches are pixels of that run's model.
+        """
+        data = self.observation.pointing
+        aims = [each.pointing.aim for each in run.observation.originals]
+        for each in self.observation.originals:
+            if all(separation(each.pointing.aim, aim) > _SAME_AIM for aim in aims):
+                raise BadInputError(
+                    f"The gains of run {run.id} have directions in another field than "
+                    f"{each.name}'s: name gains that have none."
+                )
+        chain.directions_for(data)  # which refuses any that cannot be placed
+        if refined_on:
+            solved = Plan.decode(read(self.context.store, run.finished_with("gains")[0].plan))
+            image = solved.layout.image
+            if not (
+                chain.stokes == data.stokes
+                and same_centre(run.observation.pointing.direction, data.direction, image)
+                and image.has_pixels_of(refined_on)
+            ):
+                raise BadInputError(
+                    f"The gains of run {run.id} have directions: refine them with its Stokes "
+                    "parameter, and a model of its centre, size and scale."
+                )
+
+    def chain_size(self, stored: StoredGains | None) -> ChainSize | None:
+        """Return the dimensions of some gains, if they are a whole chain."""
+        if not (stored and stored.chain):
+            return None
+        return ChainSize(stored.solving.intervals, len(stored.chain.directions))
+
+    def solve_setup(self, calibration: Calibration) -> GainSolveSetup:
+        """Return the solution intervals that cover the selected data."""
+        solving = GainSolveSetup.of(calibration, self.contents(), self.observation.selection)
+        accepted = self.observation.accepted
+        mean_weight = float(accepted.weight_sum / max(accepted.visibilities, 1))
+        return replace(solving, weight_scale=weight_scale_for(mean_weight))
+
+    def solver(self, solving: GainSolveSetup) -> Solver:
+        size = solving.intervals.solutions * solution_dtype(solving.centred).itemsize
+        return Solver(self.documents.add("solve", encode(solving)), size)
+
+    def contents(self) -> list[Contents]:
+        return [self.context.source(each).contents for each in self.observation.originals]

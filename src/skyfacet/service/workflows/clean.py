@@ -1,0 +1,83 @@
+"""From a request that cleans to its workflow."""
+
+from dataclasses import replace
+
+from skyfacet.api.schemas import (
+    NewInvert,
+    NewSelfcal,
+)
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import Input
+from skyfacet.planning import ExtraPassWork, Plan
+from skyfacet.planning.cleaning import for_cleaning
+from skyfacet.science.deconvolution import Cleaning, choose_band_edges
+from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.workflows import Clean
+
+_NO_ROOM_FOR_SPECTRA = (
+    "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
+    "sources may be ringed: add nodes, or try --spectral-terms 2."
+)
+
+
+def clean_workflow(
+    builder: WorkflowBuilder,
+    new: NewInvert | NewSelfcal,
+    inputs: InvertInputs,
+    duties: ExtraPassWork,
+    cleanings: list[Cleaning],
+    model: StoredImage | None = None,
+    gains: Input | None = None,
+    extended: bool = False,
+    inherited: StoredImage | None = None,
+) -> tuple[Clean, Plan, ExtraPassWork]:
+    """Build the cleaning workflow that ends with the first of `cleanings`.
+
+    With it come its passes' plan, and all the work which that has room for. With
+    `extended`, that includes multiscale cleaning if there are sub-bands. `inherited` is the
+    model that a branch goes on from.
+    """
+    source = inputs.whole.source
+    mask = builder.find_image(new.mask, new.image) if new.mask else None
+    duties = replace(duties, subtracting=True, keeping=True)
+    duties = builder.fine_enough(duties, inherited or model, inputs.whole, new.options)
+    images = filter(None, (model, inherited, mask))
+    tiles = [tile.size for image in images for tile in image.tiles if tile]
+    given_terms = max(term_count(model), term_count(inherited))
+
+    def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
+        terms = max(given_terms, *(each.terms_for(edges) for each in cleanings))
+        work = duties.with_spectrum(terms, edges)
+        multiscale = any(each.multiscale for each in cleanings) or (extended and bool(edges))
+        plan, resources = builder.planner(source, new.image, work, None)
+        planes, largest = (work.sub_bands, terms), max(tiles, default=0)
+        return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
+
+    edges = _band_edges(builder, cleanings)
+    try:
+        duties, plan, on_facets = plans_for(edges)
+    except BadInputError:
+        if not edges or any(each.spectral_terms or each.sub_bands for each in cleanings):
+            raise
+        duties, plan, on_facets = plans_for(edges := ())
+        builder.warnings.append(_NO_ROOM_FOR_SPECTRA)
+    workflow = Clean(
+        data=builder.imaged(new, inputs.whole, plan, duties),
+        cleaning_plan=builder.documents.add("plan", on_facets.encode()),
+        cleaning=cleanings[0],
+        weighting=new.weighting,
+        mask=builder.refer_to(mask, "mask"),
+        model=builder.refer_to(model),
+        gains=gains,
+        band_edges=edges,
+    )
+    return workflow, plan, duties
+
+
+def _band_edges(builder: WorkflowBuilder, cleanings: list[Cleaning]) -> tuple[float, ...]:
+    """Choose the sub-bands that minor cycles join: none, unless the channels are listed."""
+    selection, contents = builder.observation.selection, filter(None, builder.contents())
+    channels = (middle for each in contents for middle, _ in selection.channels_of(each))
+    return choose_band_edges(cleanings, channels)

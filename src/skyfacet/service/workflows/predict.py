@@ -1,0 +1,34 @@
+"""From a request for a prediction to its workflow."""
+
+from dataclasses import replace
+
+from skyfacet.api.schemas import (
+    NewPredict,
+)
+from skyfacet.data.selection import Selection
+from skyfacet.planning import ExtraPassWork
+from skyfacet.service.cancelling import kernel_for
+from skyfacet.service.inputs import ImageData
+from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.state.views import View
+from skyfacet.workflows import Prediction
+
+
+def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
+    observation = builder.context.observations.get(new.observation)
+    source = builder.context.source(observation)
+    whole = ImageData(observation, source)
+    if centre := builder.centre_for(new.model, observation, new.centre):
+        view = View.choose([observation], [source], Selection(centre=centre))
+        whole = ImageData(view.observation, view, view.picks)
+    builder.observation = whole.observation
+    model = builder.find_model(new.model)
+    kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
+    duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
+    duties = replace(duties, finer_accuracy=kernel.planned)
+    is_plain = not model.terms and kernel.planned == new.options.accuracy
+    data = builder.dataset(whole, model.geometry, None if is_plain else duties)
+    stored = builder.documents.image("model", model)
+    return Prediction(
+        data=data, model=stored, accuracy=new.options.accuracy, reached=kernel.reached
+    )

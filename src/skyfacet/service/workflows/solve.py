@@ -1,0 +1,63 @@
+"""From a request for gains to its workflow."""
+
+from dataclasses import replace
+
+from skyfacet.api.schemas import (
+    NewSolve,
+    PlanRequest,
+)
+from skyfacet.errors import BadInputError
+from skyfacet.planning import ChainSize, ExtraPassWork
+from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.workflows import Calibrate
+
+
+def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
+    observation = builder.context.observations.get(new.observation)
+    centre = builder.centre_for(new.model, observation, new.selection.centre)
+    builder.observation = replace(observation, pointing=observation.pointing.at(centre))
+    model, selection = builder.find_model(new.model), replace(new.selection, centre=centre)
+    request = PlanRequest(observation=new.observation, image=model.geometry, selection=selection)
+    whole = InvertInputs(builder.context, request).whole
+    builder.observation = whole.observation
+    if new.refinements and new.calibration.bands > 1:
+        raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
+    if new.gains and not (new.residual or new.refinements):
+        raise BadInputError("A solve applies earlier gains only to its residual: ask for that too.")
+    solving = builder.solve_setup(new.calibration)
+    found = builder.find_gains(new.gains, model.geometry if new.refinements else None)
+    gains = builder.documents.gains(found) if found else None
+    duties = ExtraPassWork(
+        subtracting=True,
+        correcting=bool(gains),
+        solving=solving.intervals,
+        imaging=new.residual,
+        terms=term_count(model),
+        chain=builder.chain_size(found),
+    )
+    solver, refiners = builder.solver(solving), []
+    if new.refinements:
+        size = ChainSize.of(solving.intervals, new.refinements, duties.chain)
+        duties = replace(duties, correcting=True, chain=size, refining=True)
+        refiners = [
+            replace(solver, refinement=each, table_bytes=size.table_bytes)
+            for each in new.refinements
+        ]
+    duties = builder.fine_enough(duties, model, whole, new.options)
+    if new.residual:
+        duties = replace(duties, antialiasing=True)
+        plan = builder.planner(whole.source, model.geometry, duties, None)[0]
+        data = builder.imaged(new, whole, plan, duties)
+    else:
+        data = builder.dataset(whole, model.geometry, duties)
+    return Calibrate(
+        data=data,
+        model=builder.documents.image("model", model),
+        solvers=tuple(refiners if gains and refiners else [solver, *refiners]),
+        outliers=new.outliers,
+        min_uv=new.calibration.min_uv,
+        residual=new.residual,
+        gains=gains,
+        measures_scale=bool(gains and refiners),
+    )

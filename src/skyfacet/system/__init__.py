@@ -1,0 +1,1 @@
+"""What a process asks of its machine: cores, memory, logs and child processes."""
