@@ -57,6 +57,7 @@ nav:
       - docs/calibration.md
       - docs/selfcal.md
       - docs/formats.md
+      - docs/exports.md
       - docs/regrouping.md
       - docs/queue.md
       - docs/page.md

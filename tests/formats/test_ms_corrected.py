@@ -202,7 +202,7 @@ def test_a_column_whose_export_added_no_flags_loses_none(tmp_path):
 def test_the_guides_commands_restore_weights_that_had_no_spectrum(tmp_path, monkeypatch):
     originals = cells(path := build(tmp_path / "obs.ms", MIXED, blemished=False))
     write_corrected_column(path, correction(path, 2))
-    guide = (Path(__file__).parents[2] / "docs/formats.md").read_text()
+    guide = (Path(__file__).parents[2] / "docs/exports.md").read_text()
     [commands] = [each for each in guide.split("```") if "!SKYFACET_GAIN_FLAG" in each]
     monkeypatch.chdir(tmp_path)
     exec(commands.removeprefix("python"), {})
