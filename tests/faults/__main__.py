@@ -36,9 +36,7 @@ AuditCount = Annotated[int, typer.Option(help="Of the audit's users.")]
 def campaign(
     seed: int = 1,
     faults: int = 40,
-    cluster: Annotated[
-        str, typer.Option(help="directory, ceph, seaweed, up or plain.")
-    ] = "directory",
+    cluster: Annotated[str, typer.Option(help="directory, ceph, up or plain.")] = "directory",
     only: Annotated[str, typer.Option(help="Kinds of fault, such as 'kill-*,cut-*'.")] = "*",
     nodes: int = 3,
     cores: int = 1,
@@ -56,7 +54,7 @@ def campaign(
         str, typer.Option(help="With 'predict', faults wait for a predict to be part saved.")
     ] = AuditUsers.aim,
     strand: Annotated[
-        str, typer.Option(help="Cut the 'leader' or a 'worker' from SeaweedFS for good.")
+        str, typer.Option(help="Cut the 'leader' or a 'worker' from Ceph for good.")
     ] = "",
     facet_memory: str = "3GiB",
     overlap: Annotated[int, typer.Option(help="Faults at once.")] = 2,
@@ -73,10 +71,10 @@ def campaign(
     from tests.faults.campaign import Campaign
     from tests.faults.clusters import Setup
 
-    if cluster not in ("plain", "up", "directory", "seaweed", "ceph"):
-        raise typer.BadParameter("The cluster is directory, ceph, seaweed, up or plain.")
-    if strand and cluster not in ("seaweed", "ceph"):
-        raise typer.BadParameter("A node can be stranded only with --cluster ceph or seaweed.")
+    if cluster not in ("plain", "up", "directory", "ceph"):
+        raise typer.BadParameter("The cluster is directory, ceph, up or plain.")
+    if strand and cluster != "ceph":
+        raise typer.BadParameter("A node can be stranded only with --cluster ceph.")
     if cluster not in ("plain", "up"):
         sandbox.enter()
     audit = audit and not crowded  # there is no memory for the audit's runs

@@ -32,7 +32,7 @@ class Campaign:
     overlap: int = 2  # faults at once; with the audit's users, nodes are drained as well
     rest: float = 8.0  # mean seconds between one fault's end and its successor
     settle: float = 300.0
-    strand: str = ""  # "leader" or "worker": cut that node from SeaweedFS for good
+    strand: str = ""  # "leader" or "worker": cut that node from Ceph for good
 
     def deck(self) -> list[str]:
         """No kind comes twice until all have come once."""
@@ -109,7 +109,7 @@ class Campaign:
         leader = cluster.leader()
         name = next(n for n in cluster.names if (n == leader) == (self.strand == "leader"))
         host = cluster.nodes[name].host
-        with cluster.network.parted([host], [each.host for each in cluster.gateways]):
+        with cluster.network.parted([host], [each.host for each in cluster.ceph]):
             if load.team:
                 load.team.urls = [url for url in load.team.urls if f"/{host.address}:" not in url]
             load.note_fault(time.monotonic(), f"strand-{self.strand}", name, load.awaited_runs())

@@ -3,7 +3,6 @@
 import os
 import secrets
 import signal
-import subprocess
 import sys
 from abc import ABC, abstractmethod
 from contextlib import suppress
@@ -28,9 +27,9 @@ from tests.faults.inside import hooks
 from tests.faults.network import ADDRESSES, Network
 from tests.faults.servers import Server, family, kill
 from tests.support.clusters import ROLES, signal_all
-from tests.support.servers import CREDENTIALS, REPOSITORY, etcd_url, fetch, make_keys, wait_until
+from tests.support.servers import REPOSITORY, etcd_url, make_keys, wait_until
 
-Kind = Literal["plain", "up", "directory", "seaweed", "ceph"]
+Kind = Literal["plain", "up", "directory", "ceph"]
 
 PORT = 7400
 WORKER_PORTS = f"{PORT + 4}-{PORT + 99}"
@@ -179,16 +178,11 @@ class NetworkCluster(Cluster):
         sandbox.run("mount", "-t", "tmpfs", "-o", f"size={STORE_SIZE}", "store", self.store_disk)
         self.keys = make_keys(root, *ADDRESSES)
         self._lay_out_etcd()
-        self.volumes: list[Server] = []
-        self.gateways: list[Server] = []
-        self.seaweed: list[Server] = []
         self.ceph: list[Server] = []
-        lay_out = {"seaweed": self._lay_out_seaweed, "ceph": self._lay_out_ceph}
-        self.store_url = lay_out.get(setup.kind, self._mount_store)()
-        self.store_servers = self.seaweed + self.ceph
-        self.direct_store_url = self.store_url if self.store_servers else str(self.store_disk)
+        self.store_url = self._lay_out_ceph() if setup.kind == "ceph" else self._mount_store()
+        self.direct_store_url = self.store_url if self.ceph else str(self.store_disk)
         self.store = open_store(self.direct_store_url)
-        self.backends = self.etcd + self.store_servers
+        self.backends = self.etcd + self.ceph
         token = secrets.token_hex(16)
         self.nodes = {name: self._node(name, token) for name in self.names}
         self.launchers = list(self.nodes.values())
@@ -215,40 +209,14 @@ class NetworkCluster(Cluster):
         wait_until(lambda: all(map(votes, self._members)))
 
     def await_store(self) -> None:
-        """Until every server of the store is back, and for Ceph until it has every copy."""
-        if self.seaweed:
-            self._await_seaweed()
-        elif self.ceph:
+        """Until every server of the store is back, and it has every copy."""
+        if self.ceph:
             wait_until(lambda: not self._ceph_site.problems(self.keys), 300)
-
-    def _await_seaweed(self) -> None:
-        topology = f"https://{self._master}/dir/status"
-        wait_until(lambda: fetch(topology, self.keys).text.count('"PublicUrl"') == 3)
-        wait_until(lambda: all(fetch(url, self.keys) for url in self._endpoints))
-
-    def administer_seaweed(self, *arguments: str) -> None:
-        command = [
-            sys.executable,
-            "-m",
-            "skyfacet.site.seaweed",
-            *arguments,
-            f"--masters={self._master}",
-        ]
-        command.append(f"--keys={self.keys.folder}")
-        with (self.root / "seaweed-shell.log").open("ab") as log:
-            subprocess.run(command, cwd=REPOSITORY, stdout=log, stderr=log, check=True, timeout=300)
 
     def _start_backends(self) -> None:
         for server in self.etcd:
             server.start("--bootstrap")
         self.await_etcd()
-        if self.seaweed:
-            for server in self.seaweed:
-                server.start()
-            self._await_seaweed()
-            filers = (f"{gateway.host.address}:8888" for gateway in self.gateways)
-            self.administer_seaweed("prepare", "skyfacet", *filers)
-            wait_until(lambda: self.store.put("ready", b"yes") is None)
         if self.ceph:
             for server in self.ceph:
                 server.start("--bootstrap")
@@ -268,7 +236,6 @@ class NetworkCluster(Cluster):
             disk = self.root / host.name
             command = [sys.executable, "-m", "skyfacet", "site", "serve", file, host.address, disk]
             self.ceph.append(Server(disk, command, host))
-        self.volumes = self.gateways = self.ceph
         return self._ceph_site.url(self.keys)
 
     def _lay_out_etcd(self) -> None:
@@ -283,38 +250,6 @@ class NetworkCluster(Cluster):
             command = [sys.executable, "-m", "skyfacet.site.etcd", disk, index, *specs]
             self.etcd.append(Server(disk, command, host))
 
-    def _lay_out_seaweed(self) -> str:
-        os.environ.update(CREDENTIALS)
-        master = self.network.add("master")
-        self._master = f"{master.address}:9333"
-
-        def server(role: str, name: str, folder: Path, port: int, *options: str) -> Server:
-            host = master if role == "master" else self.network.add(name)
-            command = [sys.executable, "-m", "skyfacet.site.seaweed", role, folder / name]
-            command += [f"{host.address}:{port}", f"--masters={self._master}", *options]
-            command.append(f"--keys={self.keys.folder}")
-            return Server(folder / name, command, host, log=self.root / f"{name}.log")
-
-        flags = "--s3-port=8333", f"--etcd={self._etcd_addresses}"
-        self.gateways = [server("gateway", f"gateway{i}", self.root, 8888, *flags) for i in (0, 1)]
-        self.volumes = [
-            server(
-                "volume",
-                f"volume{i}",
-                self.store_disk,
-                8080,
-                "--most-volumes=64",
-                "--allow-unsynced",
-            )
-            for i in range(3)
-        ]
-        places = ",".join(f"{each.host.address}:8080" for each in self.volumes)
-        layout = f"--volumes={places}", "--volume-mb=256"
-        self.seaweed = [server("master", "master", self.root, 9333, *layout)]
-        self.seaweed += self.volumes + self.gateways
-        self._endpoints = [f"https://{each.host.address}:8333" for each in self.gateways]
-        return f"s3://skyfacet?endpoint={','.join(self._endpoints)}&ca={self.keys.ca}"
-
     def _mount_store(self) -> str:
         self.mount_point.mkdir()
         sandbox.run("mount", "--bind", self.store_disk, self.mount_point)
@@ -325,8 +260,7 @@ class NetworkCluster(Cluster):
         command = self._skyfacet("node", f"--catalog={self.catalog_url}", f"--name={name}")
         command += [f"--store={self.store_url}", f"--host={host.address}", f"--scratch={disk}"]
         command += [f"--port-base={PORT}", f"--cores={self.setup.cores}"]
-        remote = {"seaweed": "store.s3.S3Store", "ceph": "store.ceph.CephStore"}
-        store = remote.get(self.setup.kind, "store.directory.DirectoryStore")
+        store = "store.ceph.CephStore" if self.ceph else "store.directory.DirectoryStore"
         environment = self._environment(store, "catalog.etcd.EtcdCatalog")
         environment |= {"SKYFACET_TOKEN": token, "SKYFACET_ENGINE_SECRET": token[::-1]}
         return Server(disk, command, host, environment | {hooks.NODE: name})

@@ -51,11 +51,11 @@ class Machines:
         ]
         for server in self.servers:
             server.start("--bootstrap")
-        self.site.store.prepare(self.site.tls)
+        self.site.ceph.prepare(self.site.tls)
         self.wait_until_whole()
         self.commits, self.objects = list[str](), list[Ref]()
         self._catalog = open_catalog(self.site.catalog)
-        self._store = open_store(self.site.store.url(self.site.tls))
+        self._store = open_store(self.site.ceph.url(self.site.tls))
         for step in (self._commit, self._put):
             threading.Thread(target=_repeat, args=[step], daemon=True).start()
 
@@ -65,7 +65,7 @@ class Machines:
 
     def wait_until_whole(self) -> None:
         wait_until(lambda: all(member.has_quorum() for member in self.site.etcd), 300)
-        wait_until(lambda: not self.site.store.problems(self.site.tls), 300)
+        wait_until(lambda: not self.site.ceph.problems(self.site.tls), 300)
 
     def check(self) -> None:
         self.advance()

@@ -383,24 +383,21 @@ def unmount_store(scene: Scene) -> str:
 
 
 def lose_store_server(how: str, scene: Scene) -> str:
-    server = scene.random.choice(scene.cluster.store_servers)
+    server = scene.random.choice(scene.cluster.ceph)
     _lose_servers([server], how, scene)
     scene.cluster.await_store()
     return server.name
 
 
 def lose_gateways(scene: Scene) -> str:
-    _lose_servers(scene.cluster.gateways, "isolate", scene)
+    _lose_servers(scene.cluster.ceph, "isolate", scene)
     return "every gateway"
 
 
 def lose_volume_disk(scene: Scene) -> str:
-    name = _replace_disk(emptied, scene, scene.random.choice(scene.cluster.volumes))
+    name = _replace_disk(emptied, scene, scene.random.choice(scene.cluster.ceph))
     time.sleep(3)
     scene.cluster.await_store()
-    if scene.cluster.seaweed:
-        filer = f"{scene.cluster.gateways[0].host.address}:8888"
-        scene.cluster.administer_seaweed("repair", filer, "--copies=2")
     return name
 
 
@@ -468,16 +465,16 @@ def _damage(scene: Scene, key: str, position: int) -> bool:
 @dataclass(frozen=True)
 class FaultKind:
     strike: Callable[[Scene], str]
-    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "seaweed", "ceph")
+    clusters: tuple[Kind, ...] = ("plain", "up", "directory", "ceph")
     holds: tuple[str, ...] = ()
     """Faults that hold the same thing never overlap: together they could destroy every copy."""
 
 
 def _catalogue() -> dict[str, FaultKind]:
-    hooked = partial(FaultKind, clusters=("up", "directory", "seaweed", "ceph"))
-    networked = partial(FaultKind, clusters=("directory", "seaweed", "ceph"))
+    hooked = partial(FaultKind, clusters=("up", "directory", "ceph"))
+    networked = partial(FaultKind, clusters=("directory", "ceph"))
     of_etcd = partial(networked, holds=("etcd",))
-    of_store = partial(FaultKind, clusters=("seaweed", "ceph"), holds=("store",))
+    of_store = partial(FaultKind, clusters=("ceph",), holds=("store",))
     kinds = {
         "kill-node": FaultKind(kill_node),
         "pause-node": FaultKind(pause_node),
@@ -488,11 +485,11 @@ def _catalogue() -> dict[str, FaultKind]:
         "cut-one-way": networked(cut_one_way),
         "cut-workers": networked(cut_workers),
         "cut-from-etcd": networked(partial(cut_from, "etcd")),
-        "cut-from-store": FaultKind(partial(cut_from, "gateways"), ("seaweed", "ceph")),
+        "cut-from-store": FaultKind(partial(cut_from, "ceph"), ("ceph",)),
         "jump-clock": networked(jump_clock),
         "skew-clock": networked(skew_clock),
         "slow-store": hooked(slow_store),
-        "fill-store": FaultKind(fill_store, ("directory", "seaweed"), ("store",)),
+        "fill-store": FaultKind(fill_store, ("directory",), ("store",)),
         "unmount-store": FaultKind(unmount_store, ("directory",), ("store",)),
         "isolate-gateways": of_store(lose_gateways),
         "empty-volume-disk": of_store(lose_volume_disk, holds=("etcd", "store")),

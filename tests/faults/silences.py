@@ -54,9 +54,9 @@ class Machines:
         ]
         for server in self.servers:
             server.start("--bootstrap", CEPH_ARGS=_CEPH_OPTIONS)
-        site.store.prepare(site.tls)
-        self._admin = site.store.connect(site.tls, 10)
-        load = f"from {__spec__.name} import load; load({site.store.url(site.tls)!r})"
+        site.ceph.prepare(site.tls)
+        self._admin = site.ceph.connect(site.tls, 10)
+        load = f"from {__spec__.name} import load; load({site.ceph.url(site.tls)!r})"
         for host in self.hosts:
             writer = Server(root / f"load-{host.name}", [sys.executable, "-c", load], host)
             writer.start()

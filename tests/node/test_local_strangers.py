@@ -22,7 +22,6 @@ from skyfacet.node import settings
 from skyfacet.node.processes import lock_folder
 from skyfacet.node.settings import reserve_private_port
 from skyfacet.service.server import _listen
-from skyfacet.site import seaweed
 from tests.support.clusters import client_environment, local_cluster
 from tests.support.measurement_sets import all_chunks, build
 from tests.support.service import TOKEN, running_service
@@ -101,15 +100,6 @@ def test_a_stranger_on_the_same_port_of_ipv6_does_not_stop_a_client(tmp_path):
         (home / "cluster.json").write_text(json.dumps({"urls": [service.url]}))
         with Client(token=TOKEN, home=home, patience=5) as client:
             assert client.runs() == []
-
-
-def test_seaweeds_shell_takes_no_settings_from_the_working_folder(tmp_path, monkeypatch):
-    (program := tmp_path / "weed").write_text("#!/bin/sh\nls security.toml\nexit 0\n")
-    program.chmod(0o700)
-    (tmp_path / "security.toml").touch()
-    monkeypatch.setattr(seaweed, "WEED", str(program))
-    monkeypatch.chdir(tmp_path)
-    assert seaweed._shell("", tmp_path).strip() != "security.toml"
 
 
 def test_what_a_page_keeps_is_worthless_once_the_cluster_has_stopped(tmp_path):

@@ -16,7 +16,7 @@ import pytest
 from astropy.io import fits
 
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
-from skyfacet.site import etcd_backup, seaweed
+from skyfacet.site import etcd_backup
 from skyfacet.site.disks import Disk
 from skyfacet.site.witness import key_of
 from skyfacet.state.backends import open_catalog, open_store
@@ -24,7 +24,6 @@ from skyfacet.state.runs import Runs
 from skyfacet.state.users import User, Users
 from skyfacet.store.memory import MemoryStore
 from tests.support.catalog_load import checked_load
-from tests.support.commands import Shell
 from tests.support.plans import observe, one_pass, plan_of
 from tests.support.servers import EtcdCluster, etcd_url, wait_until
 from tests.support.site import RunningSite
@@ -477,9 +476,8 @@ def test_a_disk_that_is_known_to_be_old_is_backed_up_only_on_request(tmp_path):
         assert file.exists()
 
 
-@pytest.mark.parametrize("store", ["ceph", "seaweed"])
-def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, store):
-    with RunningSite(tmp_path, store) as site, site.client() as client:
+def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path):
+    with RunningSite(tmp_path) as site, site.client() as client:
         shell = site.shell
         shell.run(f"{SIMULATE} early")
         kept, deleted = (shell.run(f"invert early {IMAGE} --detach").strip() for _ in range(2))
@@ -494,11 +492,6 @@ def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, sto
         shell.run(f"{SIMULATE} late")
         catalog = open_catalog(site.site.catalog)
         wait_until(lambda: not catalog.scan("trash/") and not catalog.scan("sweep/"))
-        if store == "seaweed":
-            time.sleep(5)  # it drops a name at once, and its bytes a little later
-            masters = ",".join(f"{host}:5300" for host in site.hosts)
-            vacuum = "lock", "volume.vacuum -garbageThreshold=0.000001", "unlock"
-            seaweed._shell(masters, site.keys.folder, *vacuum)  # until then the bytes can be read
         site.__exit__()
         for machine in site.machines:
             shutil.rmtree(machine.directory / "etcd")
@@ -507,7 +500,6 @@ def test_a_site_works_again_after_losing_every_copy_of_its_catalog(tmp_path, sto
         for machine in site.machines:
             machine.start()
         site.wait_for_storage()
-        site.run("repair", "--after-restore")
         site.start_nodes()
 
         assert client.verify(kept) == []
@@ -569,47 +561,3 @@ def test_ceph_is_mended_while_it_is_used_and_then_restored_on_empty_disks(tmp_pa
         expected = fits.getdata(tmp_path / "before.fits")
         for name in ("resumed.fits", "late.fits"):
             assert np.abs(fits.getdata(tmp_path / name) - expected).max() < 1e-6 * expected.max()
-
-
-@pytest.mark.parametrize("catalog", ["lost", "kept"])
-def test_seaweed_is_restored_on_empty_disks_into_a_new_bucket(tmp_path, catalog):
-    """The old bucket's names stay in etcd, and tell of bytes that no disk has."""
-    with RunningSite(tmp_path, "seaweed") as site:
-        shell = Shell(tmp_path / "home", tmp_path, **site.user_variables | site.secrets)
-        shell.run(f"{SIMULATE} early")
-        shell.run(f"invert early {IMAGE} -o before.fits")
-        site.run("backup", tmp_path / "catalog")
-        shell.run(f"copy {site.run('flags')} --to objects")
-        site.run("prepare")  # again, as after new keys
-
-        site.__exit__()
-        site.file.write_text(site.file.read_text() + 'bucket = "restored"\n')
-        for machine in site.machines:
-            for role in ("master", "volume", "gateway", *["etcd"] * (catalog == "lost")):
-                shutil.rmtree(machine.directory / role)
-            machine.start(*["--bootstrap"] * (catalog == "lost"))
-        site.wait_for_storage()
-        if catalog == "kept":
-            renamed = site.file.read_text()
-            site.file.write_text(renamed.removesuffix('bucket = "restored"\n'))
-            assert "a name that it has never had" in site.attempt("prepare").stderr
-            site.file.write_text(renamed)
-        site.run("prepare")
-        if catalog == "lost":
-            site.__exit__()
-            site.run("restore", site.hosts[0], site.machines[0].directory, tmp_path / "catalog")
-            for machine in site.machines:
-                machine.start()
-            site.wait_for_storage()
-            site.run("prepare")
-        flags = site.run("flags").strip()
-        shell.run(f"copy {flags} --from objects")
-        shell.run(f"scrub {flags} --trust-store")
-        for node in site.nodes:
-            node.arguments = [*node.arguments[:2], *flags.split(), *node.arguments[4:]]
-        site.start_nodes()
-
-        shell.run(f"invert early {IMAGE} -o again.fits")
-        shell.run(f"scrub {flags} --read-all")
-        expected, found = (fits.getdata(tmp_path / name) for name in ("before.fits", "again.fits"))
-        assert np.abs(found - expected).max() < 1e-6 * expected.max()

@@ -1,6 +1,5 @@
 """Which servers a site's file gives each machine."""
 
-import re
 import shutil
 
 import pytest
@@ -17,30 +16,17 @@ from tests.support.servers import reserve_port
 EXAMPLE = TEMPLATES / "site.toml"
 
 
-@pytest.fixture
-def with_seaweed(tmp_path) -> Site:
-    """The example, with the table that it offers in Ceph's place."""
-    text, file = EXAMPLE.read_text(), tmp_path / "site.toml"
-    table = text[text.index("# [seaweed]") :]
-    file.write_text(text[: text.index("[ceph]")] + re.sub("(?m)^# ", "", table))
-    return Site.read(file)
-
-
-def test_losing_one_member_leaves_most_gateways_untouched(tmp_path, with_seaweed):
-    site = with_seaweed
-    asked = [site.launchers(host, tmp_path)["gateway"][-1] for host in site.seaweed.gateways]
-    assert asked == [f"--etcd={member}:2379" for member in "abcab"]
-
-
-def test_each_host_gets_only_its_own_servers(tmp_path, with_seaweed):
+def test_each_host_gets_only_its_own_servers(tmp_path):
     site = Site.read(EXAMPLE)
     assert set(site.launchers("b", tmp_path)) == {"etcd", "monitor", "manager", "osd", "watch"}
     assert set(site.launchers("e", tmp_path)) == {"osd", "watch"}
     assert not site.launchers("f", tmp_path)
-    site = with_seaweed
-    assert set(site.launchers("b", tmp_path)) == {"etcd", "master", "volume", "gateway"}
-    assert set(site.launchers("e", tmp_path)) == {"volume", "gateway"}
-    assert not site.launchers("f", tmp_path)
+
+
+def test_a_file_that_names_seaweedfs_is_told_to_copy_the_store(tmp_path):
+    (file := tmp_path / "site.toml").write_text('members = ["a"]\n[seaweed]\nmasters = ["a"]\n')
+    with pytest.raises(BadInputError, match="copy the store"):
+        Site.read(file)
 
 
 @pytest.mark.parametrize("redundancy", ["1", "2", "4+1", "4+2", "6", "three"])

@@ -72,20 +72,6 @@ def assert_api_demands_token(url: str, token: str) -> None:
                     assert reply.status_code == 401 or harmless, (method, path)
 
 
-def assert_s3_demands_signature(port: Port, key: str) -> None:
-    assert answers(port, False) == []
-    paths = "/", "/skyfacet", "/skyfacet?list-type=2", "/skyfacet?policy", "/skyfacet?delete"
-    paths += f"/skyfacet/{key}", f"/skyfacet/{key}?uploads", "/skyfacet/new", "/other"
-    with httpx.Client(
-        base_url="https://{}:{}".format(*port), verify=False, trust_env=False
-    ) as http:
-        for path in (*paths, "/?Action=CreateAccessKey", "/debug/pprof/", "/metrics"):
-            for method in METHODS:
-                reply = http.request(method, path)
-                assert reply.is_client_error, (method, path, reply.text)
-                assert method != "GET" or reply.status_code == 403, (path, reply.text)
-
-
 def ports_of(processes: list[psutil.Process]) -> set[Port]:
     """Their TCP ports. They must have no UDP port, and no Unix socket that others can reach."""
     rows = map(str.split, Path("/proc/net/unix").read_text().splitlines())
@@ -107,9 +93,7 @@ def open_files(folders: Iterable[Path]) -> Iterator[Path]:
         assert stat.S_IMODE(folder.stat().st_mode) == 0o700, folder
         for path in folder.rglob("*"):
             with suppress(FileNotFoundError):
-                # SeaweedFS sets the mode of its .vif files, which say how a volume is replicated.
-                guard = path.parent if path.suffix == ".vif" else path
-                if not path.is_dir() and guard.stat().st_mode & 0o077:
+                if not path.is_dir() and path.stat().st_mode & 0o077:
                     yield path
 
 
@@ -127,30 +111,25 @@ def forged(tmp_path) -> Keys:
     return Authority.from_secret(bytes(32)).issue(tmp_path / "forged", ["127.0.0.1"])
 
 
-@pytest.mark.parametrize("kind", ["ceph", "seaweed"])
-def test_a_site_that_is_started_as_documented(tmp_path, forged, monkeypatch, kind):
-    with RunningSite(tmp_path, kind) as site, site.client() as client:
+def test_a_site_that_is_started_as_documented(tmp_path, forged):
+    with RunningSite(tmp_path) as site, site.client() as client:
         site.shell.run(SIMULATE)
         run = site.shell.run(f"{INVERT} --detach").strip()
         site.shell.run(f"wait {run}")
-        for name, value in site.secrets.items():
-            monkeypatch.setenv(name, value)
-        store = open_store(site.site.store.url(site.keys))
+        store = open_store(site.site.ceph.url(site.keys))
         accepted = next(store.keys("observations/"))
         ours = site.keys, Keys(site.nodes[0].directory / "skyfacet-run/keys")
 
         processes = site.processes()
         ports = ports_of(processes)
         of_ceph = ports_of([each for each in processes if each.name().startswith("ceph-")])
-        of_store = 3 * (1 + 4) + 1 if site.site.ceph else 3 * 8
+        of_store = 3 * (1 + 4) + 1
         assert len(ports) >= 3 * 3 + of_store + 2 * 5 + 2  # storage machines, nodes and the leader
         for host, number in ports:
             if (url := f"https://{host}:{number}") in site.urls:
                 assert_api_demands_token(url, site.secrets["SKYFACET_TOKEN"])
             elif (host, number) in of_ceph:
                 assert answers_without_a_key((host, number)) == {AUTH_REFUSED}, (host, number)
-            elif site.site.seaweed and number == site.site.seaweed.port + 3:
-                assert_s3_demands_signature((host, number), accepted)
             else:
                 assert_demands_certificate((host, number), ours, forged)
 

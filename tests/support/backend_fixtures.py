@@ -7,7 +7,7 @@ import pytest
 from skyfacet.catalog.socket_server import serve_catalog
 from skyfacet.state.backends import open_catalog
 from tests.support.ceph import Ceph
-from tests.support.servers import EtcdCluster, Seaweed
+from tests.support.servers import EtcdCluster, S3Service
 
 
 @pytest.fixture(scope="session")
@@ -17,8 +17,8 @@ def etcd(tmp_path_factory: pytest.TempPathFactory) -> Iterator[EtcdCluster]:
 
 
 @pytest.fixture(scope="session")
-def seaweed(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Seaweed]:
-    with Seaweed(tmp_path_factory.mktemp("seaweed")) as cluster:
+def s3_service(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Service]:
+    with S3Service(tmp_path_factory.mktemp("s3_service")) as cluster:
         yield cluster
 
 
@@ -31,7 +31,7 @@ def ceph(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ceph]:
 @pytest.fixture(params=["directory", "s3", "ceph"])
 def store_url(request: pytest.FixtureRequest, tmp_path: Path) -> str:
     if request.param == "s3":
-        return request.getfixturevalue("seaweed").url_of(uuid.uuid4().hex)
+        return request.getfixturevalue("s3_service").url_of(uuid.uuid4().hex)
     if request.param == "ceph":
         return request.getfixturevalue("ceph").url_of(uuid.uuid4().hex)
     return f"file://{tmp_path}/store"

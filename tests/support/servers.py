@@ -1,4 +1,4 @@
-"""Real etcd and SeaweedFS clusters on loopback, started by the site's launchers."""
+"""Real servers on loopback: etcd, started by the site's launcher, and S3."""
 
 import json
 import os
@@ -235,53 +235,39 @@ class EtcdCluster:
         )
 
 
-class Seaweed:
-    """A context manager. `url` opens it as a store, with `CREDENTIALS` in the environment."""
+class S3Service:
+    """A context manager for a plain SeaweedFS, which stands for a site's own S3.
 
-    def __init__(
-        self, root: Path, volumes: int = 2, gateways: int = 1, etcd: EtcdCluster | None = None
-    ) -> None:
-        address = f"{HOST}:{reserve_port()}"
-        self.keys = etcd.keys if etcd else make_keys(root)
-        self.masters = address
-        self._common = f"--masters={address}", f"--keys={self.keys.folder}"
+    `url` opens it as a store, with `CREDENTIALS` in the environment.
+    """
 
-        def server(role: str, number: int, address: str, *options: str) -> Server:
-            disk = root / f"{role}{number}"
-            return Server(
-                disk, ["skyfacet.site.seaweed", role, disk, address, *self._common, *options]
-            )
+    def __init__(self, root: Path, gateways: int = 1) -> None:
+        self.keys = make_keys(root)
+        master, volume, filer, *ports = (reserve_port() for _ in range(3 + gateways))
 
-        def fresh() -> str:
-            return f"{HOST}:{reserve_port()}"
+        def weed(name: str, *arguments: str) -> Server:
+            return Server(root / name, ["tests.support.weed", root / name, *arguments])
 
-        s3_ports = [reserve_port() for _ in range(gateways)]
-        self.filers = [fresh() for _ in range(gateways)]
-        metadata = f"--etcd={etcd.addresses if etcd else ''}"
-        places = [fresh() for _ in range(volumes)]
-        self.master = server(
-            "master", 0, address, f"--volumes={','.join(places)}", "--volume-mb=256"
-        )
-        self.volumes = [
-            server("volume", i, place, "--most-volumes=64", "--allow-unsynced")
-            for i, place in enumerate(places)
-        ]
-        self.gateways = [
-            server("gateway", i, self.filers[i], f"--s3-port={s3_ports[i]}", metadata)
-            for i in range(gateways)
-        ]
-        self.servers = [self.master, *self.volumes, *self.gateways]
-        self.endpoints = [f"https://{HOST}:{port}" for port in s3_ports]
+        layout = f"-master.port={master}", f"-volume.port={volume}", f"-filer.port={filer}"
+        layout += "-master.volumeSizeLimitMB=256", "-volume.max=64", "-volume.minFreeSpace=1GiB"
+        layout += f"-ip={HOST}", "-dir=.", "-master.telemetry=false", "-filer.localSocket=socket"
+        gateway = f"-ip.bind={HOST}", f"-filer={HOST}:{filer}", "-localSocket=socket"
+        gateway += f"-cert.file={self.keys.certificate}", f"-key.file={self.keys.key}"
+        gateway += "-iam=false", "-port.iceberg=0", "-port.lance=0", "-autoCreateBucket=false"
+        self.gateways = [weed(f"s3-{port}", "s3", f"-port={port}", *gateway) for port in ports]
+        self.servers = [weed("objects", "server", "-filer", *layout), *self.gateways]
+        self.endpoints = [f"https://{HOST}:{port}" for port in ports]
         self.url = self.url_of("")
-        self._topology = f"https://{address}/dir/status"
+        self._bucket = f"http://{HOST}:{filer}/buckets/skyfacet/"
 
-    def __enter__(self) -> "Seaweed":
+    def __enter__(self) -> "S3Service":
         os.environ.update(CREDENTIALS)
         with _killed_on_failure(self.servers):
-            for server in self.servers:
-                server.start()
-            self.wait_until_whole()
-            self.administer("prepare", "skyfacet", *self.filers)
+            self.servers[0].start()
+            wait_until(lambda: httpx.post(self._bucket, trust_env=False).status_code in (201, 409))
+            for gateway in self.gateways:
+                gateway.start()
+            wait_until(lambda: all(fetch(url, self.keys) for url in self.endpoints))
             wait_until(lambda: open_store(self.url).put("ready", b"yes") is None)
         return self
 
@@ -290,17 +276,6 @@ class Seaweed:
 
     def url_of(self, prefix: str) -> str:
         return f"s3://skyfacet/{prefix}?endpoint={','.join(self.endpoints)}&ca={self.keys.ca}"
-
-    def administer(self, *arguments: str) -> None:
-        command = _command("skyfacet.site.seaweed", *arguments, *self._common)
-        subprocess.run(command, cwd=REPOSITORY, check=True, timeout=180)
-
-    def volume_servers_known(self) -> int:
-        return fetch(self._topology, self.keys).text.count('"PublicUrl"')
-
-    def wait_until_whole(self) -> None:
-        wait_until(lambda: self.volume_servers_known() == len(self.volumes))
-        wait_until(lambda: all(fetch(url, self.keys) for url in self.endpoints))
 
 
 def _command(*arguments: object) -> list[str]:

@@ -16,23 +16,25 @@ from tests.support.commands import Shell
 from tests.support.servers import REPOSITORY, Server, fetch, wait_until
 
 _PORTS_OF_A_NODE = 24
-_SITE = "members = {hosts}\napis = {hosts}\n"
-_STORES = {
-    "ceph": "[ceph]\nmonitors = {hosts}\nosds = {hosts}\ndisk_gb = 4\nreserve_disk = false\n",
-    "seaweed": "[seaweed]\nmasters = {hosts}\nvolumes = {hosts}\ngateways = {hosts}\n"
-    "volume_mb = 64\n",
-}
+_SITE = """members = {hosts}
+apis = {hosts}
+[ceph]
+monitors = {hosts}
+osds = {hosts}
+disk_gb = 4
+reserve_disk = false
+"""
 
 
 class RunningSite:
     """A context manager for three storage machines and two nodes, each with its own address."""
 
-    def __init__(self, root: Path, store: str = "ceph") -> None:
+    def __init__(self, root: Path) -> None:
         draw = random.SystemRandom()
         network = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}"
         self.root, self.hosts = root, [f"{network}.{number}" for number in (1, 2, 3)]
         self.file = root / "site.toml"
-        self.file.write_text((_SITE + _STORES[store]).format(hosts=self.hosts))
+        self.file.write_text(_SITE.format(hosts=self.hosts))
         self.run("keys")
         self.site = Site.read(self.file)
         self.keys, self.secrets = self.site.tls, secrets_file.read(self.site.tls)
@@ -83,11 +85,6 @@ class RunningSite:
 
     def wait_for_storage(self) -> None:
         wait_until(lambda: self.attempt("status").returncode == 0)
-        if not self.site.seaweed:
-            return
-        topology = f"https://{self.hosts[0]}:5300/dir/status"
-        wait_until(lambda: fetch(topology, self.keys).text.count('"PublicUrl"') == len(self.hosts))
-        wait_until(lambda: all(fetch(f"https://{host}:5303", self.keys) for host in self.hosts))
 
     def start_nodes(self) -> None:
         for node in self.nodes:

@@ -69,15 +69,15 @@ def serve(
 def prepare(site: Path) -> None:
     """Make the store ready. Run once, after `serve` has started everywhere and before any node."""
     found = _open(site)
-    if found.store:
-        found.store.prepare(found.tls)
+    if found.ceph:
+        found.ceph.prepare(found.tls)
 
 
 @commands.command()
 def flags(site: Path) -> None:
     """Print the flags that tell `skyfacet node` where the catalog and the store are."""
     found = _read(site)
-    store = [f"--store={found.store.url(found.tls)}"] if found.store else []
+    store = [f"--store={found.ceph.url(found.tls)}"] if found.ceph else []
     print(f"--catalog={found.catalog}", *store)
 
 
@@ -97,35 +97,10 @@ def status(site: Path) -> None:
             print(f"{member.host}: is starting, catching up or without a quorum; see its log")
         else:
             print(f"{member.host}: does not answer")
-    problems = found.store.problems(found.tls) if found.store else []
+    problems = found.ceph.problems(found.tls) if found.ceph else []
     for problem in problems:
         print(problem)
     sys.exit(agreeing != members or bool(problems))
-
-
-@commands.command()
-def repair(
-    site: Path,
-    # Drops SeaweedFS's names of objects that were deleted after the backup, for which readers would
-    # retry for ever. It is off because only a restore leaves such names, and no node may be
-    # running. Give it once after each restore. Its time was not measured. See
-    # journal/etcd-restarts.md.
-    after_restore: Annotated[bool, typer.Option(help="Once, before any node starts.")] = False,
-    # Lets a site go on without the SeaweedFS volumes that no server has. It is off because a disk
-    # that is not mounted looks the same. Give it only if they are gone for good. It has no gain to
-    # measure. See journal/bugs/seaweed-restored-folders-lack-a-volume.md.
-    drop_lost_volumes: Annotated[
-        bool, typer.Option(help="Give up SeaweedFS's objects in volumes that no server has.")
-    ] = False,
-) -> None:
-    """Restore every object's copies, after a machine has lost or rolled back its disk."""
-    found = _open(site)
-    if drop_lost_volumes and found.seaweed:
-        found.seaweed.drop_lost_volumes(found.tls)
-    if found.store:
-        found.store.repair(found.tls)
-        if after_restore:
-            found.store.reconcile(found.tls)
 
 
 @commands.command()

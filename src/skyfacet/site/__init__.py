@@ -1,1 +1,1 @@
-"""The launchers of a site's catalog (etcd) and store (Ceph or SeaweedFS), for `skyfacet site`."""
+"""The launchers of a site's catalog (etcd) and store (Ceph), for `skyfacet site`."""

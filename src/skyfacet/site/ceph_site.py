@@ -48,7 +48,7 @@ def is_fenced(osd: Mapping[str, Any]) -> bool:
 
 
 class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Implements `description.StoreSite`. templates/site.toml explains each field."""
+    """The `[ceph]` table of a site's file. templates/site.toml explains each field."""
 
     monitors: list[str]
     osds: list[str]
@@ -178,12 +178,6 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         except OSError:
             found.append("Ceph's manager has no fresh report of the copies")
         return found
-
-    def repair(self, keys: Keys) -> None:
-        """Ceph restores copies by itself, so there is nothing to do."""
-
-    def reconcile(self, keys: Keys) -> None:
-        """Ceph keeps nothing in etcd."""
 
     def _take_charge(self, keys: Keys) -> Connection:
         """Connect as the administrator, first telling Ceph of the site's keys if they are new."""

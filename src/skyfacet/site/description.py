@@ -15,7 +15,6 @@ from contextlib import suppress
 from dataclasses import dataclass
 from datetime import timedelta
 from pathlib import Path
-from typing import Protocol
 
 import msgspec
 
@@ -26,41 +25,10 @@ from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
-from skyfacet.site.seaweed_site import SeaweedSite
 
 RESTART_SECONDS = 1.0
 
 _WITH_PROVED_DISKS = {"etcd", "monitor", "osd"}
-
-
-class StoreSite(Protocol):
-    """What a site needs from the table that describes its store."""
-
-    def hosts(self) -> set[str]:
-        """Every machine that runs one of its servers."""
-
-    def make_keys(self, keys: Keys) -> None:
-        """Add to the folder whichever keys of its own it lacks."""
-
-    def url(self, keys: Keys) -> str:
-        """The value of `skyfacet node --store`."""
-
-    def launchers(
-        self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
-    ) -> dict[str, list[object]]:
-        """The module and arguments of each server that `host` runs, by role."""
-
-    def prepare(self, keys: Keys) -> None:
-        """Make a new store ready for its first object."""
-
-    def problems(self, keys: Keys) -> list[str]:
-        """A sentence for each reason why no further machine should be stopped now."""
-
-    def repair(self, keys: Keys) -> None:
-        """Restore every object's copies."""
-
-    def reconcile(self, keys: Keys) -> None:
-        """Put right whatever the store keeps in etcd, after etcd was restored from a backup."""
 
 
 class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -69,26 +37,25 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     keys: str = "keys"
     etcd_port: int = 2379
     ceph: CephSite | None = None
-    seaweed: SeaweedSite | None = None
+    """None if the store is run by others."""
 
     def __post_init__(self) -> None:
         if not self.members:
             raise ValueError("Name at least one member")
-        if self.ceph and self.seaweed:
-            raise ValueError("Give one store, [ceph] or [seaweed]")
 
     @classmethod
     def read(cls, path: Path) -> "Site":
         try:
-            site = msgspec.toml.decode(path.read_bytes(), type=cls)
+            tables = msgspec.toml.decode(path.read_bytes())
+            if "seaweed" in tables:
+                raise BadInputError(
+                    f"{path} names SeaweedFS, which Skyfacet no longer runs: copy the store with "
+                    'the earlier release, as "Leaving SeaweedFS" in docs/runbook.md says.'
+                )
+            site = msgspec.convert(tables, cls)
         except (OSError, msgspec.DecodeError) as error:
             raise BadInputError(f"{path}: {error}") from None
         return msgspec.structs.replace(site, keys=str(path.absolute().parent / site.keys))
-
-    @property
-    def store(self) -> StoreSite | None:
-        """None if the site has a store that is run by others."""
-        return self.ceph or self.seaweed
 
     @property
     def tls(self) -> Keys:
@@ -110,8 +77,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if host in self.members:
             place = directory / "etcd", self.members.index(host)
             found["etcd"] = ["skyfacet.site.etcd", *place, *self.etcd, f"--keys={self.keys}"]
-        if self.store:
-            found |= self.store.launchers(host, directory, self.tls, self.etcd)
+        if self.ceph:
+            found |= self.ceph.launchers(host, directory, self.tls, self.etcd)
         return found
 
     @classmethod
@@ -124,7 +91,6 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 raise BadInputError(f"{file} is missing: run `skyfacet site keys`, or copy it.")
             if file.stat().st_mode & 0o007:
                 raise BadInputError(f"Every user can read {file}: replace it, as SECURITY.md says.")
-        secrets_file.export_store_secrets(site.tls)
         return site
 
     def make_keys(self, authority: Path, days: int) -> None:
@@ -148,9 +114,9 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"{admin} is missing: copy it from a storage machine, or replace all the keys as "
                 "SECURITY.md says."
             )
-        if self.store:
-            self.store.make_keys(self.tls)
-        hosts = {*self.members, *self.apis, *(self.store.hosts() if self.store else ())}
+        if self.ceph:
+            self.ceph.make_keys(self.tls)
+        hosts = {*self.members, *self.apis, *(self.ceph.hosts() if self.ceph else ())}
         issuer.issue(self.tls.folder, {*hosts, "127.0.0.1"}, timedelta(days=days))
         secrets_file.complete(self.tls)
 

@@ -1,13 +1,12 @@
 """The site's shared secrets, in a file that both a shell and systemd can read."""
 
-import os
 import secrets
 from pathlib import Path
 
 from skyfacet.network.certificates import Keys, write_private
 from skyfacet.node.settings import API_TOKEN, ENGINE_SECRET
 
-NAMES = (API_TOKEN, ENGINE_SECRET, "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
+NAMES = (API_TOKEN, ENGINE_SECRET)
 
 
 def path_of(keys: Keys) -> Path:
@@ -24,9 +23,3 @@ def complete(keys: Keys) -> None:
     kept = read(keys) if path_of(keys).exists() else {}
     values = {name: secrets.token_hex(24) for name in NAMES} | kept
     write_private(path_of(keys), "".join(f"{k}={v}\n" for k, v in values.items()).encode())
-
-
-def export_store_secrets(keys: Keys) -> None:
-    """Put the store's secrets, and no others, in this process's environment."""
-    found = read(keys)
-    os.environ.update({k: v for k, v in found.items() if k not in (API_TOKEN, ENGINE_SECRET)})
