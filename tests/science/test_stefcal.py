@@ -232,3 +232,11 @@ def test_intervals_begin_at_dumps_and_skip_gaps():
         GainSolveSetup.of(Calibration(), [unlisted])
     with pytest.raises(BadInputError, match="no antenna m000"):
         GainSolveSetup.of(Calibration(reference="m000"), [contents])
+
+
+def test_data_that_declare_only_times_and_a_length_have_dumps_of_that_length():
+    times = np.add.outer(40.0 * np.arange(5), [-6, -2, 0])
+    declared = {"times": (-6.0, 160.0), "dumps": tuple(times.ravel()), "interval": 34.0}
+    contents = replace(Simulation("standin", 9, **SMALL).contents, **declared)
+    found = GainSolveSetup.of(Calibration(), [contents]).intervals.times
+    np.testing.assert_array_equal(found, times[:, ::2])

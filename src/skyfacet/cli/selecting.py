@@ -33,7 +33,7 @@ def describe(name: Annotated[str, typer.Argument(metavar="NAME")], json: Json = 
     first, last = map(wording.date_text, contents.times)
     print(f"{name}: Stokes {stokes} of {contents.field or 'a field without a name'}")
     print(f"{len(contents.antennas)} antennas")
-    print(f"{len(contents.dumps) or 'Very many'} dumps, from {first} to {last}")
+    print(f"{len(contents.middles or contents.dumps) or 'Very many'} dumps, from {first} to {last}")
     display.print_table(
         ["window", "channels", "first MHz", "last MHz"],
         (

@@ -56,6 +56,8 @@ class Contents:
     dish: float = 0.0  # the smallest antenna's diameter, in metres; 0 if it is not known
     interval: float = dataclasses.field(default=0.0, repr=False, compare=False)
     """The usual length of a dump in seconds, or 0 if it is not known. No fingerprint has it."""
+    middles: tuple[float, ...] = dataclasses.field(default=(), repr=False, compare=False)
+    """The middle of each dump, ascending, if a dump's rows may differ in time: see `data.dumps`."""
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -65,6 +67,9 @@ class Contents:
         ends = (self.dumps[0], self.dumps[-1]) if self.dumps else (first, last)
         if not (-math.inf < first <= last < math.inf and ascending and ends == (first, last)):
             raise BadInputError("Give finite times, with dumps that ascend from first to last.")
+        in_order = all(one < other for one, other in pairwise(self.middles))
+        if not (in_order and all(first <= each <= last for each in self.middles)):
+            raise BadInputError("Give the dumps' middles in ascending order, within the times.")
         if not 0 < len(self.antennas) <= MAX_ANTENNAS:
             raise BadInputError(f"Name from 1 to {MAX_ANTENNAS} antennas.")
         if not 0 <= self.dish < math.inf:

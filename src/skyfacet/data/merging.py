@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
 from skyfacet.data.coverage import Coverage, joined, shared_frequency
+from skyfacet.data.dumps import middles_of
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
 from skyfacet.errors import BadInputError
@@ -57,11 +58,13 @@ class FileSetDescription:
         windows = {each.number: each for each in renumbered.contents.windows}
         windows |= {each.number: each for each in ours.windows}
         dumps = sorted({*ours.dumps, *theirs.dumps}) if ours.dumps and theirs.dumps else []
+        middles = middles_of([ours, theirs]) if ours.middles or theirs.middles else []
         contents = replace(
             ours,
             windows=tuple(windows[number] for number in sorted(windows)),
             times=(min(ours.times[0], theirs.times[0]), max(ours.times[1], theirs.times[1])),
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
+            middles=tuple(middles) if len(middles) <= MAX_DUMPS else (),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
             interval=min(filter(None, (ours.interval, theirs.interval)), default=0.0),
         )
@@ -134,7 +137,8 @@ def groups_for(selection: Selection, files: Sequence[FileSetDescription]) -> lis
     """
     groups = defaultdict[object, list[int]](list)
     for place, each in enumerate(file.contents for file in files):
-        groups[selection.windows and each.windows, selection.dumps and each.dumps].append(place)
+        dumps = each.middles or each.dumps
+        groups[selection.windows and each.windows, selection.dumps and dumps].append(place)
     if len(groups) > 1 and _selects_the_same_if_joined(selection, files):
         return [[*range(len(files))]]
     return list(groups.values())
@@ -149,8 +153,8 @@ def _selects_the_same_if_joined(selection: Selection, files: Sequence[FileSetDes
     if not selection.dumps:
         return True
     span = slice(*selection.dumps)
-    dumps = set(whole.contents.dumps[span])
-    return all(dumps & {*each.contents.dumps} == {*each.contents.dumps[span]} for each in files)
+    joint, *own = (each.contents.middles or each.contents.dumps for each in (whole, *files))
+    return all({*joint[span]} & {*each} == {*each[span]} for each in own)
 
 
 def _window_numbers(known: tuple[Window, ...], new: tuple[Window, ...]) -> dict[int, int]:

@@ -7,6 +7,7 @@ from itertools import pairwise
 from typing import Self
 
 from skyfacet.data.contents import Contents
+from skyfacet.data.dumps import dumps_of
 from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
 
@@ -26,7 +27,7 @@ class Selection:
     windows: tuple[int, ...] | None = None
     channels: tuple[int, int] | None = None  # within each window
     frequencies: tuple[float, float] | None = None  # of the channels' centres, Hz
-    dumps: tuple[int, int] | None = None  # among the observation's distinct times
+    dumps: tuple[int, int] | None = None  # as `data.dumps` finds them, or else distinct times
     times: tuple[float, float] | None = None  # seconds since MJD 0
     centre: Direction | None = None  # J2000: the phase centre, if not the observation's own
 
@@ -76,6 +77,9 @@ class Selection:
         first, last = self.times or ALL_TIMES
         if not self.dumps:
             return first, last
+        if contents.middles:
+            own = dumps_of([contents])[slice(*self.dumps)]
+            return (max(first, own[0].first), min(last, own[-1].last)) if own else ALL_TIMES[::-1]
         if not contents.dumps:
             raise BadInputError("These data have too many distinct times to count: select by time.")
         dumps = contents.dumps[slice(*self.dumps)] or ALL_TIMES[::-1]

@@ -121,6 +121,9 @@ class WithGains(VisibilityReader):
         self._gains.check_times(times.min(), times.max())
         return times
 
+    def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        return self._file.lengths(setup, rows)
+
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         return self._file.labels(setup, rows)
 

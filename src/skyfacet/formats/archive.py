@@ -82,6 +82,10 @@ class VisibilityReader(ABC):
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         """Return each row's time, in seconds since MJD 0."""
 
+    def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        """Return the seconds that each row spans, or 0 where the file does not say."""
+        return np.zeros(len(rows))
+
     @abstractmethod
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         """Return each row's time, antennas and whether it is excluded, as `LABEL` records."""

@@ -20,11 +20,13 @@ from skyfacet.data.sky import (
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
+from skyfacet.formats.dumps import find_middles
 
 PROBE_SAMPLES = 2**19
 """How many of a file's samples go into its fingerprint. A resumed ingest compares all it sent."""
 
 _SEARCH_SAMPLES = 2**17
+_WHOLE_STEP = 0.9  # of a dump's stated length: times so far apart are of different dumps
 _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
@@ -90,6 +92,7 @@ class FileSurvey:
         if not all(abs(time) < _LATEST for time in dumps):
             raise BadInputError(f"{archive.path} has times that are no dates: repair its TIME.")
         diameters = list(compress(self._diameters, self._took_part))
+        middles = self._middles()
         contents = Contents(
             windows=tuple(windows[number] for number in sorted(windows)),
             times=(dumps[0], dumps[-1]),
@@ -97,7 +100,8 @@ class FileSurvey:
             antennas=field.antennas,
             field=field.name,
             dish=min(filter(None, diameters), default=0.0),
-            interval=_dump_length(field.interval, np.array(dumps)),
+            interval=_dump_length(field.interval, np.array(middles or dumps)),
+            middles=middles,
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
@@ -113,6 +117,15 @@ class FileSurvey:
             spectral_frame=shared_spectral_frame(each.frame for each in archive.setups.values()),
         )
         return pointing, contents
+
+    def _middles(self) -> tuple[float, ...]:
+        """Return the middles of the dumps, unless each distinct time is plainly one."""
+        least_step = np.diff(self._dumps).min(initial=math.inf)
+        if not self._too_many_dumps and 0 < _WHOLE_STEP * self._field.interval <= least_step:
+            return ()
+        middles = find_middles(self._archive, self._dumps)
+        is_needless = not self._field.interval and np.array_equal(middles, self._dumps)
+        return () if is_needless or len(middles) > MAX_DUMPS else tuple(middles.tolist())
 
     def _has_weight(self, setup: int, rows: Rows, stokes: Stokes) -> bool:
         """Return whether any of these rows has a usable sample, stopping at the first."""

@@ -85,6 +85,10 @@ class UvFits(VisibilityReader):
     def times(self, setup: int, rows: Rows) -> NDArray[np.float64]:
         return self._parameter("DATE", rows, -_MJD_ZERO) * 86400
 
+    def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        is_given = "INTTIM" in self._parameters
+        return self._parameter("INTTIM", rows) if is_given else np.zeros(len(rows))
+
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         labels, numbers = np.empty(len(rows), LABEL), self._antennas_of(rows)
         if not np.isin(numbers, self._antenna_numbers).all():

@@ -476,12 +476,13 @@ def encode(record: object) -> bytes:
 
 
 def encodings(described: object) -> list[bytes]:
-    """Encode a description of data as it is stored now, as it was before frequencies had frames,
-    as it was before dumps had lengths, and as 30df955 stored it.
+    """Encode a description of data as it is stored now, as 111f88ec stored it, as it was before
+    frequencies had frames, as it was before dumps had lengths, and as 30df955 stored it.
     """
     forms = [encode(described)]
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
-    for later in (rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
+    measured = rb',"middles":[^}]*'
+    for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
         forms.append(re.sub(later, b"", forms[-1]))
     return list(dict.fromkeys(forms))
 

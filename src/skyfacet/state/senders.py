@@ -116,7 +116,8 @@ class UnmergedDeclarations:
         size = sum(each.description.size for each in self.declarations)
         if whole:  # every merge goes through all that is known
             channels = sum(len(window.frequencies) for window in whole.contents.windows)
-            items = channels + len(whole.contents.dumps) + len(whole.contents.antennas)
+            times = len(whole.contents.dumps) + len(whole.contents.middles)
+            items = channels + times + len(whole.contents.antennas)
             size += 16 * (items + len(whole.files) + sum(each.size for each in whole.coverage))
         return len(self.declarations) == 1 or len(self.declarations) * size <= _QUICK_BYTES
 

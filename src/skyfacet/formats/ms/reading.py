@@ -137,6 +137,11 @@ class MainTable(VisibilityReader):
         with self._open() as main:
             return read_rows(main, "TIME", rows)
 
+    def lengths(self, setup: int, rows: Rows) -> NDArray[np.float64]:
+        with self._open() as main:
+            is_given = "INTERVAL" in main.colnames()
+            return read_rows(main, "INTERVAL", rows) if is_given else np.zeros(len(rows))
+
     def labels(self, setup: int, rows: Rows) -> NDArray[np.void]:
         with self._open() as main:
             return read_labels(main, rows)

@@ -12,6 +12,7 @@ from itertools import compress, pairwise
 from typing import Annotated, Literal, Self
 
 from skyfacet.data.contents import Contents
+from skyfacet.data.dumps import dumps_of
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration, wavelengths
 from skyfacet.data.selection import EVERYTHING, Selection
@@ -27,9 +28,6 @@ MAX_DIRECTIONS = 32
 MAX_OUTSIDE = 12  # sources that a search may add to those
 BRIGHT_PREFIX, OUTSIDE_PREFIX = "source-", "outside-"  # of the directions that no user has named
 _JITTER = 1e-3  # of an interval: a dump this near its end begins the next
-_GAPS = 1e-1, 1e-2, 1e-3, 1e-4  # seconds between times that might part one dump from the next
-_WIDEST_DUMP = 0.5  # seconds, from its first time to its last
-_APART = 4  # dumps lie at least this many of their widths apart
 
 
 @dataclass(frozen=True)
@@ -430,34 +428,21 @@ def _time_intervals(
 
     An interval begins at a dump, so gaps between scans and nights cost nothing.
     """
-    if not all(each.dumps for each in contents):
+    if not all(each.dumps or each.middles for each in contents):
         return _even_times(seconds, contents)
-    times = set[float]()
-    for each in contents:
-        first, last = selection.times_of(each)
-        times.update(time for time in each.dumps if first <= time <= last)
-    spans: list[Span] = []
-    for start, end in _cluster_into_dumps(sorted(times)):
-        joins = spans and end - spans[-1][0] < seconds * (1 - _JITTER)
-        spans.append((spans.pop()[0] if joins else start, end))
+    starts, ends = zip(*map(selection.times_of, contents), strict=True)
+    selected = {*zip(starts, ends, strict=True)}
+    spans, begun = list[Span](), -math.inf
+    for first, middle, last in dumps_of(contents, min(starts), max(ends)):
+        if not any(start <= last and first <= end for start, end in selected):
+            continue
+        doubt = max(_JITTER * seconds, min(middle - first, last - middle) / 2)
+        if middle - begun + doubt < seconds:
+            spans[-1] = spans[-1][0], last
+        else:
+            spans.append((first, last))
+            begun = middle
     return tuple(spans)
-
-
-def _cluster_into_dumps(times: Sequence[float]) -> list[Span]:
-    """Group sorted times into dumps, and return the first and last time of each.
-
-    The baselines of one dump may differ a little in time, so a tight cluster counts as one. Dumps
-    that are truly fast follow each other evenly, and so make no such clusters.
-    """
-    for gap in _GAPS:
-        spans: list[Span] = []
-        for time in times:
-            spans.append((spans.pop()[0] if spans and time - spans[-1][1] < gap else time, time))
-        pauses = (later[0] - earlier[1] for earlier, later in pairwise(spans))
-        widest = min(_WIDEST_DUMP, min(pauses, default=math.inf) / _APART)
-        if all(end - start <= widest for start, end in spans):
-            return spans
-    return [(time, time) for time in times]
 
 
 def _even_times(seconds: float, contents: Sequence[Contents]) -> tuple[Span, ...]:
