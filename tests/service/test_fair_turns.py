@@ -118,7 +118,7 @@ def test_a_chunk_waits_for_none_of_the_requests_that_another_owner_has_queued(se
         return summarise(chunk)
 
     monkeypatch.setattr(chunk_table, "summarise", slowly_for_bob)
-    observations._describing = Counted()
+    observations.accept.__self__._describing = Counted()
     with ThreadPoolExecutor(8) as threads:
         try:
             for index in range(8):

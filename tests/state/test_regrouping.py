@@ -228,7 +228,7 @@ def test_a_copy_is_never_given_the_id_of_another_observation(tmp_path, monkeypat
     bench = Bench(tmp_path, [noise_chunk(0)])
     text = f'["run","copy","{bench.pushed.id}"]'.encode()
     assert bench.copy.id == hashlib.sha256(text).hexdigest()[:32]  # which nobody can invert
-    monkeypatch.setattr("skyfacet.state.observations.copy_id", lambda *_: bench.pushed.id)
+    monkeypatch.setattr("skyfacet.state.observations.names.copy_id", lambda *_: bench.pushed.id)
     before = sorted(bench.store.keys(""))
     with pytest.raises(ConflictError, match="taken"):
         bench.observations.reservation("forged", "bob", bench.pushed, "other")

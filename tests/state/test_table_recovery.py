@@ -95,7 +95,7 @@ def test_nothing_is_changed_if_nothing_is_left_to_say_what_the_chunks_were():
 
 def test_an_ingest_that_began_without_spares_is_whole_once_it_is_sealed():
     store, observations = ingested(CONSECUTIVE, seal=False)
-    catalog = observations._catalog
+    catalog = observations.seal.__self__._catalog
     [spare] = [key for key in store.objects if "/spare/" in key]
     store.delete(spare)
     [(key, entry)] = [each for each in catalog.scan("").items() if b"has_spare" in each[1].value]

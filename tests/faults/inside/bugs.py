@@ -18,7 +18,7 @@ from skyfacet.state import predictions
 from skyfacet.state.checkpoints import Ledger
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.identity import IdentifiedStore
-from skyfacet.state.observations import Observations
+from skyfacet.state.observations.accepting import Accepting
 from skyfacet.state.runs import Runs
 from skyfacet.store import Bytes
 from skyfacet.workers.resident import ResidentFacet
@@ -114,7 +114,7 @@ def no_fence(_: Any) -> None:
 
 def delete_repeated_chunk(_: Any) -> None:
     """A request whose commit fails deletes its object, though its first attempt has named it."""
-    Observations._delete_unless_named = lambda self, _, key, indices: self._store.delete(key)
+    Accepting._delete_unless_named = lambda self, _, key, indices: self._store.delete(key)
 
 
 def sweep_without_manifest(_: Any) -> None:
