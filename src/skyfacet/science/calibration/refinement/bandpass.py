@@ -1,0 +1,132 @@
+"""One step for the bandpass, from the sums over all times."""
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.data.linear import lstsq, pinv
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration.antenna_sums import SlowSums
+from skyfacet.science.calibration.chain import (
+    BandpassBins,
+    Floats,
+    band_position,
+    fast_basis,
+)
+from skyfacet.science.calibration.gain_table import is_usable
+from skyfacet.science.calibration.refinement.newton import (
+    MIN_AMPLITUDE_RATIO,
+    MIN_SCALE,
+    RELIABLE_VARIANCE,
+    SIGNIFICANT_SIGMAS,
+    Complex,
+)
+from skyfacet.science.calibration.refinement.variable_sky import ONLY_PHASES
+from skyfacet.science.calibration.shrinkage import shrink, times
+
+SMOOTH_TERMS = 5
+"""The terms of the polynomial in frequency that belongs to the sky, and not to the bandpass."""
+
+_BINS_AROUND_LINE = 15
+_WIDESPREAD = 0.7  # median over mean: 0.94 if all are in error, and near 0.5 if only a few are
+
+
+def refine_bandpass(
+    sums: SlowSums,
+    old: NDArray[np.complex64],
+    bins: BandpassBins,
+    band: Span,
+    amplitudes: bool,
+    normalise: bool,
+    cautious: bool = False,
+) -> NDArray[np.complex64]:
+    """Improve the logarithm of the bandpass, [antenna, bin], by one step.
+
+    Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
+    With `normalise`, the antennas' common smooth amplitude stays 1, and the sky keeps its spectrum.
+    If `cautious`, a bin that holds a line takes the gains of its neighbours.
+    """
+    power, present = sums.power, sums.power > 0
+    if not (present.any() and sums.scatter[0]):
+        return old
+    scale = max(1 + sums.cross.real.sum() / power.sum(), MIN_SCALE)  # as in `newton_step`
+    precision = power * scale**2 * 2 * sums.scatter[1] / sums.scatter[0]
+    change = (
+        np.divide(sums.cross + power, scale * power, out=np.ones_like(sums.cross), where=present)
+        - 1
+    )
+    if cautious:
+        steady = ~_bins_of_lines(old + change, precision) | _only_turned(old, 1 + change, present)
+        change, power, precision = change * steady, power * steady, precision * steady
+    reliable = 1 / (1 + (precision * RELIABLE_VARIANCE + 1e-30) ** -2)
+    exact = np.log(np.abs(1 + change).clip(MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
+    change += reliable * (exact - change)
+    common = (change * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
+    change = (change - common / 2).real + 1j * (change - common).imag
+
+    basis = fast_basis(band, bins.middles)
+    normals = np.einsum("ab,kb,lb->akl", power, basis, basis)
+    inverses = pinv(normals, rcond=1e-9, hermitian=True)
+    estimate = old + change - times(inverses, (change * power) @ basis.T) @ basis
+
+    def shrunk(values: Floats) -> Floats:
+        return shrink(values.T[..., None], precision.T[..., None, None])[..., 0].T
+
+    mean = (estimate * power).sum(axis=0) / power.sum(axis=0).clip(1e-300)
+    phases = 1j * shrunk((estimate - mean).imag)
+    fitted: NDArray = old.real
+    if amplitudes:
+        smooth = smooth_part(estimate.real, present, bins, band)
+        fitted = shrunk(estimate.real - smooth)
+        fitted += -smooth_part(fitted, present, bins, band) if normalise else smooth
+    new = fitted + phases
+    return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)
+
+
+def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
+    """Return the bins in which most antennas ask for far more than they do in the bins around.
+
+    A line does that, even if most of it was left out as outliers. A fault of a few antennas reaches
+    the others too, but is then far larger in those few.
+
+    Args:
+        asked: [antenna, bin], the logarithm of the bandpass that would fit the data best.
+        precisions: [antenna, bin], of its real and of its imaginary part.
+    """
+    present = precisions > 0
+    used, lines = present.any(axis=0), np.zeros(present.shape[1], bool)
+    sizes = np.where(present, np.abs(asked), np.nan)[:, used]
+    medians = np.nanmedian(sizes, axis=0)
+    usual = scipy.ndimage.median_filter(medians, _BINS_AROUND_LINE, mode="reflect")
+    sigmas = sizes / np.sqrt(usual**2 + 2 / precisions[:, used].clip(1e-300))
+    lines[used] = np.nanmedian(sigmas, axis=0) > SIGNIFICANT_SIGMAS
+    lines[used] &= medians > _WIDESPREAD * np.nanmean(sizes, axis=0)
+    return lines
+
+
+def _only_turned(
+    old: NDArray[np.complex64], ratios: Complex, present: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """Return the bins in which the antennas ask for phases, and for hardly any amplitudes.
+
+    Those are their own errors, since a line that turned the phases would change the amplitudes too.
+
+    Args:
+        old: [antenna, bin], the logarithm of the bandpass.
+        ratios: Likewise, of the corrected data to the model. The partners' phases dim each of them.
+        present: Likewise, which have data.
+    """
+    turns = np.angle(ratios)
+    coherence = np.abs((np.exp(1j * turns) * present).sum(axis=0)) / present.sum(axis=0).clip(1)
+    amplitudes = old.real + np.log(np.abs(ratios).clip(1e-300) / coherence.clip(1e-6))
+    sizes = np.linalg.norm(np.array([amplitudes, old.imag + turns]) * present, axis=1)
+    return np.asarray(sizes[0] < ONLY_PHASES * sizes[1])
+
+
+def smooth_part(
+    amplitudes: Floats, present: NDArray[np.bool_], bins: BandpassBins, band: Span
+) -> Floats:
+    """Fit a polynomial in frequency to the mean of the antennas' log amplitudes."""
+    powers = np.vander(band_position(band, bins.middles), SMOOTH_TERMS)
+    counts, totals = present.sum(axis=0), (amplitudes * present).sum(axis=0)
+    return powers @ lstsq(powers.T * counts @ powers, totals @ powers, rcond=1e-9)

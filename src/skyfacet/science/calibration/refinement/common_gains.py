@@ -1,0 +1,92 @@
+"""The change of the gains that all directions share, from what each part of the sky asks for."""
+
+import math
+from itertools import compress
+
+import numpy as np
+
+from skyfacet.science.calibration.chain import (
+    Floats,
+)
+from skyfacet.science.calibration.refinement.newton import (
+    SIGNIFICANT_SIGMAS,
+    Complex,
+    weighted_mean,
+)
+from skyfacet.science.calibration.shrinkage import times
+
+_MIN_REST = 0.02  # of a direction's precision: a fainter rest of the sky may be mostly artefacts
+_BandMean = tuple[Floats, Floats]  # over the band, and its precision, as [interval, antenna]
+
+
+def change_of_steady(
+    asked: list[Complex], precisions: list[Floats], inside: list[bool], varying: list[bool]
+) -> Complex:
+    """Find the change of G from the parts of the sky that are not `varying`: see `_common_change`.
+
+    If the whole image varies then the gains may be the cause, and every part counts.
+    """
+    parts = [*zip(asked, precisions, [True, *inside], strict=True)]
+    steady = [each for each, varies in zip(parts, varying, strict=True) if not varies]
+    if any(in_image for _, _, in_image in steady):  # the first of those stands for the rest
+        parts = sorted(steady, key=lambda each: not each[2]) if varying[0] else steady
+    asked, precisions, (_, *inside) = map(list, zip(*parts, strict=True))
+    amplitudes = _common_change([each.real for each in asked], precisions, inside, (0, 1))
+    return amplitudes + 1j * _common_change([each.imag for each in asked], precisions, inside, 1)
+
+
+def _common_change(
+    asked: list[Floats], precisions: list[Floats], inside: list[bool], free: int | tuple[int, ...]
+) -> Floats:
+    """Find the change of G's amplitudes or phases, from every part of the sky that agrees with it.
+
+    A bright source measures G best, unless it has gains of its own. So each counts for as much as
+    its difference from the others allows.
+
+    Args:
+        asked: [interval, antenna, term] for the rest of the sky, and then for each direction.
+        precisions: Likewise.
+        inside: For each direction, whether it is a part of the model.
+        free: The axes over which a mean difference says nothing about the gains. That mean is
+            taken from the whole model, since the directions may leave only rounding for the rest.
+    """
+    if len(asked) == 1:
+        return asked[0]
+    rest, total, means = asked[0], precisions[0].copy(), []
+    pulls = times(total, rest - weighted_mean(rest, total, free))
+    for own, its in zip(asked, precisions, strict=True):
+        power = its[..., 0, 0]
+        pull = times(its, own - weighted_mean(own, its, free))[..., 0]
+        means.append((pull / power.clip(1e-300), power))
+    for place, (own, its) in enumerate(zip(asked[1:], precisions[1:], strict=True), 1):
+        variance = _own_variance(means[place], means[0], means[1:place] + means[place + 1 :])
+        shares = 1 / (1 + variance * its[..., :1, 0])
+        total += shares[..., None] * its
+        pulls += shares * times(its, own - weighted_mean(own, its, free))
+    present, combined = total[..., 0, 0] > 0, np.zeros_like(rest)
+    combined[present] = times(np.linalg.inv(total[present]), pulls[present])
+    model = [np.hstack([*compress(each, [True, *inside])]) for each in (asked, precisions)]
+    return combined + weighted_mean(model[0], model[1], free) * present[..., None]
+
+
+def _own_variance(own: _BandMean, rest: _BandMean, others: list[_BandMean]) -> float:
+    """Estimate the variance of a direction's own gains, from every part's means.
+
+    The rest of the sky is often too faint to show it, but then agreeing with any other direction
+    sets a limit.
+    """
+
+    def difference(other: _BandMean) -> tuple[float, float]:
+        """Return the variance of a difference beyond its noise, and that of the noise."""
+        weights = own[1] * other[1] / (own[1] + other[1]).clip(1e-300)
+        if not weights.any():
+            return 0.0, math.inf
+        noise = np.count_nonzero(weights) / weights.sum()
+        return np.average(np.abs(own[0] - other[0]) ** 2, weights=weights) - noise, noise
+
+    pairs = [difference(each) for each in (rest, *others)]
+    at_most = min(max(excess, noise / 4) for excess, noise in pairs)
+    at_least = 0.0
+    if rest[1].sum() > _MIN_REST * own[1].sum():
+        at_least = pairs[0][0] - SIGNIFICANT_SIGMAS * pairs[0][1]
+    return max(at_most, at_least) if at_most < math.inf else 0.0

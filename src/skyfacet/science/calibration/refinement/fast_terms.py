@@ -1,0 +1,209 @@
+"""One step for the fast terms of a chain, in one block of intervals."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration import Flag, Span
+from skyfacet.science.calibration import antenna_sums as columns
+from skyfacet.science.calibration.antenna_sums import parts_of
+from skyfacet.science.calibration.centring import (
+    shift_in_phases,
+)
+from skyfacet.science.calibration.chain import (
+    Floats,
+    fast_basis,
+)
+from skyfacet.science.calibration.gain_table import chain_dtype, is_usable, logarithms_of
+from skyfacet.science.calibration.refinement.common_gains import change_of_steady
+from skyfacet.science.calibration.refinement.delays import large_delays
+from skyfacet.science.calibration.refinement.flags import are_loud, new_flags
+from skyfacet.science.calibration.refinement.newton import (
+    Complex,
+    as_logarithm,
+    chi_squares,
+    for_all_antennas,
+    newton_step,
+    no_more_than_asked,
+    weighted_mean,
+)
+from skyfacet.science.calibration.refinement.sky_shift import (
+    DISPLACING_PHASE,
+    delay_products,
+    fitted_patterns,
+    hidden_shift,
+    mean_square,
+    pulled_shift,
+    shift_patterns,
+)
+from skyfacet.science.calibration.refinement.statistics import RefinementStatistics
+from skyfacet.science.calibration.refinement.variable_sky import (
+    drowned_by_outliers,
+    following_a_flare,
+    only_decorrelates,
+    sky_varies,
+)
+from skyfacet.science.calibration.shrinkage import shrink
+
+_BAND_SAMPLES = 17
+_HINT_OF_DELAY = 4.0  # a chi squared beyond `_DELAY_CHANCE`: the misfit may then be a signal
+_LARGE_DELAY = 0.5  # radians at the band's edge
+_WIDE_BAND = 1.1  # top over bottom: in a narrower one, the least delay would be a large shift
+
+
+def refine_fast_terms(
+    sums: Floats,
+    old: NDArray[np.void],
+    band: Span,
+    inside: list[bool],
+    amplitudes: bool,
+    model_moves: bool,
+    share: float = 1.0,
+    holds_sky: bool = False,
+    model_is_final: bool = False,
+    cautious: bool = False,
+) -> tuple[NDArray[np.void], RefinementStatistics]:
+    """Improve the fast terms in one block of intervals.
+
+    Args:
+        sums: [interval, antenna, column], of the residuals that the old gains leave.
+        old: [interval, antenna], the old solutions.
+        band: The lowest and highest frequency, in Hz.
+        inside: For each direction, whether it is inside the image.
+        amplitudes: Whether amplitudes may change. Those of sources outside the image always may.
+        share: How much of the change is made.
+        model_moves: Whether the same residuals will be cleaned. A shift of the sky is then left to
+            the model, since if both took it the result would swing to and fro.
+        holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
+            show that to be wrong. The block must then hold all the intervals.
+        model_is_final: Whether no cleaning will follow, so that a misfit is the antenna's own.
+        cautious: Whether the sky may have a line or a flare. A part of the image that does then has
+            no gains of its own, and no say in the common ones.
+
+    Returns:
+        The new solutions, as [interval, antenna], and their statistics.
+    """
+    logarithms = np.moveaxis(logarithms_of(old, len(inside)), 2, 0).astype(complex)
+    parts, trusted = np.moveaxis(parts_of(sums), 2, 0), old["flag"] == Flag.GOOD
+    steps = [newton_step(each, trusted) for each in parts]
+    whole = steps.pop() if inside else steps[0]
+    for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
+        step.linear[~trusted] = whole.linear[~trusted]
+    # While the model is being made, the sky that it lacks looks like a delayed signal too.
+    doubted = ~trusted & (old["flag"] != Flag.WEAK) & model_is_final
+    jumps, delays, strong, delayed = large_delays(sums, whole, doubted)
+    loud = doubted & are_loud(whole.own_noises, trusted) & (delayed < _HINT_OF_DELAY)
+    whole = whole._replace(signals=np.maximum(whole.signals, delayed))
+    flags = new_flags(whole, logarithms[0, ..., 0].real, old["flag"], loud)
+    flags[strong] = Flag.GOOD  # its delay only made it look weak
+    drowned = drowned_by_outliers(sums, flags)
+    drowned |= following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
+    flags[drowned] = Flag.GOOD
+    good = (flags == Flag.GOOD) & ~drowned  # the others take the gains of their neighbours
+    precisions = [step.precisions * good[..., None, None] for step in steps]
+    basis = fast_basis(band, np.linspace(*band, _BAND_SAMPLES))
+    shifts = shift_patterns(sums, band)
+    changes: list[NDArray] = []
+    for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
+        change = as_logarithm(step, basis)
+        change[jumps] = delays
+        change = for_all_antennas(change, own)
+        if in_image and model_moves:
+            change -= 1j * fitted_patterns(change.imag, own, shifts)
+        changes.append(change if amplitudes or not in_image else 1j * change.imag)
+
+    before = _referred_to_mean_phase(logarithms[0], good & trusted)
+    offered = [change + own for change, own in zip(changes[1:], logarithms[1:], strict=True)]
+    asked, combined = [changes[0], *offered], np.sum(precisions, axis=0)
+    varying = [
+        cautious and in_image and sky_varies(step, own, only_decorrelates(part, good))
+        for step, own, part, in_image in zip(
+            steps, precisions, parts[: len(steps)], [True, *inside], strict=True
+        )
+    ]
+    estimate = _centred(before + change_of_steady(asked, precisions, inside, varying), combined)
+    new = [_shrunk(estimate, combined, None if amplitudes else before)]
+    for own, precision, in_image, was, varies in zip(
+        offered, precisions[1:], inside, logarithms[1:], varying[1:], strict=True
+    ):
+        own = _centred(own + before - new[0], precision)
+        own = _shrunk(own, precision, None if amplitudes or not in_image else was)
+        new.append(was + no_more_than_asked(own * (not varies) - was))
+    hidden = np.zeros(estimate.shape)
+    if model_moves and band[1] > _WIDE_BAND * band[0]:
+        hidden = hidden_shift(estimate.imag, combined, shifts)
+        hidden *= mean_square(new[0].imag, good) > DISPLACING_PHASE**2
+    new[0] = new[0] - 1j * hidden
+    held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
+    fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
+    if holds_sky and not hidden.any():
+        fitted[0] -= 1j * pulled_shift(fitted[0].imag, combined, shifts, good)
+    wild = ~is_usable(fitted).all(axis=0)
+    fitted[:, wild], flags[wild], good[wild], drowned[wild] = 0, Flag.NOT_CONVERGED, False, False
+
+    solutions = np.zeros(old.shape, chain_dtype(len(inside)))
+    solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
+    solutions["snr"], solutions["flag"] = np.sqrt(combined[..., 0, 0]), flags
+    if inside:
+        solutions["directions"] = np.moveaxis(fitted[1:], 0, 2)
+    fitted[:, drowned] = 0
+    moved = [
+        _centred(now - was, own, static_amplitude=False)
+        for now, was, own in zip(fitted, [before, *logarithms[1:]], precisions, strict=True)
+    ]
+    about_mean = _centred(estimate, combined, static_amplitude=False)[..., 0]
+    moving = shift_in_phases(fitted[0, ..., 0].imag, shifts[..., 0], good)
+    powers = parts[: len(steps), good, columns.POWER.start].sum(axis=1) * [True, *inside]
+    whole_power = float(parts[-1, ..., columns.POWER.start].sum())
+    return solutions, RefinementStatistics(
+        solutions=float(((flags != Flag.NO_DATA) & ~drowned).sum()),
+        good=float(good.sum()),
+        amplitudes=fitted.real.sum(axis=(1, 2)),
+        amplitude_changes=(fitted[0] - before)[good & trusted].real.sum(axis=0),
+        kept=float((good & trusted).sum()),
+        precisions=np.array([each[..., 0, 0].sum() / 2 for each in precisions]),
+        phase_squares=float((fitted[0, ..., 0].imag ** 2).sum()),
+        amplitude_squares=float((fitted[0, ..., 0].real ** 2).sum()),
+        phase_chi_squares=float((about_mean.imag**2 * combined[..., 0, 0]).sum()),
+        amplitude_chi_squares=float((about_mean.real**2 * combined[..., 0, 0]).sum()),
+        snrs=float(solutions["snr"].sum(dtype=float)),
+        snrs_per_jansky=float(np.sqrt(sums[good, columns.WEIGHT] / steps[0].noise).sum()),
+        change_squares=float((np.abs(moved[0][good] @ basis) ** 2).mean(axis=-1).sum()),
+        change_chi_squares=float(sum(map(np.sum, map(chi_squares, moved, precisions)))),
+        scatter=float(parts[0, ..., columns.SCATTER].sum()),
+        explained=steps[0].explained,
+        power_squares=float(parts[0, ..., columns.POWER_SQUARES].sum()),
+        log_powers=float(sums[..., columns.LOG_POWER].sum()),
+        rows=float(sums[..., columns.ROWS].sum()),
+        shift_squares=float(moving @ moving),
+        recentred=float(hidden.any()),
+        delayed=float((np.abs(fitted[0, ..., 1].imag) > _LARGE_DELAY).sum()),
+        delay_products=delay_products(estimate.imag, combined, shifts),
+        model_power=float(powers.sum()),
+        scaled_power=float(powers @ [step.scale for step in steps]),
+        whole_power=whole_power,
+        whole_scaled=whole_power * whole.scale,
+        varying=float(sum(varying)),
+    )
+
+
+def _referred_to_mean_phase(logarithms: Complex, used: NDArray[np.bool_]) -> Complex:
+    """Turn each interval's phases so that their mean is 0, and wrap them about that."""
+    phasors = np.exp(1j * logarithms[..., 0].imag)
+    out = logarithms.copy()
+    out[..., 0].imag = np.angle(phasors / np.exp(1j * np.angle((phasors * used).sum(1)))[:, None])
+    return out
+
+
+def _centred(values: Complex, precisions: Floats, static_amplitude: bool = True) -> Complex:
+    """Take out each interval's mean phase, and the mean amplitude of all unless it is wanted."""
+    values = values - 1j * weighted_mean(values.imag, precisions, 1)
+    return values if static_amplitude else values - weighted_mean(values.real, precisions, (0, 1))
+
+
+def _shrunk(values: Complex, precisions: Floats, amplitudes_of: Complex | None) -> Complex:
+    """Shrink phases towards 0, and amplitudes towards their mean unless others are to be kept."""
+    phases = 1j * shrink(values.imag, precisions)
+    if amplitudes_of is not None:
+        return amplitudes_of.real + phases
+    mean = weighted_mean(values.real, precisions, (0, 1))
+    return mean + shrink(values.real - mean, precisions) + phases

@@ -1,0 +1,53 @@
+"""Which solutions a refinement flags, and which of their earlier flags it takes back."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration import Flag
+from skyfacet.science.calibration.chain import (
+    FAST_TERMS,
+    Floats,
+)
+from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, Step, chi_squares
+from skyfacet.science.calibration.refinement.silence import find_silent
+from skyfacet.science.calibration.stefcal import WEAKEST
+
+_LOUD = 3.0  # times the usual variance
+
+
+def are_loud(noises: Floats, trusted: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return which of some [interval, antenna] noises are far above the median trusted one."""
+    judged = np.isfinite(noises)
+    usual = np.median(noises[judged & trusted]) if (judged & trusted).any() else math.inf
+    return judged & (noises > _LOUD * usual)
+
+
+def new_flags(
+    step: Step, log_amplitudes: Floats, earlier: NDArray[np.uint8], loud: NDArray[np.bool_]
+) -> NDArray[np.uint8]:
+    """Flag the antennas that have no data, and those that are dead or nearly so.
+
+    Power is measured without regard to phase. An antenna that is too faint to judge in one interval
+    is judged by all of them together. Silent solutions, however many, do not set the standard, and
+    they keep their `earlier` flags.
+    """
+    expected = step.precisions[..., 0, 0] * np.exp(-2 * log_amplitudes)
+    present, flagged = expected > 0, (earlier != Flag.GOOD) & (earlier != Flag.NO_DATA)
+    flags = np.where(present, Flag.GOOD, Flag.NO_DATA).astype(np.uint8)
+    if not present.any():
+        return np.where(flagged, earlier, flags)
+    sensitivities = step.sensitivities * np.exp(-2 * log_amplitudes)
+    silent = find_silent(step.signals, sensitivities, flagged & (earlier != Flag.WEAK), loud)
+    freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
+    found = chi_squares(step.linear + unity, step.precisions) - freedom
+    doubt, standard = SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom), present & ~silent
+    if not standard.any() or np.median(found[standard]) < 2 * doubt:
+        standard = present  # since chance may have chosen those
+    typical = np.median(found[standard] / expected[standard])
+    if typical > 0:  # or else most antennas are lost in the noise, and none is clearly weaker
+        excess = (found - WEAKEST**2 * typical * expected) * present
+        always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
+        flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
+    return np.where(flagged & silent, earlier, flags)

@@ -1,0 +1,91 @@
+"""The phases that only move the sky, which the gains should leave to the model."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.linear import lstsq
+from skyfacet.science.calibration import Span
+from skyfacet.science.calibration import antenna_sums as columns
+from skyfacet.science.calibration.centring import (
+    FARTHEST,
+    MAX_SHIFT,
+    MIN_EXPLAINED,
+)
+from skyfacet.science.calibration.chain import (
+    Floats,
+)
+from skyfacet.science.calibration.refinement.newton import weighted_mean
+from skyfacet.science.calibration.shrinkage import times
+
+_SHIFT_CHI_SQUARED = 25.0
+DISPLACING_PHASE = 0.1  # rms radians: less moves the sky by less than delays can be trusted to show
+_HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
+_UNWRAPPED_PHASE = 0.7  # rms radians, of which half a turn is 4.5 times
+
+
+def shift_patterns(sums: Floats, band: Span) -> Floats:
+    """Return the phases, [(l, m), interval, antenna, term], that would move the sky."""
+    places = sums[..., columns.PLACE] / sums[..., columns.ROWS, None].clip(1)
+    low, high = band
+    return np.moveaxis(places, -1, 0)[..., None] * [1, (high - low) / (high + low), 0]
+
+
+def fitted_patterns(values: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the mixture of some patterns that fits the values best."""
+    patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
+    pulls = times(precisions, patterns).reshape(len(patterns), -1)
+    normal = pulls @ patterns.reshape(pulls.shape).T
+    return np.tensordot(lstsq(normal, pulls @ values.ravel(), rcond=1e-6), patterns, 1)
+
+
+def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the part of the phases that only follows a model which is out of place.
+
+    It shows as delays in proportion to the antennas' places. It is believed only if it explains
+    most of the delays, since real clocks would otherwise move the sky.
+    """
+    patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
+    roots = np.sqrt(precisions[..., 1, 1]).ravel()
+    design, delays = patterns[..., 1].reshape(2, -1) * roots, phases[..., 1].ravel() * roots
+    shift = lstsq(design.T, delays, rcond=1e-6)
+    explained = np.sum((shift @ design) ** 2)
+    excess = max(delays @ delays - np.count_nonzero(roots), explained)  # beyond their noise
+    is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
+    hidden = np.tensordot(shift * is_real, patterns, 1)
+    return hidden * (np.std(hidden[..., 0]) < FARTHEST)
+
+
+def pulled_shift(
+    phases: Floats, precisions: Floats, patterns: Floats, used: NDArray[np.bool_]
+) -> Floats:
+    """Return the part of the phases that moves the sky, if an incomplete model has pulled them so.
+
+    Later models would follow it. A large shift is left for `safeguards` to see, since the gains are
+    then of another source. So is a harmless one among large errors, which make such by chance.
+    """
+    shift = fitted_patterns(phases, precisions, patterns) * used[..., None]
+    size, errors = math.sqrt(2 * mean_square(shift, used)), math.sqrt(mean_square(phases, used))
+    least = _HARMLESS_SHIFT * (errors > DISPLACING_PHASE)
+    return shift * (least < size < MAX_SHIFT and errors < _UNWRAPPED_PHASE)
+
+
+def mean_square(phases: Floats, used: NDArray[np.bool_]) -> float:
+    """Return that of [interval, antenna, term] phases in the middle of the band."""
+    return float((phases[used, 0] ** 2).sum() / (used.sum() or 1))
+
+
+def delay_products(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the sums for fitting a shift of the sky to the delays alone.
+
+    They are the weighted products of four columns: the delays of a shift in l, those of one in m,
+    those that were found, and the delay that goes with a radian of a shift's phase.
+    """
+    patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
+    per_radian = np.abs(patterns[..., 1]).sum() / (np.abs(patterns[..., 0]).sum() or 1)
+    shared = precisions[..., 0, 1] ** 2 / precisions[..., 0, 0].clip(1e-300)  # with the phase
+    weights = (precisions[..., 1, 1] - shared).clip(0).ravel()
+    delays = np.reshape([*patterns[..., 1], phases[..., 1]], (3, -1))
+    values = np.vstack([delays, np.full(weights.shape, per_radian)])
+    return (values * weights) @ values.T

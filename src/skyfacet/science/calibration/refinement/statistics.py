@@ -1,0 +1,114 @@
+"""The statistics of a refinement, by which a run judges its gains."""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from skyfacet.data.linear import lstsq
+from skyfacet.science.calibration import GainSummary
+from skyfacet.science.calibration.chain import (
+    Floats,
+)
+from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS
+
+_MAX_CHANGE_FOR_BANDPASS = 0.2
+_LEAST_WEIGHT = 1e-12  # of the delays: one channel says nothing of a shift
+
+
+class RefinementStatistics(NamedTuple):
+    """Statistics of a refinement, as sums that add across blocks of intervals."""
+
+    solutions: float  # that have data
+    good: float
+    amplitudes: Floats  # [1 + direction, term], the real parts of the coefficients
+    amplitude_changes: Floats  # [term], in those of G that were unflagged and still are
+    kept: float  # the number of those
+    precisions: Floats  # [1 + direction], of the mean amplitude of each part of the sky
+    phase_squares: float
+    amplitude_squares: float
+    phase_chi_squares: float
+    amplitude_chi_squares: float
+    snrs: float
+    snrs_per_jansky: float
+    change_squares: float  # of the logarithm of G across the band
+    change_chi_squares: float  # of all the fast terms' changes
+    scatter: float
+    explained: float
+    power_squares: float
+    log_powers: float
+    rows: float
+    shift_squares: float  # of the phases by which the gains move the sky
+    recentred: float  # blocks in which the delays have shown where the sky lies
+    delayed: float  # good solutions with a large delay
+    delay_products: Floats  # see `delay_products`
+    model_power: float
+    scaled_power: float  # each part's, times the data's scale over it
+    whole_power: float  # of the model together with any sources outside it
+    whole_scaled: float
+    varying: float  # parts of the image whose brightness varies as that of a line or a flare does
+
+    @classmethod
+    def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":
+        return cls._make(map(sum, zip(*parts, strict=True)))
+
+    @property
+    def offsets(self) -> Floats:
+        return self.amplitudes / (self.good or 1)
+
+    @property
+    def scale(self) -> float:
+        """The brightness of the corrected data, over that of the model."""
+        return self.scaled_power / self.model_power if self.model_power else 1.0
+
+    @property
+    def brightness(self) -> float:
+        """Like `scale`, for the whole sky. It holds even if the directions are on another scale."""
+        return self.whole_scaled / self.whole_power if self.whole_power else 1.0
+
+    @property
+    def typical_power(self) -> float:
+        return math.exp(self.log_powers / self.rows) if self.rows else 0.0
+
+    @property
+    def change(self) -> float:
+        """The rms change of the logarithm of G, across the band."""
+        return math.sqrt(self.change_squares / (self.good or 1))
+
+    @property
+    def shift(self) -> float:
+        """How far the gains move the sky, as the rms phase that it gives a baseline, in radians."""
+        return math.sqrt(2 * self.shift_squares / (self.good or 1))
+
+    def possible_shifts(self, antennas: float) -> tuple[float, float]:
+        """Return the least and largest `shift` that the delays allow, however the phases wrap.
+
+        Delays that no shift explains may be clocks, and count once for each of the `antennas`.
+        """
+        products = self.delay_products
+        pull, weight = products[:2, 2], max(products[3, 3], _LEAST_WEIGHT)
+        explained = max(pull @ lstsq(products[:2, :2], pull, rcond=1e-6), 0)
+        clocks = max(products[2, 2] - explained - self.good, 0) / antennas
+        found, doubt = math.sqrt(explained), SIGNIFICANT_SIGMAS * math.sqrt(1 + clocks)
+        return max(found - doubt, 0) * math.sqrt(2 / weight), (found + doubt) * math.sqrt(
+            2 / weight
+        )
+
+    @property
+    def spoils_bandpass(self) -> bool:
+        """Whether the fast terms were so far out that the bandpass's step cannot be trusted."""
+        return self.change > _MAX_CHANGE_FOR_BANDPASS
+
+    def summary(self) -> GainSummary:
+        good, mean, power = self.good or 1, float(self.offsets[0, 0]), self.power_squares or 1
+        return GainSummary(
+            solutions=int(self.solutions),
+            flagged=int(self.solutions - self.good),
+            misfit_before=self.scatter / power,
+            misfit_after=max(self.scatter - 2 * self.explained, 0) / power,
+            phase_rms=math.degrees(math.sqrt(self.phase_squares / good)),
+            amplitude_rms=math.sqrt(max(self.amplitude_squares / good - mean**2, 0)),
+            mean_amplitude=math.exp(mean),
+            snr=self.snrs / good,
+            phase_significance=self.phase_chi_squares / good,
+            amplitude_significance=self.amplitude_chi_squares / good,
+        )
