@@ -22,11 +22,15 @@ Floats = NDArray[np.float64]
 def find_middles(archive: VisibilityReader, known: Floats) -> Floats:
     """Return the middle of each dump, ascending, in seconds since MJD 0.
 
+    There are none if nothing shows them: no row has a length, and no two share a time.
+
     Args:
         archive: The file.
         known: Times that it has. Each gets a dump, even if its baselines are not looked at.
     """
     rows = _some_tracks(archive)
+    if not rows["length"].any() and len(np.unique(rows["time"])) == len(rows):
+        return np.empty(0)
     lengths = _credible_lengths(rows)
     order = np.lexsort((lengths, rows["time"]))
     times, lengths = rows["time"][order], lengths[order]
