@@ -12,7 +12,7 @@ from dataclasses import replace
 from functools import wraps
 from typing import Any
 
-from skyfacet.coordinator import loop
+from skyfacet.coordinator import housing
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.store_watch import StoreWatch
 from skyfacet.errors import UnavailableError
@@ -133,7 +133,7 @@ def one_node_convicts() -> None:
     """Failures on one node are enough to fail a run."""
     Witnesses.agree = lambda *_: True
     Witnesses.wanted = lambda self, _: frozenset()
-    loop.avoiding = lambda demand, *_: demand
+    housing.avoiding = lambda demand, *_: demand
 
 
 def one_node_discards() -> None:

@@ -3,13 +3,13 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Collection
 from contextlib import suppress
 from contextvars import ContextVar
 from itertools import count
-from typing import Any
 
-from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
+from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
 from skyfacet.scheduler.blame import NodeBlame, Work
 from skyfacet.scheduler.messages import Worker
 from skyfacet.state.probes import is_damaged, probe_store
@@ -43,7 +43,7 @@ class StoreWatch:
         fleet: WorkerFleet,
         blame: NodeBlame,
         clock: PauseAwareClock,
-        spawn: Callable[[Coroutine[Any, Any, None]], object],
+        spawn: Spawn,
     ) -> None:
         self._store, self._own_node, self._fleet, self._blame = store, node, fleet, blame
         self._now, self._spawn = clock.now, spawn

@@ -54,6 +54,10 @@ class ClusterSharingPolicy:
         self._timers: dict[str, _Timers] = {}
         self._small: set[str] = set()  # the runs that were small when last admitted
 
+    def inherit(self, standing: QueueState) -> None:
+        """Go on from what an earlier coordinator published of each owner's use."""
+        self.shares = FairShareAccounts(standing.use)
+
     def classify_demand(
         self, run: str, demand: FacetMemoryDemand, gridders: int
     ) -> FacetMemoryDemand:

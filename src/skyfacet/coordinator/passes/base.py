@@ -9,7 +9,8 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
-from skyfacet.coordinator.fleet import PauseAwareClock, WorkerFleet, WorkerLostError
+from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.fleet import WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import PassProgressReport
 from skyfacet.coordinator.store_watch import STORE_WATCH, StoreWatch

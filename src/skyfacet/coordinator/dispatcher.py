@@ -1,0 +1,83 @@
+"""Handing out units to gridders, by each run's share. `scheduler.dispatch` chooses the units."""
+
+import math
+
+from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.drainer import NodeDrainer
+from skyfacet.coordinator.failures import FailureJudge
+from skyfacet.coordinator.fleet import WorkerFleet
+from skyfacet.coordinator.run_queue import RunQueue
+from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.schedule import Schedule
+from skyfacet.scheduler.sharing import ClusterSharingPolicy
+
+
+def _needs_any_gridder(schedule: Schedule, largest_sound: float) -> bool:
+    """Return whether a run is too large for the sound gridders, or needs more nodes for a trial."""
+    return bool(schedule.quarantine.trials.nodes) or schedule.plan.gridder_bytes > largest_sound
+
+
+class UnitDispatcher:
+    """The part of the coordinator that shares the gridders among the passes."""
+
+    def __init__(
+        self,
+        queue: RunQueue,
+        sharing: ClusterSharingPolicy,
+        fleet: WorkerFleet,
+        drainer: NodeDrainer,
+        judge: FailureJudge,
+        clock: PauseAwareClock,
+    ) -> None:
+        self._queue, self._sharing, self._fleet = queue, sharing, fleet
+        self._drainer, self._judge, self._clock = drainer, judge, clock
+        self._largest_sound_gridder = 0  # bytes
+
+    def share(self) -> None:
+        """Update the runs' shares of the gridders, and suspend those that must make way."""
+        sound = self._judge.sound(self._fleet.gridders) if self._judge.set_aside else ()
+        self._largest_sound_gridder = max((each.memory for each in sound), default=0)
+        passes = {id: entry.active for id, entry in self._queue.entries.items() if entry.active}
+        schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
+        gridders = self._judge.sound(self._fleet.gridders) or self._drainer.staying(
+            self._fleet.gridders
+        )
+        for id in self._sharing.tick(schedules, gridders, self._clock.now()):
+            self._queue.suspend(id, "to pause it or to make way")
+        for id, schedule in schedules.items():
+            is_idle = schedule.first_begun is None and self._queue.entries[id].active
+            if is_idle and gridders and not self.has_gridder(schedule.plan.gridder_bytes):
+                self._queue.suspend(id, "because no gridder is large enough for it")
+
+    def has_gridder(self, size: int) -> bool:
+        return any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders))
+
+    def feed_all(self) -> None:
+        """Hand out units to all gridders in rounds, so each gets a first before any
+        gets a second.
+        """
+        hungry = list(self._fleet.gridders) if self._queue.passes else []
+        while hungry:
+            hungry = [gridder for gridder in hungry if self._dispatch_one_unit(gridder)]
+
+    def feed(self, gridder: Worker) -> None:
+        while gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):
+            pass
+
+    def _dispatch_one_unit(self, gridder: Worker) -> bool:
+        if gridder.node in self._drainer.leaving:
+            return False
+        passes = {each.schedule: each for each in self._queue.passes if each.streaming}
+        barred = self._sharing.backfill.runs_barred_from(gridder)
+        is_slow = self._fleet.is_gridder_excluded(gridder, self._judge.set_aside)
+        if is_slow or gridder.node in self._judge.set_aside:
+            spare = math.inf if is_slow else self._largest_sound_gridder
+            barred = [*barred, *(each for each in passes if not _needs_any_gridder(each, spare))]
+        choice = choose_run_and_unit(
+            gridder, passes, len(self._fleet.gridders), self._clock.now(), barred
+        )
+        if choice:
+            with passes[choice[0]].contain_errors():
+                passes[choice[0]].begin(choice[1], gridder)
+        return choice is not None

@@ -1,0 +1,137 @@
+"""Finding the workers and nodes that have fallen silent, or have missed a deadline."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
+from skyfacet.scheduler.attention import Attention
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.silence import CEILING, WORKER_FLOOR
+from skyfacet.state.commits import DeposedError
+from skyfacet.workers.actor import WorkerActor
+
+GRIDDER_PINGS_PER_SECOND = 50
+NODE_PING_SECONDS = 0.5
+"""The seconds between pings of each facet worker, which stands for its node."""
+
+PING_ROUND_SECONDS = 0.25
+"""Pings go out together, at multiples of this. Waking Ray's threads for each would cost more than
+the pings themselves."""
+
+LONGEST_REST = 4.0
+"""The seconds after which a node that is seldom checked may turn out to need it more often."""
+
+LATE_SECONDS = 1.0
+"""Once a facet worker's ping is this late, one of its node's gridders is pinged too."""
+
+STALLED_SECONDS = 5.0
+"""A worker that misses a deadline is not at fault if one call to the store has lasted so long."""
+
+OLD_REPORT_SECONDS = 30.0
+
+
+async def _sleep_until_round_of_pings(most: float) -> None:
+    """Sleep until the last round of pings that begins within `most` seconds."""
+    beyond = (asyncio.get_running_loop().time() + most) % PING_ROUND_SECONDS
+    await asyncio.sleep(max(0.0, most - beyond))
+
+
+class LivenessWatch:
+    """The part of the coordinator that pings the workers, and retires those that do not answer."""
+
+    def __init__(
+        self,
+        fleet: WorkerFleet,
+        clock: PauseAwareClock,
+        spawn: Spawn,
+        on_silent_node: Callable[[str], None],
+    ) -> None:
+        self.attention = Attention()
+        self.store_is_out = False
+        self.reports_read = clock.now()
+        """When the nodes' reports were last read. Old ones may hide an outage of the store."""
+        self._fleet, self._clock, self._spawn = fleet, clock, spawn
+        self._on_silent_node, self._last_tick = on_silent_node, clock.now()
+
+    def tick(self) -> None:
+        """Give up the workers and nodes that have not answered in time, and tell their peers.
+
+        Raises:
+            DeposedError: If a worker has heard from a later coordinator.
+        """
+        if self._fleet.deposed:
+            raise DeposedError
+        now = self._clock.now()
+        self._fleet.silence.tick(now)
+        elapsed, self._last_tick = now - self._last_tick, now
+        in_outage = self.store_is_out or now > self.reports_read + OLD_REPORT_SECONDS
+        for worker, member in list(self._fleet.members.items()):
+            if in_outage:  # a call that waits for a hung mount is not its worker's fault
+                member.calls.update({call: due + elapsed for call, due in member.calls.items()})
+            if member.calls and now > min(member.calls.values()) and not member.overdue:
+                member.overdue = True
+                self._spawn(self._retire_overdue(worker))
+            elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
+                self._check_ping_timeouts(worker, member.pinged, now)
+        self._fleet.announce_lost_workers()
+
+    async def _retire_overdue(self, worker: Worker) -> None:
+        """Retire a worker that has missed a deadline, after asking whether the store holds it up.
+
+        A folder can hang on a few objects, which no node's check of the store would notice.
+        """
+        waited = 0.0
+        if worker in self._fleet.gridders or worker in self._fleet.facet_workers:
+            with suppress(WorkerLostError, TimeoutError):
+                async with asyncio.timeout(WORKER_FLOOR):
+                    waited = await self._fleet.command(worker, CEILING, WorkerActor.wait_for_store)
+        if waited >= STALLED_SECONDS:
+            self._fleet.retire(worker, f"it has waited {waited:.0f} s for the store", stalled=True)
+        else:
+            self._fleet.retire(worker, "it did not answer in time")
+
+    def _check_ping_timeouts(self, worker: Worker, since: float, now: float) -> None:
+        if now > since + self._fleet.silence.limit(worker.node, WORKER_FLOOR, now):
+            self._fleet.retire(worker, f"it was silent for {now - since:.1f} s")
+        elif worker in self._fleet.facet_workers:
+            gridders = self._fleet.gridders_on(worker.node)
+            pings = [
+                at for each in gridders if (at := self._fleet.members[each].pinged) is not None
+            ]
+            if gridders and not pings:
+                self._spawn(self._fleet.check_on(gridders[0]))
+            elif (not pings or now > min(pings) + LATE_SECONDS) and self._fleet.silence.is_lost(
+                worker.node, since, self._last_heard(worker), now
+            ):
+                for each in (worker, *gridders):
+                    self._fleet.retire(each, f"its node was silent for {now - since:.1f} s")
+                self._on_silent_node(worker.node)
+
+    def _last_heard(self, suspect: Worker) -> dict[str, float]:
+        """Return when a node last answered, and when each of those that are pinged often did."""
+        nodes = {each.node for each in (suspect, *self.attention.close)}
+        return {node: when for node, when in self._fleet.heard.items() if node in nodes}
+
+    async def watch_gridder(self, worker: Worker) -> None:
+        """Ping a gridder whenever it has answered no other call for a while, until it is lost."""
+        while member := self._fleet.members.get(worker):
+            period = max(1.0, len(self._fleet.members) / GRIDDER_PINGS_PER_SECOND)
+            if (left := member.heard + period - self._clock.now()) > PING_ROUND_SECONDS:
+                await _sleep_until_round_of_pings(left)
+            else:
+                await self._fleet.ping(worker)
+
+    async def watch_facet_worker(self, worker: Worker) -> None:
+        """Ping a facet worker often, until it is lost."""
+        while True:
+            await self.rest(worker, NODE_PING_SECONDS, in_rounds=True)
+            await self._fleet.ping(worker)
+
+    async def rest(self, worker: Worker, shortest: float, in_rounds: bool = False) -> None:
+        """Wait until a facet worker's next check is due, which is sooner once it takes a facet."""
+        rested, sleep = 0.0, _sleep_until_round_of_pings if in_rounds else asyncio.sleep
+        while (left := shortest * self.attention.slowness(worker) - rested) > 1e-3:
+            await sleep(step := min(left, LONGEST_REST))
+            rested += step

@@ -1,0 +1,106 @@
+"""Timing each node's processor and link, so that a slow one cannot hold a pass back."""
+
+import asyncio
+from bisect import bisect_left, insort
+from collections import deque
+from contextlib import suppress
+from itertools import count, islice
+
+from skyfacet.coordinator import link_watch
+from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
+from skyfacet.coordinator.liveness import GRIDDER_PINGS_PER_SECOND, LivenessWatch
+from skyfacet.scheduler.messages import Worker
+from skyfacet.scheduler.silence import CEILING
+from skyfacet.workers.facet_worker import FacetWorker
+
+PROBE_SECONDS = 3.0
+DOUBT_SECONDS = 0.7  # between probes, so that one hiccup cannot spoil them all
+
+LINK_SECONDS = 1.0
+LINK_PEERS = 3
+"""The number of other nodes that time one node's link, since each pair keeps a connection."""
+
+
+class SpeedWatch:
+    """The part of the coordinator that times each node, through its facet worker."""
+
+    def __init__(
+        self, fleet: WorkerFleet, liveness: LivenessWatch, clock: PauseAwareClock, spawn: Spawn
+    ) -> None:
+        self.busy = False
+        """Whether any pass is under way. Links are timed only then."""
+        self.addresses: dict[str, str] = {}
+        """The address of each node's machine."""
+        self._fleet, self._liveness, self._clock, self._spawn = fleet, liveness, clock, spawn
+        self._ring: list[Worker] = []  # the facet workers in order, for timing links
+
+    def watch(self, host: Worker) -> None:
+        """Time a facet worker's node from now on, until the worker is lost."""
+        insort(self._ring, host)
+        self._spawn(self._keep_probing(host))
+        self._spawn(self._keep_timing_link(host))
+
+    def forget(self, host: Worker) -> None:
+        self._ring.remove(host)
+
+    async def _keep_probing(self, worker: Worker) -> None:
+        with suppress(WorkerLostError):
+            for turn in count():
+                period = PROBE_SECONDS * max(
+                    1.0, len(self._fleet.members) / GRIDDER_PINGS_PER_SECOND
+                )
+                soon = turn == 0 or self._fleet.speeds.needs_retiming(worker)
+                await asyncio.sleep(DOUBT_SECONDS if soon else period)
+                seconds = await self._fleet.command(
+                    worker, CEILING, FacetWorker.time_test_calculation
+                )
+                if worker in self._fleet.members:
+                    self._fleet.speeds.record(worker, seconds)
+
+    async def _keep_timing_link(self, host: Worker) -> None:
+        """Time the link of a facet worker's node, and retire the node's workers if it turns slow.
+
+        That frees the pass of everything there at once. Their replacements are left idle.
+        """
+        node = host.node
+        for turn in count():
+            await self._liveness.rest(host, LINK_SECONDS * self._liveness.attention.crowding)
+            if host not in self._fleet.facet_workers:
+                return
+            is_slow, nodes = node in self._fleet.links.slow, len(self._fleet.facet_workers)
+            is_watched = self.busy and self._fleet.links.may_raise_alarm(nodes, self._clock.now())
+            if not (is_slow or is_watched):
+                continue
+            peers = self._link_peers(host, turn)
+            with suppress(WorkerLostError):
+                if is_slow and peers:
+                    [seconds] = await link_watch.time_exchanges(self._fleet.command, peers[0], host)
+                    self._fleet.links.clear_if_recovered(node, seconds, self._clock.now())
+                elif len(peers) >= 2 and await link_watch.probe_is_slow(
+                    self._fleet.command, host, peers
+                ):
+                    workers = [host, *self._fleet.gridders_on(node)]
+                    found = await link_watch.examine(self._fleet.command, workers, peers)
+                    now = self._clock.now()
+                    if host in self._fleet.members and self._fleet.links.judge(
+                        node, found, nodes, now
+                    ):
+                        for worker in (host, *self._fleet.gridders_on(node)):
+                            self._fleet.retire(worker, "its node's link is slow")
+
+    def _link_peers(self, host: Worker, turn: int) -> list[Worker]:
+        """Return the facet workers that time this one's link, with another first at each turn.
+
+        They are the next by name on other machines, since two nodes of one machine have no link.
+        """
+        ring, address = self._ring, self.addresses[host.node]
+        place = bisect_left(ring, host)
+        others = (
+            each
+            for each in ring[place + 1 :] + ring[:place]
+            if self.addresses[each.node] != address and each.node not in self._fleet.links.slow
+        )
+        peers = deque(islice(others, LINK_PEERS))
+        peers.rotate(turn)
+        return list(peers)

@@ -1,0 +1,231 @@
+"""The life of one step of a run: waiting for its turn, its pass, and what follows a failure."""
+
+import asyncio
+import logging
+import math
+import time
+from contextlib import suppress
+from functools import partial
+
+from skyfacet.coordinator.dispatcher import UnitDispatcher
+from skyfacet.coordinator.failures import FailureJudge, UnconfirmedError
+from skyfacet.coordinator.housing import FacetHousing
+from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
+from skyfacet.coordinator.passes import new_pass
+from skyfacet.coordinator.passes.base import (
+    LostUnitsError,
+    PassContext,
+    is_back,
+    retry_until_available,
+)
+from skyfacet.coordinator.run_queue import (
+    RETRY_SECONDS,
+    Delay,
+    QueuedRun,
+    RunQueue,
+)
+from skyfacet.coordinator.staffing import Staffing
+from skyfacet.errors import (
+    MissingObjectError,
+    NotFoundError,
+    SkyfacetError,
+)
+from skyfacet.planning.memory import MIB, SLACK
+from skyfacet.scheduler.messages import describe_error
+from skyfacet.scheduler.placement import (
+    FacetMemoryDemand,
+    Homes,
+)
+from skyfacet.state.commits import (
+    DeposedError,
+    FencedRun,
+    RunEndedError,
+    StepEndedError,
+)
+from skyfacet.state.records import LivePassProgress, Run
+from skyfacet.state.runs import Runs, is_lost_to_restore
+
+log = logging.getLogger(__name__)
+
+MISSING_POLL_SECONDS = 2.0
+MISSING_RETRY_SECONDS = 600.0
+"""The seconds between retries of a run that lacks an object, in case it can now do without it."""
+
+REST_POLL_SECONDS = 0.25
+
+
+class StepRunner:
+    """The part of the coordinator that takes each run through its steps."""
+
+    def __init__(
+        self,
+        runs: Runs,
+        context: PassContext,
+        queue: RunQueue,
+        staffing: Staffing,
+        housing: FacetHousing,
+        dispatcher: UnitDispatcher,
+        judge: FailureJudge,
+    ) -> None:
+        self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
+        self._housing, self._dispatcher, self._judge = housing, dispatcher, judge
+        self._fleet, self._clock = context.fleet, context.clock
+
+    async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
+        """Carry out one run's step, catching its errors, which would end this coordinator and the
+        next.
+        """
+        try:
+            if delay:
+                await delay()
+            await self._take_step(id, entry)
+        except DeposedError:
+            raise
+        except Exception as error:
+            unforeseen = not isinstance(error, SkyfacetError)
+            log.error("Run %s is set aside: %s", id, error, exc_info=unforeseen, extra={"run": id})
+            self._queue.enqueue(id, delay=partial(asyncio.sleep, RETRY_SECONDS))
+
+    async def _take_step(self, id: str, entry: QueuedRun) -> None:
+        """Take a run through one step, and queue its next in the same place.
+
+        For the next it asks for memory afresh, in its old place.
+        """
+        with suppress(RunEndedError, NotFoundError):  # it may even have been deleted by now
+            fenced = FencedRun(
+                self._runs, await retry_until_available(self._runs.get, id), self._fleet.fence
+            )
+            delay = None
+            try:
+                await self._succeed_or_fail(fenced, entry)
+            except StepEndedError:
+                pass
+            except UnconfirmedError as error:
+                entry.reserved, delay = None, partial(asyncio.sleep, error.seconds)
+            except MissingObjectError as error:
+                self._staffing.inheritance.end_jobs_of_run(id)
+                entry.reserved, delay = None, partial(self._await_missing_input, fenced, error)
+            if not delay:
+                self._judge.forget_own_failures(id)
+            if not fenced.run.finished:
+                self._judge.forget(id)
+                self._queue.enqueue(id, entry.reserved, delay)
+
+    async def _succeed_or_fail(self, fenced: FencedRun, entry: QueuedRun) -> None:
+        try:
+            async with self._judge.doubting_own_errors(fenced.run.id, entry):
+                await self._carry_out(fenced, entry)
+        except (UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
+            raise
+        except (MissingObjectError, LostUnitsError) as error:
+            if is_lost_to_restore(fenced.run, error.key):
+                kept = ", unless its copy appears as sealed" * (fenced.run.kind == "regroup")
+                reason = f"The service was restored from a backup, which lacks {error.key}"
+                await retry_until_available(fenced.fail, f"{reason}: submit the run again{kept}.")
+            elif isinstance(error, LostUnitsError):
+                discard = fenced.discard_receipts
+                await retry_until_available(discard, error.units, error.share, str(error))
+            else:
+                raise
+        except Exception as error:
+            id, unforeseen = fenced.run.id, not isinstance(error, SkyfacetError)
+            log.error("Run %s failed: %s", id, error, exc_info=unforeseen, extra={"run": id})
+            await retry_until_available(fenced.fail, describe_error(error))
+
+    async def _carry_out(self, fenced: FencedRun, entry: QueuedRun) -> None:
+        demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)
+        entry.reserved = None
+        await self._await_gridder(fenced, gridder_bytes)
+        await self._rest(fenced)
+        inherited = await self._claim_inherited_job(fenced.run)
+        entry.wants = inherited.occupied_demand(demand) if inherited else demand
+        try:
+            if inherited:  # it has its memory, and is given homes for any other facets later
+                entry.admitted.set_result({})
+            homes = await self._await_admission(fenced, entry)
+            if not await retry_until_available(fenced.start):
+                return  # it has just been paused, and queues again
+            if fenced.run.agenda.forecast:
+                entry.reserved = entry.wants
+            job = inherited.id if inherited else new_job_id(fenced.run)
+            entry.active = active = await new_pass(self._context, self._runs, fenced, job)
+            entry.active_since = entry.streamed = self._clock.now()
+        finally:
+            entry.wants = None
+            if inherited and not entry.active and not self._fleet.deposed:
+                self._staffing.inheritance.discard(inherited)
+        id, step = fenced.run.id, fenced.run.step.name
+        if inherited:
+            count = len(inherited.facets)
+            log.info("Run %s goes on with its %s and %d facets", id, step, count, extra={"run": id})
+            active.adopt(inherited)
+        else:
+            log.info("Run %s starts its %s on %d nodes", id, step, len(homes), extra={"run": id})
+        active.schedule.place(homes)
+        self._queue.passes.append(active)
+        try:
+            self._dispatcher.feed_all()
+            await active.run()
+        finally:
+            self._queue.passes.remove(active)
+            self._housing.admit()
+
+    async def _claim_inherited_job(self, run: Run) -> InheritedJob | None:
+        """Return what the workers hold of the run's step from an earlier coordinator, if any."""
+        while self._staffing.adopting:
+            await asyncio.sleep(0.02)
+        return self._staffing.inheritance.claim(run) if self._staffing.inheritance else None
+
+    def _memory_needs_of(self, run: Run) -> tuple[FacetMemoryDemand, int]:
+        """Return a run's need for memory on facet workers, and on each gridder.
+
+        The plan is read again on admission, because a long queue's plans would fill memory.
+        """
+        plan = self._runs.plan(run)
+        facets = self._judge.facet_order(run.id, plan.layout.facet_count)
+        demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
+        return demand, plan.gridder_bytes
+
+    async def _await_gridder(self, fenced: FencedRun, size: int) -> None:
+        """Wait until the cluster has a gridder with `size` bytes, holding no memory meanwhile."""
+        told = False
+        while not self._dispatcher.has_gridder(size):
+            if self._fleet.gridders and not (told or self._staffing.adopting):
+                wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
+                await self._say_waiting(fenced, wanted)
+                told = True
+            await asyncio.sleep(0.2)
+
+    async def _await_missing_input(self, fenced: FencedRun, lost: MissingObjectError) -> None:
+        """Keep a run suspended, with its checkpoints, while the store lacks one of its inputs."""
+        key = lost.key
+        warning = (
+            f"The store has lost {key}, so the run was suspended with its saved work: "
+            "it resumes by itself once that object is restored or sent again."
+        )
+        log.warning("Run %s: %s", fenced.run.id, warning, extra={"run": fenced.run.id})
+        with suppress(RunEndedError, StepEndedError):
+            await retry_until_available(fenced.warn, warning)
+        retry_at = self._clock.now() + MISSING_RETRY_SECONDS
+        await self._say_waiting(fenced, f"the lost object {key} to be restored")
+        while self._clock.now() < retry_at:
+            await asyncio.sleep(MISSING_POLL_SECONDS)
+            if await is_back(self._runs.store, lost):
+                return
+
+    async def _rest(self, fenced: FencedRun) -> None:
+        if self._judge.is_resting(fenced.run.id):
+            await self._say_waiting(fenced, "a sign that facet workers die without it too")
+        while self._judge.is_resting(fenced.run.id):
+            await asyncio.sleep(REST_POLL_SECONDS)
+
+    async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
+        await retry_until_available(
+            fenced.publish, LivePassProgress(fenced.run.progress, 0.0, 0, reason, time.time())
+        )
+
+    async def _await_admission(self, fenced: FencedRun, entry: QueuedRun) -> Homes:
+        self._housing.admit()
+        if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
+            await self._say_waiting(fenced, "memory on the facet workers, or its turn")
+        return await asyncio.shield(entry.admitted)
