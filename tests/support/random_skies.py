@@ -22,6 +22,9 @@ PIXEL = math.radians(10 / 3600)
 NOISE = 1e-3
 """In Jy/beam, with natural weights."""
 
+NEAR_IDEAL = 1.5
+"""An image with more than this many times the error that the true gains give needs better gains."""
+
 EXTRAS = "edge", "far", "line", "flare", "diffuse", "interference", "max-uv", "min-uv", "taper"
 _LATITUDE = math.radians(-30.7)
 
@@ -43,6 +46,46 @@ class Errors(NamedTuple):
     image: float  # the rms of the difference, in units of `NOISE`
     flux: float  # the sum of the errors of the sources' peaks, over the sum of those peaks
     position: float  # of the whole sky, in beams
+
+
+class Trial(NamedTuple):
+    """A self-calibration beside two cleans that have the settings of its own final clean."""
+
+    cleaned: Errors  # of the data as they are
+    calibrated: Errors
+    ideal: Errors  # of the same data without their errors of gain
+    has_gains: bool
+    reads: float
+
+    @property
+    def harms(self) -> list[str]:
+        return harms(self.calibrated, self.cleaned)
+
+    @property
+    def own_harms(self) -> list[str]:
+        """The ways in which it is worse than both cleaning alone and the true gains."""
+        return [each for each in self.harms if each in harms(self.calibrated, self.ideal)]
+
+    @property
+    def needs_gains(self) -> bool:
+        return self.cleaned.image > NEAR_IDEAL * self.ideal.image
+
+    @property
+    def is_near(self) -> bool:
+        return self.calibrated.image <= NEAR_IDEAL * self.ideal.image
+
+    def __str__(self) -> str:
+        image, flux, position = zip(self.cleaned, self.calibrated, self.ideal, strict=True)
+        return (
+            "error {:.2f} > {:.2f} ({:.2f}), ".format(*image)
+            + "flux {:.1%} > {:.1%} ({:.1%}), ".format(*flux)
+            + "position {:.2f} > {:.2f} ({:.2f}), ".format(*position)
+            + f"{self.reads:.1f} reads, {'gains' if self.has_gains else 'no gains'}"
+            + f" HARMS {' '.join(self.harms)}" * bool(self.harms)
+            + " (as the true gains do)" * bool(self.harms and not self.own_harms)
+            + " GIVES UP" * (self.needs_gains and not self.has_gains)
+            + " FAR" * (not self.is_near)
+        )
 
 
 @dataclass(frozen=True)
@@ -156,6 +199,13 @@ class Case:
         chunks = (whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands)
         pointing = Pointing(1.0, declination, *band_centre_and_width(window.channels))
         return InlineService(pointing, contents, chunks)
+
+    def trial(self, run: Finished) -> Trial:
+        request = self.request | {"cleaning": run.history.outcomes[-1].operation.cleaning}
+        cleaned = ideal = self.errors(self.service.clean(**request))
+        if self.degrees or self.amplitude:
+            ideal = self.errors(replace(self, degrees=0, amplitude=0).service.clean(**request))
+        return Trial(cleaned, self.errors(run), ideal, run.has_gains, run.reads)
 
     def errors(self, run: Finished) -> Errors:
         half = self.size / 2
