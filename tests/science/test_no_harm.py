@@ -39,7 +39,6 @@ from skyfacet.simulate import Simulation
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.store import read
-from skyfacet.workflows import workflow_of
 from tests.support.inline_runs import InlineService
 from tests.support.random_skies import PIXEL, Case, Source, harms
 from tests.support.true_sky import TrueSky
@@ -303,13 +302,10 @@ def test_a_branch_with_no_cycles_keeps_a_flare(monkeypatch, state):
 
 @pytest.mark.parametrize("has_looked", [False, True])
 def test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers(monkeypatch, has_looked):
-    def stored(*arguments):
-        return replace(workflow_of(*arguments), is_strict=has_looked)
-
-    case = Case(3, BRIGHT, degrees=20)
+    case = Case(3, BRIGHT, degrees=20, interference=30)
     parent = replace(case.service.unfinished("image", **case.request), state="complete")
-    monkeypatch.setattr(Runs, "get", lambda *_: parent)
-    monkeypatch.setattr("skyfacet.service.workflows.branch.workflow_of", stored)
+    agenda = replace(parent.agenda, discarded=() if has_looked else ("outliers",))
+    monkeypatch.setattr(Runs, "get", lambda *_: replace(parent, agenda=agenda))
     origin = Parent(run=parent.id, cycle=1)
     assert case.service.workflow(**case.request, parent=origin, cycles=[]).screened == has_looked
 

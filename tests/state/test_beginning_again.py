@@ -1,12 +1,10 @@
 """A self-calibration whose steps on record are another version's begins again."""
 
 from contextlib import contextmanager
-from dataclasses import replace
 
 import pytest
 
 from skyfacet.errors import ConflictError
-from skyfacet.science.weighting import Weighting
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.commits import FencedRun, StepEndedError
@@ -15,8 +13,9 @@ from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import User
 from skyfacet.store import write
-from skyfacet.workflows import complete_step, new_submission, workflow_of
-from skyfacet.workflows.base import RunDocuments, StepHistory
+from skyfacet.workflows import complete_step, new_submission
+from skyfacet.workflows.base import RunDocuments
+from skyfacet.workflows.clean import Cleaner
 from tests.support.plans import new_epoch, observe, plan_of
 from tests.support.selfcal import STEP_FIGURES
 from tests.workflows.test_comparison import begun
@@ -24,8 +23,6 @@ from tests.workflows.test_refining import REFINED
 
 PLAN = plan_of(units=2)
 NO_ERRORS = STEP_FIGURES | REFINED | {"phase_rms": 1, "phase_significance": 1, "threshold": 1}
-
-THINNED = "Only a request can choose a new sample: see the known issues in README.md."
 
 
 class Driven:
@@ -60,13 +57,14 @@ class Driven:
 @contextmanager
 def as_30df955():
     """Leave out the step with which cleaning alone now begins."""
-    run = StepHistory.run
+    run = Cleaner.run
 
-    def without(history, name, *rest):
-        return None if name == "residual-uncalibrated-0" else run(history, name, *rest)
+    def without(cleaner, candidate, name, *rest):
+        is_new = name == "residual-uncalibrated-0"
+        return candidate if is_new else run(cleaner, candidate, name, *rest)
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(StepHistory, "run", without)
+        patch.setattr(Cleaner, "run", without)
         yield
 
 
@@ -95,26 +93,6 @@ def test_it_ends_with_the_steps_of_a_new_run_and_never_overstates_its_progress(u
     assert (upgraded.run.state, upgraded.run.products) == ("complete", new.run.products)
     assert records.items() < upgraded.runs.catalog.scan("steps/").items()
     assert upgraded.runs.all() == [upgraded.run]
-
-
-def test_it_begins_again_with_the_safeguards_of_this_version(tmp_path):
-    driven = Driven(tmp_path, is_strict=False, reweighs_model=False)
-    with as_30df955():
-        driven.until("residual-uncalibrated-1")
-    assert not workflow_of(driven.runs.store, driven.run).is_strict
-    driven.end_step()
-    workflow = workflow_of(driven.runs.store, driven.run)
-    assert workflow.is_strict and workflow.reweighs_model
-    assert replace(workflow, weighting=Weighting("uniform")).renewed().renews_density
-
-
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason=THINNED)
-def test_an_earlier_versions_thinned_run_goes_on(tmp_path):
-    """Its sample could do harm, so it must fail until a new one can be chosen for it."""
-    driven = Driven(tmp_path, is_thinned=True, is_strict=False)
-    with as_30df955():
-        driven.until("residual-uncalibrated-1")
-    driven.end_step()
 
 
 def test_a_late_commit_of_an_abandoned_step_changes_nothing(upgraded):

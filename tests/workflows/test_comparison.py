@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from skyfacet.operations.base import Input
-from skyfacet.science.calibration.safeguards import reason_to_roll_back
+from skyfacet.science.calibration.judge import Evidence, objection
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
 from tests.support.workflows import REF, THIN, Stepped
@@ -16,8 +16,8 @@ from tests.workflows.test_refining import end, reads, workflow
 
 KINDS = {
     "whole": {},
-    "thinned": {"thinned": THIN, "max_reads": 4.3, "limit_is_firm": False},
-    "firm limit": {"thinned": THIN, "max_reads": 4.3},
+    "thinned": {"thinned": THIN},
+    "firm limit": {"thinned": THIN, "max_reads": 4.3, "judges_sample": True},
     "starting model": {"model": Input(None, REF), "anchored": True},
 }
 GAUSSIANS = {"cleaning": replace(FINAL_CLEANING, multiscale=True)}
@@ -169,9 +169,9 @@ def begins_again(state: Stepped) -> bool:
         ("whole", GAUSSIANS, {"thermal_noise": 0.2}, False),
         ("whole", {}, LINE, True),
         ("whole", {}, {"varying_sources": 1}, True),
-        ("thinned", GAUSSIANS | {"max_reads": None}, {"phase_rms": 3}, True),
-        ("thinned", {"max_reads": None}, {"phase_rms": 3}, False),
-        ("thinned", {"max_reads": None}, {"phase_rms": 3, "thermal_noise": 0.2}, True),
+        ("thinned", GAUSSIANS, {"phase_rms": 3}, True),
+        ("thinned", {}, {"phase_rms": 3}, False),
+        ("thinned", {}, {"phase_rms": 3, "thermal_noise": 0.2}, True),
         ("firm limit", GAUSSIANS, {"phase_rms": 3}, False),
         ("starting model", {}, LINE, False),
     ],
@@ -190,25 +190,10 @@ def test_the_final_clean_begins_again_unless_the_cycles_plainly_worked(kind, cha
     assert begins_again(finished(begun(kind, **changes), {"rms": 9}, **found)) == again
 
 
-@pytest.mark.parametrize(
-    ("rms", "is_strict", "again"), [(0.5, True, True), (0.9, True, False), (0.5, False, False)]
-)
-def test_cycles_that_end_far_above_cleaning_alone_are_not_at_the_noise(rms, is_strict, again):
-    state = finished(
-        begun("whole", is_strict=is_strict), {"rms": rms}, phase_rms=3, thermal_noise=2
-    )
+@pytest.mark.parametrize(("rms", "again"), [(0.5, True), (0.9, False)])
+def test_cycles_that_end_far_above_cleaning_alone_are_not_at_the_noise(rms, again):
+    state = finished("whole", {"rms": rms}, phase_rms=3, thermal_noise=2)
     assert begins_again(state) == again
-
-
-@pytest.mark.parametrize(
-    "found",
-    [LINE, {"thermal_noise": 0.2, "converged": 1}],
-    ids=["line", "above the noise"],
-)
-def test_a_run_that_an_earlier_version_began_takes_no_step_that_it_would_not_have(found):
-    state = finished(begun("whole", is_strict=False), {"rms": 1.5}, **found)
-    assert not begins_again(state) and not is_cleaning_alone(state)
-    assert found is LINE or UNCALIBRATED not in {step.series for step in state.run.steps}
 
 
 @pytest.mark.parametrize("kind", ["whole", "thinned", "firm limit"])
@@ -237,7 +222,7 @@ def test_gains_that_settle_may_not_replace_the_sources_by_one_from_outside(kind,
 def test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth(as_deep, last, kept):
     alone, image, fair = ({"rms": each, "deepest_negative": -1} for each in (1, last, as_deep))
     slight = {"phase_rms": 1, "phase_significance": 3}
-    assert bool(reason_to_roll_back(alone, image, slight, as_deep=fair)) != kept
+    assert bool(objection(Evidence(image=image, solve=slight, alone=alone, as_deep=fair))) != kept
 
 
 FINDINGS = {

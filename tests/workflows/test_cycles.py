@@ -133,7 +133,8 @@ def test_a_cycle_ends_when_it_stalls(afresh, noises, peaks, ends):
 
 def test_a_psf_that_is_made_again_after_a_diverged_restore_belongs_to_a_cycle():
     """A step of no series would be listed as a second dirty image."""
-    state = selfcal().until("model-final-1", gridded_weight=0.9).end(converged=1)
+    state = selfcal().until("residual-2-2", gridded_weight=0.9).end(gridded_weight=0.899)
+    state = state.until("model-final-1").end(converged=1)
     state = state.until("image", gridded_weight=0.8).end(peak=1e3).until("image").end(peak=1.0)
     assert [step.name[:4] for step in state.finished[-3:]] == ["dive", "psf-", "imag"]
     assert [cycle.name for cycle in cycle_infos(state.run)] == ["dirty", "1", "2", "final"]

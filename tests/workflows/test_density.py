@@ -1,18 +1,17 @@
 """A self-calibration's final weights count only what its gains keep, stepped through in memory."""
 
 import random
-from dataclasses import replace
 
 import pytest
 
 from skyfacet.science.weighting import Weighting
 from skyfacet.service.cycles import cycle_infos
-from skyfacet.workflows.clean import gains_of
+from skyfacet.workflows.candidate import gains_of
 from tests.support.workflows import Stepped
 from tests.workflows.test_comparison import FINDINGS, begun, each_kind, finished
 from tests.workflows.test_refining import end, reads
 
-UNIFORM = {"weighting": Weighting("uniform"), "renews_density": True}
+UNIFORM = {"weighting": Weighting("uniform")}
 
 
 def counts_what_is_kept(state: Stepped) -> bool:
@@ -42,15 +41,8 @@ def test_samples_are_missed_though_no_solve_has_counted_their_flags():
 
 @each_kind
 def test_gains_without_flags_add_no_step(kind):
-    state = begun(kind, **UNIFORM)
-    earlier = Stepped(replace(state.workflow, renews_density=False))
-    assert names(finished(state, {})) == names(finished(earlier, {}))
-
-
-@each_kind
-def test_a_run_that_an_earlier_version_began_keeps_its_one_density(kind):
-    state = finished(begun(kind, weighting=UNIFORM["weighting"]), {}, flagged_fraction=0.1)
-    assert [each.name for each in state.history.outcomes if each.kind == "density"] == ["density"]
+    weighted, natural = (names(finished(begun(kind, **each), {})) for each in (UNIFORM, {}))
+    assert weighted == ["density", *natural]
 
 
 @each_kind

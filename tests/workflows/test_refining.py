@@ -12,7 +12,8 @@ from skyfacet.science.calibration import Refinement
 from skyfacet.science.calibration.safeguards import thermal_warning
 from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from skyfacet.workflows import SelfCalibrate
-from skyfacet.workflows.selfcal import DAMPED_STEP, SelfcalStage
+from skyfacet.workflows.selfcal import SelfcalStage
+from skyfacet.workflows.selfcal.solving import DAMPED_STEP
 from tests.support.workflows import REF, THIN, WHOLE, Stepped, gains_in
 
 REFINER = Solver(REF, 0, refinement=Refinement(directions=8, search=True))
@@ -26,7 +27,7 @@ def workflow(**settings) -> SelfCalibrate:
     stages = [SelfcalStage(str(n), cycle, REFINER) for n, cycle in enumerate(cycles, 1)]
     stages[0] = replace(stages[0], starter=Solver(REF, 0))
     fixed = {"data": WHOLE, "cleaning_plan": REF, "cleaning": FINAL_CLEANING}
-    return SelfCalibrate(**fixed, stages=tuple(stages), **{"is_strict": True} | settings)
+    return SelfCalibrate(**fixed, stages=tuple(stages), **settings)
 
 
 def end(state: Stepped, **found: float) -> Stepped:
@@ -102,12 +103,11 @@ def test_whatever_is_found_a_firm_limit_on_reads_holds_and_the_image_is_of_all_t
     assert not state.run.step.thin and "psf" in state.run.products
 
 
-@pytest.mark.parametrize(("firm", "thermal", "more"), [(1, 0.1, 0), (0, 1, 0), (0, 0.1, 1)])
-def test_only_a_small_noisy_observation_is_read_beyond_the_limit(firm, thermal, more):
-    limited = workflow(thinned=THIN, max_reads=4.3, limit_is_firm=firm)
-    state = finished(Stepped(limited), thermal_noise=thermal)
-    assert (reads(state) > 4.3) == more
-    assert any("--max-reads" in each for each in state.run.warnings) == firm
+@pytest.mark.parametrize("limit", [4.3, None])
+def test_a_noisy_run_says_when_a_limit_on_reads_has_ended_it(limit):
+    state = finished(Stepped(workflow(thinned=THIN, max_reads=limit)), thermal_noise=0.1)
+    assert (reads(state) <= 4.3) == bool(limit)
+    assert any("--max-reads" in each for each in state.run.warnings) == bool(limit)
 
 
 @pytest.mark.parametrize(

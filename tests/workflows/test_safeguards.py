@@ -26,7 +26,6 @@ def begun() -> Stepped:
     )
     comparison = stage(UNCALIBRATED, deep, fused=False)
     workflow = SelfCalibrate(
-        is_strict=True,
         data=WHOLE,
         cleaning_plan=REF,
         cleaning=deep,

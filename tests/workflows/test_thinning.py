@@ -24,7 +24,6 @@ def begun(major_cycles: int = 8, cleaning: Cleaning | None = None) -> Stepped:
     cleaning = replace(cleaning or Cleaning(), nmiter=major_cycles)
     stages = stage("1", cleaning), stage("2", cleaning), stage("3", cleaning, thin=False)
     workflow = SelfCalibrate(
-        is_strict=True,
         data=WHOLE,
         cleaning_plan=REF,
         cleaning=cleaning,

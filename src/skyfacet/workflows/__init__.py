@@ -49,8 +49,7 @@ def workflow_of(store: Store, run: Run) -> Workflow:
     name, settings = msgspec.json.decode(read(store, run.workflow))
     for kind in WORKFLOWS:
         if kind.__name__ == name:
-            stored = decode(kind, settings.encode())
-            return stored.renewed() if run.agenda.abandoned.count else stored
+            return decode(kind, settings.encode())
     raise ConflictError(
         f"Run {run.id} was made by another version of Skyfacet, so no run can go on from it: "
         "start a new one, with its model if you wish."
@@ -73,5 +72,5 @@ def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]
     except OtherStepsError:
         if fenced.run.agenda.abandoned.count or not workflow.may_begin_again:
             raise
-        return fenced.begin_again(finished, workflow.renewed().agenda(()))
+        return fenced.begin_again(finished, workflow.agenda(()))
     return fenced.complete(agenda)

@@ -4,7 +4,8 @@ A workflow calls `history.run(...)` for each step, and looks at the statistics t
 is never kept waiting. Whenever a step has finished, the workflow is replayed from its beginning,
 and each call is answered from the steps that are on record. The first call with no record is the
 next step. The calls after it, which get no statistics, are a forecast of the rest of the run, from
-which progress and quotas are estimated. So a workflow decides only `if step.finished`.
+which progress and quotas are estimated. So a workflow decides only `if step.finished`. Those
+that clean stop at the next step instead, and have a `forecast` apart.
 """
 
 from abc import ABC, abstractmethod
@@ -43,8 +44,8 @@ class StepOutcome:
     operation: Operation
     data: Dataset
     series: str  # the cycle that it belongs to, if any
-    chance: float  # that the run comes to this step, for estimates
     record: Step | None  # None until it has finished
+    chance: float = 1.0  # that the run comes to it from the step under way, for estimates
     discarded: bool = False  # it stays readable, but nothing builds on it
     expired: bool = False  # its image is deleted
 
@@ -99,7 +100,6 @@ class StepHistory:
         operation: Operation,
         data: Dataset,
         series: str = "",
-        chance: float = 1.0,
         directly: Invert | None = None,
     ) -> StepOutcome:
         """Add a step to the run, and return its outcome, which has results if it has finished.
@@ -115,7 +115,7 @@ class StepHistory:
             series,
         ):
             raise OtherStepsError(_OTHER_VERSION)
-        self.outcomes.append(outcome := StepOutcome(name, operation, data, series, chance, record))
+        self.outcomes.append(outcome := StepOutcome(name, operation, data, series, record))
         if not (record and isinstance(operation, Invert | Average) and operation.precision):
             return outcome
         if (reached := record.statistics.get("accuracy", 0)) <= operation.precision.wanted:
@@ -125,7 +125,7 @@ class StepHistory:
             return outcome
         outcome.name, outcome.discarded, outcome.expired = COARSE + name, True, True
         again = replace(directly or operation, precision=data.finer.precision)
-        return self.run(name, again, data.finer, series, chance)
+        return self.run(name, again, data.finer, series)
 
     def warn_of_accuracy(self, result: str, reached: float) -> None:
         """Tell the user that a result misses the accuracy that was asked for."""
@@ -149,16 +149,16 @@ class StepHistory:
         alike = (each for each in reversed(self.outcomes) if each.kind == kind)
         return next((each for each in alike if not each.discarded), None)
 
-    def rename(self, step: StepOutcome, name: str) -> None:
-        """Give a step another name, with a number after it if that one is taken."""
-        taken = {each.name for each in self.outcomes if each is not step}
-        names = (f"{name}-{number}".removesuffix("-1") for number in count(1))
-        step.name = next(each for each in names if each not in taken)
+    def has(self, name: str) -> bool:
+        return any(each.name == name for each in self.outcomes)
 
-    def discard_from(self, first: StepOutcome) -> None:
-        """Discard this step and all later ones, so that the run goes back to before it."""
-        for each in self.outcomes[self.outcomes.index(first) :]:
-            each.discarded = True
+    def unused(self, name: str) -> str:
+        """Return a name for a step, with a number after it if another has that one."""
+        names = (f"{name}-{number}".removesuffix("-1") for number in count(1))
+        return next(each for each in names if not self.has(each))
+
+    def rename(self, step: StepOutcome, name: str) -> None:
+        step.name = self.unused(name)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -177,10 +177,6 @@ class Workflow(ABC):
     def may_begin_again(self) -> bool:
         """Whether a run with another version's steps may set them aside, and so be as a new one."""
         return False
-
-    def renewed(self) -> "Workflow":
-        """Return the same with this version's rules, for a run that begins again."""
-        return self
 
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
@@ -205,7 +201,7 @@ class Workflow(ABC):
         if done and done[-1].is_coarse:
             reported = max(progress - sum(step.share for step in steps[:-1]), 0.0)
             steps[-1] = replace(steps[-1], share=min(steps[-1].share, reported))
-        efforts = [each.effort * _probability_of_later_step(ahead[0], each) for each in ahead]
+        efforts = [each.effort * each.chance for each in ahead]
         left = max(1 - sum(step.share for step in steps), 0.0)
         forecast = [
             Forecast(
@@ -225,13 +221,6 @@ class Workflow(ABC):
             warnings=tuple(history.warnings),
             held_bytes=sum(each.stored_bytes for each in done),
         )
-
-
-def _probability_of_later_step(first: StepOutcome, later: StepOutcome) -> float:
-    """Return the probability that the step `later` is taken, given that the run has reached
-    `first`.
-    """
-    return min(later.chance / first.chance, 1.0) if later.series == first.series else later.chance
 
 
 def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> Step:

@@ -1,8 +1,8 @@
 """The tests that keep self-calibration from harming data. See "Safeguards" in docs/selfcal.md.
 
 Gains can always lower the misfit, by absorbing noise and the sky that the model lacks. These pure
-functions decide when the gains are real: which part of a solve to apply, when to make an image
-without gains for comparison, and which of the two images to keep.
+functions decide when the gains are real: which part of a solve to apply, and whether it may have
+moved the sky. `judge` has the last word.
 """
 
 import math
@@ -40,17 +40,13 @@ SHALLOW_ENOUGH = 0.05
 if they then have this significance. Weaker ones may only be sky that the model still lacks."""
 CLEAR_AMPLITUDES = 5.0
 
-MAX_NOISE_KEPT = 0.98
-MAX_FLUX_LOST = 0.03
-DECISIVE_NOISE = 0.5
-"""The fractions of the uncalibrated image's noise and flux that `reason_to_roll_back` compares
-with."""
+MIN_BRIGHTNESS = 0.2
+"""If the data have less of the brightness of a user's model, it gives only the first gains.
+Cleaning would have more to take out of it than to put into an empty one."""
 
 MAX_THERMAL_RATIO = 1.3
 """A run warns if its residual is more than this many times the thermal noise."""
 
-_MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
-_REPLACED = 0.1  # of the sources' brightness: gains that caught a far source lost and invented 0.2
 _SOURCE_SIGMAS, _VISIBLE_SIGMAS, _LOSS_SIGMAS = 5.0, 3.0, 2.0
 _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
@@ -59,8 +55,6 @@ _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can 
 _AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
-_FALLING = 0.9  # of the rms: about what one round leaves of sky that no model can hold
-_WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
 MUCH_INTERFERENCE = 0.02
 _MODEL_PEAKS = 16
 _ARTEFACTS = 0.05  # of the brightest source, which fainter peaks of a model or an image may be
@@ -133,20 +127,6 @@ def errors_are_large(solve: Figures) -> bool:
     return bool(phases or amplitudes)
 
 
-def gains_wander(solves: Sequence[Figures]) -> bool:
-    """Return whether the last two of a run's solves still chase a source outside the image.
-
-    Where few baselines constrain the search, it finds several of a far source's aliases in its
-    place. The gains then follow what those leave, and never settle, though the residual falls.
-    """
-    chasing = filter(_has_several_outside, solves[-2:])
-    return sum(each["change"] > _WANDERING for each in chasing) == 2
-
-
-def _has_several_outside(solve: Figures) -> bool:
-    return solve.get("outside_sources", 0) > 1
-
-
 def phases_look_random(solve: Figures) -> bool:
     """Return whether these gains may be following a source that is far from the model's.
 
@@ -154,10 +134,11 @@ def phases_look_random(solve: Figures) -> bool:
     highest `sidelobe`, then the peak may have been one.
     """
     highest = min(max(SIDELOBE_MARGIN * solve.get("sidelobe", 0), _INCOHERENT), _COHERENT)
-    return _coherence(solve) < highest
+    return coherence(solve) < highest
 
 
-def _coherence(solve: Figures) -> float:
+def coherence(solve: Figures) -> float:
+    """Return the share of its peak that a source keeps under these errors of phase."""
     return math.exp(-(math.radians(solve.get("phase_rms", 0)) ** 2))
 
 
@@ -175,7 +156,7 @@ def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
     """
     variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)
     may_be_far = phases_look_random(solve) and _delays_allow_a_far_shift(solve)
-    if may_be_far or (_coherence(solve) < _COHERENT and solve.get("least_shift", 0) > _NEAR_SHIFT):
+    if may_be_far or (coherence(solve) < _COHERENT and solve.get("least_shift", 0) > _NEAR_SHIFT):
         return "its gains may have moved a source from outside the image into it"
     by_chance = _SHIFT_SIGMAS * math.sqrt(
         max(variance - shift**2 / 2, 0) / solve.get("antennas", 1)
@@ -270,93 +251,14 @@ def model_vouches(image: Figures) -> bool:
     return image["model_misfit"] * (1 + ("model_proportion" in image)) < image["rival_misfit"]
 
 
-def reason_to_roll_back(
-    uncalibrated: Figures,
-    calibrated: Figures,
-    solve: Figures,
-    varies: bool = False,
-    as_deep: Figures | None = None,
-    doubted: bool = False,
-    noisy: bool = False,
-    dimmed: bool = False,
-) -> str | None:
-    """Return why the calibrated image is not the better one, or None if it is.
-
-    It must have a clearly lower residual, or a lower one with half the deepest negative. Its
-    sources must keep their restored brightness, which the data measure. They hardly measure a
-    model's total flux. If the sources stand twice as far above the residual, then errors of
-    amplitude may have brightened them by as much. Errors of phase scatter a share of each source
-    into false peaks, half of which are positive. Sources outside the image explain any loss, unless
-    the gains may be following one of them. If the residual has not fallen so far, the errors were
-    too slight to have hidden half of any source.
-
-    Args:
-        uncalibrated: The statistics of the residual without gains.
-        calibrated: Those of the image with gains, and of its `SourceSums`.
-        solve: Those of the gains, and the PSF's highest `sidelobe`.
-        varies: Whether the sky has a line or a flare. No model holds that, so even false gains
-            lower the residual. It must then halve, unless the errors are clear.
-        as_deep: The statistics of the residual with gains after as many rounds of the final clean
-            as cleaning alone had, if it went on. More rounds lower any residual, so unless the
-            errors are clear, the gains must have proved themselves by then.
-        doubted: Whether the first solves showed no clear errors. Later ones then prove nothing
-            beside several sources outside, which may be aliases of what the model lacks.
-        noisy: Whether the cycles ended above the thermal noise, even without their outliers. The
-            errors may then be clear only because the gains follow the line or the flare.
-        dimmed: Whether the errors are beyond doubt. Their phases have then dimmed all the sky
-            without gains, and so also the sidelobes of what no model holds. Only half of that is
-            allowed for, since the rest of a residual is not dimmed.
-    """
-    rms, lost = uncalibrated["rms"], calibrated.get("flux_lost", 0)
-    if dimmed and not (varies or doubted):
-        uncalibrated = {**uncalibrated, "rms": rms / _coherence(solve) ** 0.5}
-    if not _is_lower(calibrated, uncalibrated):
-        return f"the residual was {calibrated['rms']:.3g} Jy/beam with gains and {rms:.3g} without"
-    is_clear = errors_are_clear(solve) and not (doubted and _has_several_outside(solve))
-    fair = as_deep if as_deep and not is_clear else calibrated
-    # While each round still lowers the residual, any two cleans differ by a part of a round.
-    is_falling = calibrated["rms"] < _FALLING * fair["rms"]
-    if not _is_lower(fair, uncalibrated) or (is_falling and fair["rms"] > _FALLING * rms):
-        return "the residual with gains was lower only after more rounds of cleaning"
-    most, halved = MAX_FLUX_LOST, DECISIVE_NOISE * rms * (1 - lost)
-    if calibrated["rms"] < halved:
-        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
-        most = max(most, brightened, (1 - _coherence(solve)) / 2)
-        most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
-    elif calibrated.get("flux_invented", 0) > MAX_FLUX_LOST:
-        return "with gains it had sources that the data without them do not show"
-    if varies and fair["rms"] >= halved and (noisy or not is_clear):
-        return "its gains may only have absorbed part of a spectral line or a flare"
-    if lost > most:
-        return f"with gains the sources lost {lost:.0%} of their brightness"
-    if _may_have_caught_a_far_source(calibrated, solve):
-        return "its gains may have moved a source from outside the image into it"
-    return None
-
-
-def _may_have_caught_a_far_source(image: Figures, solve: Figures) -> bool:
-    """Return whether new sources have replaced old ones, by phases that could be a far shift.
-
-    A source that is known to lie outside needs no high sidelobe to be mistaken for one inside.
-    Gains that move it in can settle, and leave a far lower residual than cleaning alone does.
-    """
-    replaced = min(image.get("flux_lost", 0), image.get("flux_invented", 0)) > _REPLACED
-    return replaced and could_catch_a_far_source(solve)
-
-
 def could_catch_a_far_source(solve: Figures) -> bool:
     """Return whether a source is known outside the image, and the phases could be a shift to it."""
-    could_be_far = _coherence(solve) < _COHERENT and _delays_allow_a_far_shift(solve)
+    could_be_far = coherence(solve) < _COHERENT and _delays_allow_a_far_shift(solve)
     return could_be_far and bool(solve.get("outside_sources"))
 
 
 def _delays_allow_a_far_shift(solve: Figures) -> bool:
     return solve.get("possible_shift", math.inf) > _NEAR_SHIFT
-
-
-def _is_lower(residual: Figures, other: Figures) -> bool:
-    fewer_rings = residual["deepest_negative"] > other["deepest_negative"] / 2
-    return residual["rms"] < (1 if fewer_rings else MAX_NOISE_KEPT) * other["rms"]
 
 
 def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:

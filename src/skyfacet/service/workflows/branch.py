@@ -13,13 +13,14 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input
 from skyfacet.science.calibration import (
     safeguards,
 )
+from skyfacet.science.calibration.selfcal import FEW_OUTLIERS
 from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import ArtifactKind, StoredGains, StoredImage
 from skyfacet.state.records import THIN_DIRTY, Run, Step
 from skyfacet.workflows import Clean, SelfCalibrate, workflow_of
 from skyfacet.workflows.base import COARSE
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
-from skyfacet.workflows.selfcal import has_doubted
+from skyfacet.workflows.selfcal.comparison import has_doubted
 
 
 class Legacy(NamedTuple):
@@ -67,16 +68,15 @@ def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfca
     return legacy._replace(anchored=bool(model), unjudged=bool(figures), model=model)
 
 
-def has_screened(builder: WorkflowBuilder, parent: Run, threshold: float) -> bool:
+def has_screened(parent: Run, threshold: float) -> bool:
     """Return whether a run has ended with these outliers rejected, having found no sky in them.
 
-    Earlier versions may have rejected them without looking.
+    Only its steps can show that it looked, or that they were too few to hold any.
     """
-    workflow = workflow_of(builder.context.store, parent)
-    assert isinstance(workflow, SelfCalibrate)
-    residuals = [step for step in parent.accepted_steps if step.kind == "image"]
-    has_looked = workflow.is_strict and parent.state == "complete"
-    return has_looked and residuals[-1].operation.get("outliers") == threshold
+    last = [step for step in parent.accepted_steps if step.kind == "image"][-1]
+    are_few = last.statistics.get("rejected_fraction", 0) <= FEW_OUTLIERS
+    has_looked = are_few or any(step.kind == "outliers" for step in parent.accepted_steps)
+    return has_looked and parent.state == "complete" and last.operation.get("outliers") == threshold
 
 
 def needed_finer(builder: WorkflowBuilder, parent: Run) -> bool:

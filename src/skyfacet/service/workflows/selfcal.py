@@ -122,16 +122,11 @@ def selfcal_workflow(
         thinned=thinned,
         first_image=THIN_DIRTY if thinned else "dirty",
         whole_dirty=whole_dirty,
-        reweighs_model=True,
-        renews_density=new.weighting.needs_density,
-        is_strict=True,
         max_reads=max_reads,
-        limit_is_firm=is_firm,
+        judges_sample=is_firm and bool(thinned),
         comparison=comparison,
         anchored=bool(model) or legacy.anchored,
-        screened=bool(
-            parent and not stages and has_screened(builder, parent, new.strategy.outliers)
-        ),
+        screened=bool(parent and not stages and has_screened(parent, new.strategy.outliers)),
         branch=str(first - 1) if parent else None,
         copies=copies,
         inherited_figures=legacy.figures,

@@ -1,0 +1,209 @@
+"""Whether a self-calibration keeps its gains. See "Safeguards" in docs/selfcal.md.
+
+Gains are kept only if they lower the residual without moving, dimming or inventing sources.
+`RULES` is the whole of that decision. Its limits come from the trials in journal/no-harm-trial.md.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from skyfacet.science.calibration.safeguards import (
+    Figures,
+    coherence,
+    could_catch_a_far_source,
+    errors_are_clear,
+    model_confirms,
+    model_vouches,
+    phases_look_random,
+    reason_to_doubt_positions,
+)
+
+MAX_NOISE_KEPT = 0.98
+DECISIVE_NOISE = 0.5
+"""Shares of the residual without gains. Gains must leave under the first; the second is proof."""
+
+MAX_FLUX_LOST = 0.03
+"""The share of the sources' brightness that gains may lose, or invent, with no excuse."""
+
+_MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
+_REPLACED = 0.1  # of the sources' brightness: gains that caught a far source lost and invented 0.2
+_FALLING = 0.9  # of the rms: about what one round leaves of sky that no model can hold
+_WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
+
+
+@dataclass(frozen=True, kw_only=True)
+class Evidence:
+    """All that the judge knows of a run."""
+
+    image: Figures  # with gains, and its `SourceSums` beside an image without
+    solve: Figures  # of its gains, with the PSF's highest `sidelobe`; empty if it has none
+    alone: Figures  # of the last residual without gains; empty if there has been no such clean
+    as_deep: Figures | None = None  # of the residual with gains after as many rounds, if it went on
+    solves: Sequence[Figures] = ()  # all that led to the gains
+    anchored: bool = False  # the user's model, and not the data, says where the sky lies
+    centred: bool = False  # the antennas' delays have shown where it lies
+    inherited: bool = False  # the first model was made with gains, so cannot show what they lost
+    varies: bool = False  # the sky has a line or a flare that the model lacks
+    doubted: bool = False  # the first solves showed no clear errors
+    cycles_came_first: bool = False  # and cleaning alone only afterwards
+    cycles_were_noisy: bool = False  # they ended above the noise, even without their outliers
+    is_noisy: bool = False  # the final clean ended by itself, above the noise
+
+    @property
+    def lost(self) -> float:
+        return self.image.get("flux_lost", 0) * (not self._follows_model)
+
+    @property
+    def invented(self) -> float:
+        return self.image.get("flux_invented", 0) * (not self._follows_model)
+
+    @property
+    def doubt_of_positions(self) -> str | None:
+        return reason_to_doubt_positions(self.solve, self.centred)
+
+    @property
+    def _follows_model(self) -> bool:
+        """Whether the sources have moved to where the user's model has them, so are not lost."""
+        return self.anchored and bool(self.doubt_of_positions)
+
+    @property
+    def rival(self) -> Figures:
+        """The residual without gains, as it counts against them.
+
+        Clear errors have dimmed all the sky, and so also the sidelobes of what no model holds.
+        Only half of that is allowed for, since the rest of a residual is not dimmed.
+        """
+        if self.cycles_came_first and not self.doubted and _has_clear_gains(self):
+            return {**self.alone, "rms": self.alone["rms"] / coherence(self.solve) ** 0.5}
+        return self.alone
+
+    @property
+    def is_clear(self) -> bool:
+        """Whether the errors are. Late ones prove nothing beside sources that may be aliases."""
+        beside_aliases = self.doubted and _has_several_outside(self.solve)
+        return errors_are_clear(self.solve) and not beside_aliases
+
+    @property
+    def fair(self) -> Figures:
+        """The residual with gains that is compared, since more rounds lower any residual."""
+        return self.as_deep if self.as_deep and not self.is_clear else self.image
+
+    def has_halved(self, residual: Figures) -> bool:
+        """Return whether the sources stand twice as far above a residual as without gains."""
+        return residual["rms"] < DECISIVE_NOISE * self.rival["rms"] * (1 - self.lost)
+
+
+def _has_gains(run: Evidence) -> str | None:
+    return None if run.solve and run.alone else "its last cycle had no gains worth applying"
+
+
+def _gains_settle(run: Evidence) -> str | None:
+    """Where the search has found a far source's aliases in its place, the gains never settle."""
+    chasing = filter(_has_several_outside, run.solves[-2:])
+    if sum(each["change"] > _WANDERING for each in chasing) == 2:
+        return "its gains did not settle beside the sources outside the image"
+    return None
+
+
+def _sky_stays_in_place(run: Evidence) -> str | None:
+    doubt = run.doubt_of_positions
+    if not (doubt and run.anchored):
+        return doubt
+    if model_vouches(run.image):
+        return None
+    return f"{doubt}, and the given model does not bear them out"
+
+
+def _residual_falls(run: Evidence) -> str | None:
+    if _is_lower(run.image, run.rival):
+        return None
+    ours, theirs = run.image["rms"], run.rival["rms"]
+    return f"the residual was {ours:.3g} Jy/beam with gains and {theirs:.3g} without"
+
+
+def _residual_falls_as_soon(run: Evidence) -> str | None:
+    """While each round still lowers the residual, any two cleans differ by a part of a round."""
+    is_falling = run.image["rms"] < _FALLING * run.fair["rms"]
+    is_close = is_falling and run.fair["rms"] > _FALLING * run.rival["rms"]
+    if is_close or not _is_lower(run.fair, run.rival):
+        return "the residual with gains was lower only after more rounds of cleaning"
+    return None
+
+
+def _no_source_is_invented(run: Evidence) -> str | None:
+    """Errors too slight to double the residual cannot have hidden half of any source."""
+    if run.invented > MAX_FLUX_LOST and not run.has_halved(run.image):
+        return "with gains it had sources that the data without them do not show"
+    return None
+
+
+def _no_varying_source_is_absorbed(run: Evidence) -> str | None:
+    """Beside sky that the model lacks, even false gains lower the residual and look clear."""
+    if run.varies and not run.has_halved(run.fair) and (run.cycles_were_noisy or not run.is_clear):
+        return "its gains may only have absorbed part of a spectral line or a flare"
+    return None
+
+
+def _sources_stay_bright(run: Evidence) -> str | None:
+    """A halved residual excuses what the errors had added to the sources.
+
+    Errors of amplitude may have brightened them. Errors of phase scatter a share of each into false
+    peaks, half of which are positive. Any of them may have been a sidelobe of a source outside.
+    """
+    most, solve = MAX_FLUX_LOST, run.solve
+    if run.has_halved(run.image):
+        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
+        most = max(most, brightened, (1 - coherence(solve)) / 2)
+        most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
+    if run.lost > most:
+        return f"with gains the sources lost {run.lost:.0%} of their brightness"
+    return None
+
+
+def _no_source_is_replaced(run: Evidence) -> str | None:
+    """Gains that move a known source from outside into the image can settle, at a low residual."""
+    if min(run.lost, run.invented) > _REPLACED and could_catch_a_far_source(run.solve):
+        return "its gains may have moved a source from outside the image into it"
+    return None
+
+
+RULES: dict[str, Callable[[Evidence], str | None]] = {
+    "there are gains": _has_gains,
+    "the gains settle": _gains_settle,
+    "the sky stays in place": _sky_stays_in_place,
+    "the residual falls": _residual_falls,
+    "it falls in as few rounds": _residual_falls_as_soon,
+    "no source is invented": _no_source_is_invented,
+    "no line or flare is absorbed": _no_varying_source_is_absorbed,
+    "the sources stay bright": _sources_stay_bright,
+    "no source is replaced": _no_source_is_replaced,
+}
+"""What gains must do to be kept. Each rule returns how they have broken it, or None."""
+
+
+def objection(run: Evidence) -> str | None:
+    """Return why a run's gains are worse than cleaning alone, or None if they are better."""
+    return next(filter(None, (rule(run) for rule in RULES.values())), None)
+
+
+def needs_no_comparison(run: Evidence) -> bool:
+    """Return whether the gains have so plainly worked that no clean without them is needed."""
+    return _has_clear_gains(run) and (run.anchored or not run.is_noisy)
+
+
+def _has_clear_gains(run: Evidence) -> bool:
+    if not (run.solve and errors_are_clear(run.solve)) or run.varies or _gains_settle(run):
+        return False
+    if run.anchored:
+        return model_confirms(run.image)
+    may_have_moved = run.doubt_of_positions or could_catch_a_far_source(run.solve)
+    return not (run.inherited or may_have_moved) and run.lost < MAX_FLUX_LOST
+
+
+def _has_several_outside(solve: Figures) -> bool:
+    return solve.get("outside_sources", 0) > 1
+
+
+def _is_lower(residual: Figures, other: Figures) -> bool:
+    fewer_rings = residual["deepest_negative"] > other["deepest_negative"] / 2
+    return residual["rms"] < (1 if fewer_rings else MAX_NOISE_KEPT) * other["rms"]

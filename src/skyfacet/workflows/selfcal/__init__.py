@@ -1,0 +1,100 @@
+"""The workflow of self-calibration: cycles that clean and solve in turn. See docs/selfcal.md.
+
+`SelfCalibrate.recipe` is the whole schedule. Every function that it calls takes an immutable
+`Attempt` and returns the next, and sees only steps that have finished.
+
+| module       | holds                                                         |
+|--------------|---------------------------------------------------------------|
+| `attempt`    | where a run stands, and the ways of going back                |
+| `cycles`     | one cycle's major cycles, and when they end                   |
+| `solving`    | what each solve solves for, and whether its gains are applied |
+| `comparison` | cleaning alone, and the evidence for `calibration.judge`      |
+| `imaging`    | PSFs and weights that follow the gains, and the count of reads|
+| `storage`    | which images are deleted, and the quota                       |
+| `forecast`   | the likely rest of the run, for its progress                  |
+"""
+
+from dataclasses import dataclass
+
+from skyfacet.science.calibration.safeguards import thermal_warning
+from skyfacet.science.calibration.selfcal import FINAL
+from skyfacet.workflows.base import StepHistory, StepOutcome
+from skyfacet.workflows.candidate import Candidate, gains_of
+from skyfacet.workflows.forecast import Forecaster
+from skyfacet.workflows.selfcal import comparison, cycles
+from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
+from skyfacet.workflows.selfcal.forecast import forecast_selfcal
+from skyfacet.workflows.selfcal.imaging import Imager
+from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.storage import expire_old_images, reserved_bytes
+
+__all__ = ["SelfCalibrate", "SelfcalStage"]
+
+
+@dataclass(frozen=True, kw_only=True)
+class SelfCalibrate(SelfcalSettings):
+    """Calibrate the data against their own image, and then clean them with the last gains."""
+
+    def recipe(self, history: StepHistory) -> Attempt:
+        imager = Imager(self, history)
+        attempt = cycles.with_starting_model(imager, imager.dirty_image(self._start))
+        while attempt.stages:
+            attempt = cycles.next_cycle(imager, attempt)
+            if attempt.first_cycle is FirstCycle.UNPROVEN:
+                attempt = comparison.begin_from_cleaning_alone(imager, attempt)
+            elif _is_time_to_judge_sample(imager, attempt):
+                attempt = comparison.screen_outliers(imager, attempt)
+                attempt = comparison.judged(imager, attempt, "thin-image")
+        if attempt.verdict is not Verdict.CLEANING_ALONE:
+            attempt = _final_clean(imager, comparison.screen_outliers(imager, attempt))
+        if attempt.verdict is Verdict.PENDING:
+            attempt = comparison.judged(imager, attempt, "image")
+        if attempt.last.name != "image":
+            attempt = imager.restore(attempt)
+        expire_old_images(attempt, imager.series_begun)
+        return imager.with_a_model(_with_thermal_warning(imager, attempt))
+
+    def forecast(self, ahead: Forecaster, candidate: Candidate) -> None:
+        assert isinstance(candidate, Attempt)
+        forecast_selfcal(self, ahead, candidate)
+
+    def aliases(self, history: StepHistory) -> dict[str, str]:
+        residuals = [each for each in history.kept_finished_steps if each.kind == "image"]
+        gains = gains_of(residuals[-1]) if residuals else None
+        return super().aliases(history) | ({"gains": gains.step} if gains and gains.step else {})
+
+    def max_bytes(self, forecast: list[StepOutcome]) -> int:
+        return reserved_bytes(self, forecast)
+
+    @property
+    def _start(self) -> Attempt:
+        may_begin_alone = self.compares and not (self.judges_sample or self.branch or self.model)
+        return Attempt(
+            outliers=self.outliers,
+            stages=self.stages,
+            sample=self.thinned,
+            first_cycle=FirstCycle.UNPROVEN if may_begin_alone else FirstCycle.OVER,
+            verdict=Verdict.PENDING if self.compares else Verdict.SETTLED,
+            screened=self.screened,
+        )
+
+
+def _is_time_to_judge_sample(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether thinned cycles have ended, whose gains are to be judged on the same data."""
+    is_due = attempt.verdict is Verdict.PENDING and imager.settings.judges_sample
+    more = any(imager.data_for(attempt, each).thin for each in attempt.stages)
+    return is_due and attempt.residual.data.thin and not more
+
+
+def _final_clean(imager: Imager, attempt: Attempt) -> Attempt:
+    attempt = comparison.without_doubtful_model(imager, attempt)
+    attempt = imager.reweighed(attempt, reads=2)  # or else the final clean's one pass does it
+    return imager.major_cycles(attempt, FINAL, imager.settings.data)
+
+
+def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:
+    figures = {**comparison.figures_of_gains(imager, restored), "rejected_fraction": 0}
+    figures |= restored.residual.statistics | {"thermal_noise": imager.thermal_noise(restored) or 0}
+    out_of_reads = restored.verdict is Verdict.SETTLED and not imager.may_read(1)
+    warning = thermal_warning(restored.last.statistics, figures, out_of_reads)
+    return restored.warn(warning) if warning else restored

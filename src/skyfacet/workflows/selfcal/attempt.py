@@ -1,0 +1,124 @@
+"""Where a self-calibration stands, as one immutable value."""
+
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+from typing import NamedTuple
+
+from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.operations.base import Dataset
+from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.candidate import Candidate, gains_of
+from skyfacet.workflows.forecast import label_of
+from skyfacet.workflows.selfcal.settings import SelfcalStage
+
+
+class FirstCycle(Enum):
+    """Whether the first cycle has shown that the data need gains."""
+
+    UNPROVEN = auto()  # unless a solve finds clear errors, the run cleans without gains next
+    PROMISING = auto()  # one has, but the cycle is still left out if a later one moves the sky
+    OVER = auto()
+
+
+class Verdict(Enum):
+    """What the judge has said of the gains."""
+
+    PENDING = auto()
+    SETTLED = auto()  # the run goes on with whatever gains it has
+    CLEANING_ALONE = auto()  # it ends with the image that was made without any
+
+
+class MajorCycle(NamedTuple):
+    """One turn of the loop: a round of minor cycles, a solve and a residual."""
+
+    stage: SelfcalStage
+    place: int  # within its cycle, from 0
+    is_last: bool = False  # of its cycle
+
+    @property
+    def label(self) -> str:
+        return label_of(self.stage.series, self.place)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Attempt(Candidate):
+    """A candidate, with what self-calibration has learnt and has still to do."""
+
+    stages: tuple[SelfcalStage, ...]  # the cycles that have yet to begin
+    sample: Dataset | None  # the thinned data, until every step must read all of them
+    first_cycle: FirstCycle
+    verdict: Verdict
+    in_cycle: bool = False  # a cycle is under way, and may have another major cycle
+    alone: Candidate | None = None  # of cleaning without gains, once that has been done
+    screened: bool = False  # the outliers have been searched for sky
+    pooling: int = 1  # how many solution intervals an adaptive solve joins
+    afresh: bool = False  # the model holds large errors or is out of place, so is to be made again
+    amplitudes_wait: bool = False  # they were tried early, and now need a complete model
+
+    @property
+    def solves(self) -> list[StepOutcome]:
+        return [each for each in self.steps if isinstance(each.operation, Solve | ResidualAndSolve)]
+
+    @property
+    def has_amplitudes(self) -> bool:
+        """Whether the present gains correct amplitudes, and not only phases."""
+        applied = (each for each in self.solves if each.result == self.gains)
+        return any(each.statistics["amplitudes_applied"] for each in applied)
+
+    @property
+    def quietest_round(self) -> StepOutcome:
+        """The round that found the least noise, in as much of the data as the last saw."""
+        rounds = self.rounds
+        alike = (each for each in rounds if each.data.thin == rounds[-1].data.thin)
+        return min(alike, key=lambda each: each.statistics["noise"])
+
+    # Going back
+
+    def without_first_cycle(self) -> "Attempt":
+        """Leave out the first cycle, so that the run cleans all the data without gains next."""
+        start = replace(self.at_dirty_image(), first_cycle=FirstCycle.UNPROVEN)
+        return replace(start, sample=None, afresh=False, in_cycle=False)
+
+    def rolled_back(self, bad: StepOutcome, cause: str, remedy: str) -> "Attempt":
+        """Go back to the residual before a `bad` step, and from there straight to the final clean.
+
+        If the data were thinned then that may be the cause, so the cycles go on with all of them.
+        """
+        earlier, series = self.steps[: self.steps.index(bad)], self.last.series
+        good = next(each for each in earlier[::-1] if each.kind == "image" and not each.expired)
+        gains = gains_of(good)
+        if self.alone and not gains:
+            return self.without_gains(f"in cycle {series} {cause}")
+        later = self.steps[self.steps.index(good) :]
+        first = next((each for each in self.rounds if each in later), bad)
+        back = replace(self.before(first), gains=gains)
+        kept = f"the gains of {gains.step}" if gains else "no gains"
+        if self.last.data.thin:
+            return replace(back, sample=None).warn(
+                f"Thinning stopped in cycle {series}, because {cause}. "
+                f"Self-calibration goes on from {good.name}, with {kept} and all the data."
+            )
+        return replace(back, stages=(), first_cycle=FirstCycle.OVER, in_cycle=False).warn(
+            f"Self-calibration stopped in cycle {series}, because {cause}. The final "
+            f"clean goes on from {good.name}, with {kept}: try {remedy}."
+        )
+
+    def without_gains(self, reason: str) -> "Attempt":
+        """Choose cleaning alone. If that was of a sample, all the data have yet to be cleaned."""
+        alone = self.alone
+        assert alone
+        verdict = (
+            f"Self-calibration has left the data as they are, because {reason}. "
+            "The image is that of cleaning alone."
+        )
+        return replace(
+            self,
+            steps=alone.steps,
+            model=alone.model,
+            gains=None,
+            outliers=0.0,
+            warnings=tuple(dict.fromkeys([*self.warnings, verdict, *alone.warnings])),
+            stages=(),
+            in_cycle=False,
+            verdict=Verdict.SETTLED if alone.residual.data.thin else Verdict.CLEANING_ALONE,
+        )

@@ -1,0 +1,222 @@
+"""Holding the gains against cleaning alone: the steps that give the judge its evidence."""
+
+from collections.abc import Iterable
+from dataclasses import replace
+from typing import Any
+
+from skyfacet.operations import MeasureOutliers, Residual
+from skyfacet.operations.base import Dataset
+from skyfacet.science.calibration import judge, safeguards
+from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
+from skyfacet.science.calibration.selfcal import FEW_OUTLIERS, FINAL, FINAL_CLEANING, UNCALIBRATED
+from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged_gains
+from skyfacet.workflows.candidate import gains_of, is_empty
+from skyfacet.workflows.selfcal import solving
+from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle, Verdict
+from skyfacet.workflows.selfcal.cycles import SHALLOW_GAIN
+from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
+
+_FIRST_IMAGE = "first-image"
+_SKY_AMONG_OUTLIERS = (
+    "No outliers are left out of the image, because they add up to a source, as a spectral line or "
+    "a flare does. Flag any interference first."
+)
+_NO_STEP = 1e-6
+
+
+def has_doubted(steps: Iterable[str]) -> bool:
+    """Return whether a run's first solves showed no clear errors, by the names of its steps."""
+    return f"gains-{UNCALIBRATED}" in steps
+
+
+def begin_from_cleaning_alone(imager: Imager, attempt: Attempt) -> Attempt:
+    """Clean deeply and solve against that model, to see whether the data need gains at all."""
+    settings, stage, first = imager.settings, imager.settings.comparison, imager.first_model
+    assert stage
+    alone = _clean_alone(imager, replace(attempt, first_cycle=FirstCycle.OVER), settings.data)
+    attempt, rounds = replace(alone, alone=alone, outliers=attempt.outliers), alone.rounds
+    if rounds and attempt.stages and attempt.outliers and _has_bright_outliers(first, rounds[0]):
+        # The model is mostly of them, so the cycles make their own. Restoring measures it.
+        return imager.restore(attempt, "uncalibrated-image").at_dirty_image()
+    if not rounds:
+        return attempt.without_gains("cleaning diverged before it had a model to solve against")
+    if is_empty(rounds[-1]):
+        return attempt.without_gains("no source is bright enough")
+    major_cycle, name = MajorCycle(stage, 0), f"gains-{UNCALIBRATED}"
+    solver = solving.solver_for(settings, attempt, major_cycle)
+    solved = solving.solve(imager, attempt, major_cycle, solver, name)
+    attempt = replace(solving.with_longer_intervals(solved, stage), alone=solved)
+    found, rms = solved.last.statistics, rounds[-1].statistics["rms"]
+    if not has_enough_unflagged_gains(found):
+        if attempt.pooling == solved.pooling:
+            return attempt.without_gains(describe_flagging(found))
+        return replace(attempt, stages=attempt.stages[-1:])
+    if not safeguards.calibration_may_help(found, rms, imager.thermal_noise(attempt)):
+        reason = "the gains that it found are no larger than their own uncertainty"
+        return attempt.without_gains(reason)
+    if found.get("outside_sources") and solving.doubt_of_positions(settings, attempt, found):
+        assert solver.refinement  # the sources are found again, without the gains that follow them
+        still = replace(solver, refinement=replace(solver.refinement, step=_NO_STEP))
+        attempt = solving.solve(imager, attempt, major_cycle, still, f"{name}-2")
+    attempt = solving.with_new_gains(attempt)
+    if safeguards.errors_are_large(found):
+        return replace(attempt, afresh=True)
+    return replace(attempt, stages=attempt.stages[-1:])  # the deep model will do
+
+
+def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
+    """Stop rejecting outliers if a source is among them, as a spectral line or a flare is.
+
+    Without gains nothing is rejected. The solves leave outliers out in either case.
+    """
+    if attempt.screened or not attempt.outliers:
+        return attempt
+    attempt = replace(attempt, screened=True)
+    if attempt.gains:
+        attempt = _image_outliers(imager, attempt)
+        if _SKY_AMONG_OUTLIERS not in attempt.warnings:
+            return attempt
+    elif attempt.verdict is Verdict.PENDING:  # so it will end with cleaning alone
+        return attempt
+    attempt = replace(attempt, outliers=0.0)
+    return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, imager.latest_series)
+
+
+def _image_outliers(imager: Imager, attempt: Attempt) -> Attempt:
+    """Image the outliers, of the thinned data if there are any, unless they are only noise."""
+    sample, rounds = imager.settings.thinned, attempt.rounds
+    rejected = attempt.residual.statistics.get("rejected_fraction", 0)
+    noise = rounds[-1].statistics["noise"] if rounds else imager.settings.inherited_noise
+    if not (rounds or noise) or rejected <= (0 if sample else FEW_OUTLIERS):
+        return attempt
+    data = sample or attempt.residual.data
+    measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
+    attempt = imager.run(attempt, "outliers", measure, data, imager.latest_series)
+    holds_sky = safeguards.outliers_hold_sky(attempt.last.statistics, noise, data.pixels)
+    return attempt.warn(_SKY_AMONG_OUTLIERS) if holds_sky else attempt
+
+
+def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
+    """Have the final clean begin from the dirty image, unless the cycles have plainly worked.
+
+    Their model holds what was fitted to errors, to a sample or to data without their outliers.
+    That lies mostly where no baseline does, so no later round can see or remove it. Its many
+    rounds would also pass for good gains. Begun again, the clean differs from cleaning alone
+    only by the gains. It must have the rounds and the reads for that.
+    """
+    settings = imager.settings
+    alone = sum(each.series == UNCALIBRATED for each in attempt.rounds)
+    needed = min(alone + 1, FINAL_CLEANING.nmiter) if alone else FINAL_CLEANING.nmiter
+    if not (attempt.gains and needed <= settings.cleaning.nmiter and imager.may_read(needed)):
+        return attempt
+    solve, is_doubtful = figures_of_gains(imager, attempt), _sky_may_vary(imager, attempt)
+    is_chosen = attempt.verdict is not Verdict.PENDING or settings.model or settings.branch
+    if is_chosen and not alone:  # by the user
+        return attempt
+    if alone or not (solve and safeguards.errors_are_clear(solve)):
+        is_doubtful |= settings.cleaning.multiscale or not _reached_the_noise(imager, attempt)
+    if not is_doubtful:
+        return attempt
+    return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
+
+
+def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
+    """Restore an image of this name, and keep it only if its gains improve on cleaning alone."""
+    attempt = imager.restore(attempt, name, **_rival(imager, attempt))
+    evidence = _evidence(imager, attempt)
+    if not attempt.alone and not judge.needs_no_comparison(evidence):
+        imager.history.rename(attempt.last, _FIRST_IMAGE)
+        alone = _clean_alone(imager, replace(attempt, warnings=()), attempt.residual.data)
+        alone = imager.restore(alone, "uncalibrated-image")  # which measures its residual
+        return judged(imager, replace(attempt, alone=replace(alone, steps=alone.steps[:-1])), name)
+    objection = attempt.alone and judge.objection(evidence)
+    if not objection:
+        return replace(attempt, verdict=Verdict.SETTLED)
+    imager.history.rename(attempt.last, "calibrated-image")
+    return attempt.without_gains(objection)
+
+
+def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
+    """Return the statistics of the solve whose gains corrected the present residual, if any."""
+    gains = gains_of(attempt.residual)
+    solves = (each.statistics for each in attempt.solves if each.result == gains)
+    return next(solves, imager.settings.inherited_figures if gains else {})
+
+
+def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
+    """Clean as `Clean` does, with no gains, no outliers and no limit on reads."""
+    alone = replace(attempt.at_dirty_image(), outliers=0.0)
+    if imager.settings.outliers or alone.residual.data.thin != data.thin:
+        alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
+    return imager.major_cycles(alone, UNCALIBRATED, data)
+
+
+def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
+    """Choose the image without gains whose sources `Restore` compares: see its fields."""
+    settings, alone, first = imager.settings, attempt.alone, imager.first_model
+    measured = _figures_of_alone(imager, attempt)
+    rival: dict[str, Any] = {"given_model": settings.model or settings.given_model}
+    if alone and alone.model and measured:
+        rival |= {"rival_model": alone.model, "rival_residual": alone.residual.result}
+        rival["rival_rms"] = measured["rms"]
+    elif first and not (alone or settings.anchored):
+        rival["rival_model"] = first.result
+    return rival
+
+
+def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
+    settings, solve = imager.settings, figures_of_gains(imager, attempt)
+    image, names = attempt.last.statistics, [each.name for each in imager.history.outcomes]
+    final = [each.statistics for each in attempt.rounds if each.series == FINAL]
+    steps_alone = attempt.alone.steps if attempt.alone else ()
+    depth = sum(isinstance(each.operation, Residual) for each in steps_alone)
+    ended_freely = not settings.judges_sample and len(final) < settings.cleaning.nmiter
+    return judge.Evidence(
+        image=image,
+        solve=solve and solving.with_sidelobe(attempt, solve),
+        alone=_figures_of_alone(imager, attempt),
+        as_deep=final[depth] if depth < len(final) else None,
+        solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
+        anchored=settings.anchored,
+        centred=solving.is_centred(settings, attempt),
+        inherited=settings.unjudged,
+        varies=_sky_may_vary(imager, attempt),
+        doubted=settings.inherits_doubt or has_doubted(names),
+        cycles_came_first=_FIRST_IMAGE in names,
+        cycles_were_noisy=not _reached_the_noise(imager, attempt),
+        is_noisy=ended_freely and not is_at_the_noise(image, imager.thermal_noise(attempt)),
+    )
+
+
+def _figures_of_alone(imager: Imager, attempt: Attempt) -> Figures:
+    """Return the statistics of the last residual of cleaning alone, if a step has measured it."""
+    name = attempt.alone.residual.name if attempt.alone else ""
+    readers = (e for e in imager.history.outcomes if e.operation.inputs.get("residual") == name)
+    measure = imager.round_after_cleaning_alone or next(readers, None)
+    return measure.statistics if measure else {}
+
+
+def _reached_the_noise(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the cycles did so, without their outliers. A branch with none counts.
+
+    With few channels, a line raises the estimate of the thermal noise. The true noise is no
+    more than what cleaning alone has left, so that is a second limit.
+    """
+    own = [each for each in attempt.rounds if each.series not in (FINAL, UNCALIBRATED)]
+    alone = imager.round_after_cleaning_alone
+    limits = imager.thermal_noise(attempt), alone.statistics["rms"] if alone else None
+    return not own or all(is_at_the_noise(own[-1].statistics, each) for each in limits)
+
+
+def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether there may be a line or a flare, among the outliers or too faint to be one."""
+    was_seen = figures_of_gains(imager, attempt).get("varying_sources")
+    return bool(was_seen) or _SKY_AMONG_OUTLIERS in attempt.warnings
+
+
+def _has_bright_outliers(rejecting: StepOutcome | None, keeping: StepOutcome) -> bool:
+    """Return whether outliers rule the dirty image, by first rounds without them and with them."""
+    if not rejecting or is_empty(rejecting):
+        return False
+    return rejecting.statistics["noise"] < SHALLOW_GAIN * keeping.statistics["noise"]

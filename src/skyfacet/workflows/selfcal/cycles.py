@@ -1,0 +1,171 @@
+"""One cycle of self-calibration: major cycles that clean and solve in turn, and when they end."""
+
+from dataclasses import replace
+
+from skyfacet.science.calibration import safeguards
+from skyfacet.science.calibration.selfcal import FINAL
+from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
+from skyfacet.workflows.selfcal import solving
+from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle
+from skyfacet.workflows.selfcal.imaging import Imager
+from skyfacet.workflows.selfcal.settings import FULL_READS
+
+NOISIER = 3.0
+"""New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
+at this many times its lowest. Fused cycles that recovered have swung by up to 2."""
+
+STALLED = 1.1
+"""A cycle ends once three residuals in a row have the same noise to within this factor."""
+
+SHALLOW_GAIN, DEEP_GAIN = 0.8, 0.95  # of the rms: a major cycle that leaves more ends its cycle
+_SHALLOW_END = 10.0  # sigmas: a cycle before the last ends once it has cleaned this deep
+
+
+def with_starting_model(imager: Imager, attempt: Attempt) -> Attempt:
+    """Take over a parent's model and gains, or solve against the user's model, and subtract it."""
+    settings, stages = imager.settings, attempt.stages
+    data = imager.data_for(attempt, stages[0]) if stages else settings.data
+    if settings.branch:
+        series = settings.branch
+        for name in filter(settings.copies.get, (f"model-{series}", f"gains-{series}")):
+            attempt = imager.run(attempt, name, *settings.copies[name], series)
+        if attempt.last.kind == "solve":
+            attempt = replace(attempt, gains=attempt.last.result)
+        return imager.make_residual(attempt, f"residual-{series}", data, series)
+    if not settings.model:
+        return attempt
+    attempt, series = replace(attempt, model=settings.model), FINAL
+    if stages:
+        series, attempt = stages[0].series, replace(attempt, in_cycle=True)
+        attempt = solving.first_gains(imager, attempt, MajorCycle(stages[0], -1))
+    if solving.scale_of_bright_model(settings, attempt):
+        attempt = replace(attempt, model=None)
+    return imager.make_residual(attempt, f"residual-{series}-0", data, series)
+
+
+def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
+    """Run the first of the cycles that are left."""
+    stage, later = attempt.stages[0], attempt.stages[1:]
+    has_reads = imager.data_for(attempt, stage).thin or imager.may_read(2)
+    attempt = replace(attempt, stages=later, in_cycle=has_reads)
+    for place in range(stage.cycle.cleaning.nmiter):
+        major_cycle = MajorCycle(stage, place)
+        if attempt.in_cycle:
+            attempt = _checked(_clean(imager, attempt, major_cycle))
+        if not attempt.in_cycle:
+            break
+        major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
+        attempt = _solve_and_subtract(imager, attempt, major_cycle)
+        if major_cycle.is_last:
+            break
+    if attempt.first_cycle is FirstCycle.PROMISING:
+        attempt = replace(attempt, first_cycle=FirstCycle.OVER)
+    return replace(attempt, in_cycle=False)
+
+
+def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    stage, cleaning = major_cycle.stage, major_cycle.stage.cycle.cleaning
+    if attempt.afresh and gains_of(attempt.residual):
+        cleaning = replace(cleaning, afresh=True, negative=False)
+        attempt = replace(attempt, afresh=False)
+    lag = 1 + stage.cycle.fused
+    return imager.minor_cycle(attempt, major_cycle.label, cleaning, stage.series, lag)
+
+
+def _checked(attempt: Attempt) -> Attempt:
+    """Go back if the round that has just ended has found divergence, or no source."""
+    round, found = attempt.last, attempt.last.statistics
+    if found.get("nothing_to_gain"):
+        return replace(attempt, in_cycle=False)
+    if is_empty(round) and attempt.first_cycle is FirstCycle.UNPROVEN:
+        return attempt.without_first_cycle()  # deeper cleaning may yet find a source
+    if is_empty(round) and round.data.thin:  # and so may all the data
+        return replace(
+            attempt, stages=attempt.stages[-1:], sample=None, in_cycle=not attempt.stages
+        )
+    best = attempt.quietest_round
+    rise = found["noise"] / (best.statistics["noise"] or 1)
+    if rise > NOISIER:
+        cause = f"it diverged, and the noise rose {rise:.1f} times"
+        return attempt.rolled_back(best, cause, "longer intervals or a lower --mgain")
+    if is_empty(round):
+        return attempt.rolled_back(round, "no source is bright enough", "a lower auto_mask")
+    return attempt
+
+
+def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Solve against the new model, and image its residual."""
+    if not attempt.model:  # every round has been discarded
+        return attempt
+    stage, round = major_cycle.stage, imager.history.outcomes[-1]
+    data, fused = imager.data_for(attempt, stage), stage.cycle.fused
+    solves = not (round is attempt.last and is_empty(round))
+    is_first = all("gains" not in each.operation.makes for each in attempt.steps)
+    has_reads = data.thin or imager.may_read(FULL_READS)
+    if solves and is_first and stage.solver.refinement and has_reads:
+        attempt, solves = solving.first_gains(imager, attempt, major_cycle), fused
+    if solves and attempt.in_cycle:
+        solver = solving.solver_for(imager.settings, attempt, major_cycle)
+        solve = solving.image_and_solve if fused else solving.solve
+        attempt = solving.accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
+    if (solves and fused) or not attempt.in_cycle:
+        return attempt
+    return imager.make_residual(attempt, f"residual-{major_cycle.label}", data, stage.series)
+
+
+def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
+    """Return whether the major cycle that the latest round begins is the last of its cycle."""
+    stage, round, share = major_cycle.stage, imager.history.outcomes[-1], imager.settings.share
+    data = imager.data_for(attempt, stage)
+    if major_cycle.place == stage.cycle.cleaning.nmiter - 1:
+        return True
+    if is_empty(round):
+        return False
+    # After this pass, the next must leave room for those of the later cycles.
+    later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
+    if not imager.may_read(2 * share(data) + (FULL_READS + later if data.thin else 1)):
+        return True
+    is_own = round is attempt.last and round.data.thin == data.thin
+    if not is_own or round is imager.round_after_cleaning_alone:
+        return False  # the cycle has yet to see a residual of its own
+    rounds = attempt.rounds_like(round)
+    if not stage.solver.refinement:
+        return bool(round.statistics["converged"]) or _has_stalled(rounds)
+    is_shallow = any(each.cycle.thin == stage.cycle.thin for each in attempt.stages)
+    if attempt.amplitudes_wait and not (is_shallow or attempt.has_amplitudes):
+        return False
+    return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
+
+
+def _has_stalled(rounds: list[StepOutcome]) -> bool:
+    """Return whether the last three rounds of cleaning have stopped lowering the noise.
+
+    A model that is made afresh may swing, and is still improving while its peak falls.
+    """
+    if len(rounds) < 3:
+        return False
+    first, middle, last = (each.statistics for each in rounds[-3:])
+    afresh = cleaning_of(rounds[-1]).afresh
+    noises = [each["noise"] for each in ((first, last) if afresh else (first, middle, last))]
+    return max(noises) < STALLED * min(noises) and not (afresh and 2 * last["peak"] < first["peak"])
+
+
+def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow: bool) -> bool:
+    """Return whether a cycle that refines a chain of gains has stopped improving the residual.
+
+    Args:
+        attempt: Where the run stands.
+        rounds: Two or more of the cycle's, each of which has measured the residual before it.
+        is_shallow: Whether a deeper cycle follows on the same data.
+    """
+    before, last = (each.statistics for each in rounds[-2:])
+    if is_shallow and last["threshold"] < _SHALLOW_END * last["noise"]:
+        return True
+    changes = [0, *(each.statistics.get("change_significance", 0) for each in attempt.solves)]
+    if solving.has_found_outside_source(attempt) or changes[-1] > safeguards.STILL_CHANGING:
+        return False
+    gaining = last["rms"] < (SHALLOW_GAIN if is_shallow else DEEP_GAIN) * before["rms"]
+    # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.
+    bared = last["peak"] > 2 * before["peak"] and last["noise"] < SHALLOW_GAIN * before["noise"]
+    return not (gaining or bared or 2 * last["peak"] < before["peak"])

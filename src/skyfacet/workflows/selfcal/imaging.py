@@ -1,0 +1,228 @@
+"""Cleaning while the gains change: the PSFs and densities that they need, and the reads left."""
+
+import math
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+from skyfacet.operations import Density
+from skyfacet.operations.base import Dataset, Input, Operation
+from skyfacet.science.calibration.selfcal import FINAL, UNCALIBRATED
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.candidate import cleaning_of, gains_of
+from skyfacet.workflows.clean import DIVERGED, Cleaner
+from skyfacet.workflows.selfcal.attempt import Attempt
+from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
+from skyfacet.workflows.selfcal.storage import expire_old_images
+
+UNREJECTED = "residual-unrejected"
+CORRECTED_DIRTY = f"residual-{FINAL}-0"
+
+_SAME_WEIGHT = 1e-9  # relative: the same weights may be summed in another order
+_NEARLY_SAME_WEIGHT = 0.01  # a major cycle corrects what a PSF as near as this gets wrong
+
+
+@dataclass(frozen=True)
+class Imager(Cleaner[Attempt]):
+    """The steps of cleaning, for a run whose gains may flag samples and whose reads are counted."""
+
+    settings: SelfcalSettings
+
+    def dirty_image(self, candidate: Attempt) -> Attempt:
+        candidate = self.weigh(candidate)
+        for place, (name, data) in enumerate(self.settings.dirty_images.items()):
+            candidate = self.with_psf(candidate, data, "")
+            precision = None if place else data.precision  # the first chooses the kernel for all
+            dirty = replace(self.imaging(candidate, data), precision=precision)
+            candidate = self.run(candidate, name, dirty, data)
+        return candidate
+
+    def run(
+        self, candidate: Attempt, name: str, operation: Operation, data: Dataset, series: str = ""
+    ) -> Attempt:
+        expire_old_images(candidate, self.series_begun | {series})
+        operation, data = self.settings.copies.get(name, (operation, data))
+        return super().run(candidate, name, operation, data, series)
+
+    def make_residual(self, candidate: Attempt, name: str, data: Dataset, series: str) -> Attempt:
+        return super().make_residual(self.with_psf(candidate, data, series), name, data, series)
+
+    # Reads
+
+    def data_for(self, attempt: Attempt, stage: SelfcalStage) -> Dataset:
+        return attempt.sample if attempt.sample and stage.cycle.thin else self.settings.data
+
+    def may_read(self, more: float) -> bool:
+        """Return whether the limit leaves room for so many more reads of all the data."""
+        passes = (e for e in self.history.outcomes if e.reads_visibilities and not e.is_coarse)
+        reads = sum(self.settings.share(each.data) for each in passes)
+        return reads + more <= (self.settings.max_reads or math.inf)
+
+    def may_go_on(self, candidate: Attempt, series: str) -> bool:
+        return series == UNCALIBRATED or candidate.residual.data.thin or self.may_read(1)
+
+    # When cleaning ends
+
+    def is_conclusive(self, round: StepOutcome) -> bool:
+        own_data = round.series == UNCALIBRATED or not round.data.thin
+        return own_data and round is not self.round_after_cleaning_alone
+
+    def has_diverged(self, candidate: Attempt, round: StepOutcome) -> bool:
+        """New gains may rightly raise the peak, which is no divergence if the noise has fallen.
+
+        They can only bare what the model had absorbed, so the dirty image's peak is still a limit.
+        """
+        names = {each.operation.inputs["residual"] for each in (round, candidate.last)}
+        gains = {gains_of(each) for each in self.history.outcomes if each.name in names}
+        found, first = candidate.last.statistics, candidate.rounds[0].statistics
+        is_quieter = len(gains) > 1 and found["noise"] < round.statistics["noise"]
+        is_bared = is_quieter and found["peak"] <= DIVERGED * first["peak"]
+        return super().has_diverged(candidate, round) and not is_bared
+
+    def noise_floor(
+        self, candidate: Attempt, cleaning: Cleaning, series: str, solves: bool
+    ) -> NoiseFloor | None:
+        """Return the evidence for skipping the next round of cleaning, or None if there is none.
+
+        Only a residual of all the data counts, with its latest gains, and cleaned as deeply.
+        """
+        residual, rounds = candidate.residual, candidate.rounds
+        if not (rounds and gains_of(residual)) or residual.data.thin:
+            return None
+        if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
+            return None
+        applied = {each.series for each in candidate.solves if each is not residual}
+        wanted = [series] if solves else [each.series for each in candidate.solves[-1:]]
+        before, earlier = rounds[-1], cleaning_of(rounds[-1])
+        as_deep = earlier == replace(cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain)
+        if before.data.thin or not as_deep or not applied.issuperset(wanted):
+            return None
+        # Among many pixels, the peaks of the noise keep a round from ever reaching its threshold.
+        found, sigmas = before.statistics, earlier.auto_threshold
+        nearly = sigmas and found["threshold"] <= 2 * sigmas * found["noise"]
+        deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
+        # With few channels, the estimate is too high until the model is complete.
+        thermal = self.thermal_noise(candidate) if self.settings.thinned else None
+        return NoiseFloor(found["noise"], found["peak"], deep, thermal or 0)
+
+    # Weights that leave out what the gains flag
+
+    def with_psf(self, attempt: Attempt, data: Dataset, series: str) -> Attempt:
+        """Make the first PSF of these data. That of all of them waits until the gains are known.
+
+        The final clean gets the density of the samples that its gains keep, and a PSF by that. So
+        does every pass over all the data under a limit on reads, since the run may end with any.
+        """
+        settings, psf = self.settings, attempt.psf(data)
+        density = attempt.density_of(psf) if psf else attempt.first_density
+        may_be_last = not data.thin and (series == FINAL or settings.max_reads)
+        renews = may_be_last and not self._suits(attempt, density, attempt.gains)
+        if psf and not renews:
+            return attempt
+        density = attempt.first_density
+        if renews and self._has_flags(attempt, attempt.gains):
+            operation = Density(weighting=settings.weighting, gains=attempt.gains)
+            attempt = self.run(attempt, self._numbered("density"), operation, settings.data, series)
+            density = attempt.last.result
+        name = "thin-psf" if data.thin else "psf"
+        if self.history.has(name) or (renews and name in settings.copies):
+            name = self._numbered("psf")
+        return self.make_psf(attempt, name, data, attempt.gains, series, density)
+
+    def reweighed(self, attempt: Attempt, reads: int) -> Attempt:
+        """Make the residual again if its density does not suit its gains, and `reads` are left."""
+        residual = attempt.residual
+        suits = self._suits(attempt, attempt.density_of(residual), gains_of(residual))
+        if residual.data.thin or suits or not self.may_read(reads):
+            return attempt
+        name = self.history.unused("residual-reweighted")
+        return self.make_residual(attempt, name, self.settings.data, FINAL)
+
+    def ready_to_clean(self, candidate: Attempt, series: str | None) -> Attempt:
+        """Make the PSF fit the residual. Before restoring, make the weights and the model fit too.
+
+        A model's first plane is its mean over the band by the weights of the residual that was
+        cleaned. If that was thinned, an idle round takes the mean by those of all the data.
+        """
+        if series is not None:
+            is_final = series == FINAL and gains_of(candidate.residual) == candidate.gains
+            return self._with_psf_of_residual(candidate, is_final)
+        candidate = self._with_psf_of_residual(self.reweighed(candidate, reads=1), exactly=True)
+        models = [each for each in candidate.steps if each.result == candidate.model]
+        is_stale = models and models[0].data.thin and not candidate.residual.data.thin
+        if not (self.settings.band_edges and is_stale):
+            return candidate
+        made = sum((e.kind, e.series) == ("model", FINAL) for e in self.history.outcomes)
+        return self.idle_round(candidate, f"model-{FINAL}-{made + 1}", FINAL)
+
+    def _with_psf_of_residual(self, attempt: Attempt, exactly: bool) -> Attempt:
+        """Make the PSF again if flagged gains have taken samples out of the residual."""
+        residual = attempt.residual
+        psf, gains = attempt.psf(residual.data), gains_of(residual)
+        assert psf
+        density, tolerance = attempt.density_of(residual), _NEARLY_SAME_WEIGHT
+        if exactly:
+            tolerance = _SAME_WEIGHT
+        as_heavy = math.isclose(_weight_of(psf), _weight_of(residual), rel_tol=tolerance)
+        if density == attempt.density_of(psf) and (gains_of(psf) == gains or as_heavy):
+            return attempt
+        name, series = self._numbered("psf"), self.latest_series
+        return self.make_psf(attempt, name, residual.data, gains, series, density)
+
+    def _suits(self, attempt: Attempt, density: Input | None, gains: Input | None) -> bool:
+        """Return whether a density is known to count just the samples that these gains keep."""
+        if not (density and self._has_flags(attempt, gains)):
+            return density == attempt.first_density
+        made = next(each.operation for each in self.history.outcomes if each.result == density)
+        return isinstance(made, Density) and made.gains == gains
+
+    def _has_flags(self, attempt: Attempt, gains: Input | None) -> bool:
+        """Return whether gains take samples away, by their solve or by an image made with them.
+
+        A solve counts no flag for an antenna that it had no data for, as below its `min_uv`.
+        """
+        if not gains:
+            return False
+        done = [each for each in self.history.outcomes if not each.is_coarse]
+        own = (e.statistics for e in done if e.reads_visibilities and e.result == gains)
+        if next(own, self.settings.inherited_figures).get("flagged_fraction", 1):
+            return True
+        images = (each for each in done if each.kind == "image")
+        alike = [each for each in images if attempt.density_of(each) == attempt.first_density]
+        full = {each.data.thin: _weight_of(each) for each in alike[::-1] if not gains_of(each)}
+        kept = ((_weight_of(e), full.get(e.data.thin, 0)) for e in alike if gains_of(e) == gains)
+        return any(some < (1 - _SAME_WEIGHT) * every for some, every in kept)
+
+    def _numbered(self, kind: str) -> str:
+        return f"{kind}-{1 + sum(each.kind == kind for each in self.history.outcomes)}"
+
+    # What the run has measured, in steps that it has kept or not
+
+    def thermal_noise(self, attempt: Attempt) -> float | None:
+        """Return the estimate for the data of the present residual, in Jy/beam."""
+        residual, outcomes = attempt.residual, self.history.outcomes
+        earlier = outcomes[: outcomes.index(residual) + 1]
+        alike = (e.statistics for e in earlier[::-1] if e.data.thin == residual.data.thin)
+        return next((each["thermal_noise"] for each in alike if "thermal_noise" in each), None)
+
+    @property
+    def series_begun(self) -> set[str]:
+        return {each.series for each in self.history.outcomes}
+
+    @property
+    def first_model(self) -> StepOutcome | None:
+        """It was made without gains, unless the run was given some."""
+        return next((each for each in self.history.outcomes if each.kind == "model"), None)
+
+    @property
+    def round_after_cleaning_alone(self) -> StepOutcome | None:
+        """The first round of cycles that go on from cleaning alone, whose residual it measured."""
+        for before, after in pairwise(self.history.outcomes):
+            if before.name.startswith(f"gains-{UNCALIBRATED}") and after.kind == "model":
+                return after
+        return None
+
+
+def _weight_of(image: StepOutcome) -> float:
+    return image.statistics.get("gridded_weight", 0.0)

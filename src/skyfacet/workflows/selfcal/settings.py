@@ -1,0 +1,74 @@
+"""What a self-calibration is given: its cycles, its limits, and what a branch inherits."""
+
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+from skyfacet.operations import Copy
+from skyfacet.operations.base import Dataset, Input
+from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration.selfcal import Cycle
+from skyfacet.workflows.clean import Clean
+
+FULL_READS = 3
+"""The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
+
+
+@dataclass(frozen=True)
+class SelfcalStage:
+    """One cycle of a self-calibration run, with its name and its solver's settings."""
+
+    series: str
+    cycle: Cycle
+    solver: Solver
+    starter: Solver | None = None  # which finds the gains that `solver` refines, if there are none
+
+    def with_cleaning(self, **changes: Any) -> "SelfcalStage":
+        cleaning = replace(self.cycle.cleaning, **changes)
+        return replace(self, cycle=replace(self.cycle, cleaning=cleaning))
+
+
+@dataclass(frozen=True, kw_only=True)
+class SelfcalSettings(Clean):
+    """The stored fields of `SelfCalibrate`. A branch reads its parent's, of any version."""
+
+    stages: tuple[SelfcalStage, ...]
+    outliers: float = 0.0  # their threshold in every pass, as for `Invert`
+    thinned: Dataset | None = None  # a sample of the data, for the cycles that may use one
+    first_image: str = "dirty"  # the name of the dirty image from which the cycles begin
+    whole_dirty: bool = False  # that is of the sample, so all the data are imaged before it
+    max_reads: float | None = None  # of all the visibilities, by all the passes together
+    judges_sample: bool = False
+    """Whether the gains are judged on the thinned data, since all cannot be read so often."""
+    comparison: SelfcalStage | None = None
+    """The solve that follows a clean without gains. Without one, no comparison is made."""
+    anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
+    screened: bool = False  # the outliers of its parent's last model are known to hold no source
+    branch: str | None = None  # the series of another run that this one goes on from
+    copies: dict[str, tuple[Copy, Dataset]] = field(default_factory=dict)
+    """The steps of a branched run that only copy its parent's results, by name."""
+    inherited_figures: dict[str, float] = field(default_factory=dict)
+    """The statistics of the solve whose gains a branch has copied."""
+    inherited_solves: tuple[dict[str, float], ...] = ()
+    """Those of the last two solves that led to them, which show whether the gains had settled."""
+    inherits_doubt: bool = False  # its parent's first solves showed no clear errors
+    inherited_noise: float = 0.0  # Jy/beam, that the round whose model a branch copies had found
+    unjudged: bool = False
+    """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
+    given_model: Input | None = None  # the user's, with which such a parent began
+    given_model_id: str | None = None  # by which a branch of this branch finds it
+
+    @property
+    def compares(self) -> bool:
+        """Whether the gains must prove themselves better than cleaning alone."""
+        return bool(self.comparison) or self.unjudged
+
+    @property
+    def dirty_images(self) -> dict[str, Dataset]:
+        """The data of each dirty image, by its name. The cycles begin from the last."""
+        whole = {"dirty": self.data} if self.whole_dirty else {}
+        return whole | {self.first_image: self.thinned or self.data}
+
+    def share(self, data: Dataset) -> float:
+        """Return the share of all the visibilities that a pass over these data reads."""
+        some, everything = (each.observation.accepted for each in (data, self.data))
+        return some.visibilities / everything.visibilities

@@ -1,0 +1,203 @@
+"""The solves of self-calibration: what each one solves for, and whether its gains are applied."""
+
+import math
+from dataclasses import replace
+from itertools import takewhile
+
+from skyfacet.operations import ResidualAndSolve, Solve
+from skyfacet.operations.solve import Solver
+from skyfacet.science.calibration import safeguards
+from skyfacet.science.calibration.safeguards import Figures
+from skyfacet.science.calibration.selfcal import UNCALIBRATED, WANTED_SNR, intervals_to_join
+from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged_gains
+from skyfacet.workflows.candidate import cleaning_of
+from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle
+from skyfacet.workflows.selfcal.imaging import Imager
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings, SelfcalStage
+
+LARGE_CHANGE = 0.6
+"""The first gains are refined again before any image is made, while a step changes them by more
+than this many radians."""
+
+DAMPED_STEP = 0.7
+"""The share of a refinement that is made, unless it is the first. A pass gives the same
+residual to the gains and to cleaning. An error that both can remove is then removed twice, and
+with whole steps it would change its sign for ever."""
+
+MAX_FIRST_REFINEMENTS = 4
+
+
+def first_gains(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Solve in passes of their own, until the gains are near enough to make an image with."""
+    settings, stage = imager.settings, major_cycle.stage
+    solver = stage.starter or solver_for(settings, attempt, major_cycle)
+    attempt = accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
+    for number in range(2, 2 + MAX_FIRST_REFINEMENTS * bool(stage.solver.refinement)):
+        last = imager.history.outcomes[-1]
+        rescales = number == 2 and scale_of_bright_model(settings, attempt)  # unknown to the first
+        is_near = last.statistics.get("change", math.inf) < LARGE_CHANGE and not rescales
+        affordable = imager.may_read(settings.share(last.data) + FULL_READS)
+        if is_near or not (attempt.in_cycle and affordable):
+            break
+        solver = solver_for(settings, attempt, major_cycle)
+        attempt = solve(imager, attempt, major_cycle, solver, f"gains-{major_cycle.label}-{number}")
+        attempt = accept(imager, attempt, major_cycle)
+    return attempt
+
+
+def solver_for(settings: SelfcalSettings, attempt: Attempt, major_cycle: MajorCycle) -> Solver:
+    """Choose what to solve for, by how good the model has become."""
+    stage, rounds = major_cycle.stage, attempt.rounds
+    is_deep, refinement = stage.series == UNCALIBRATED, stage.solver.refinement
+    complete = is_deep or _model_is_complete(attempt)
+    solver = replace(
+        stage.solver, model_complete=complete, amplitudes_in_use=attempt.has_amplitudes
+    )
+    if not refinement:
+        return replace(solver, pooling=attempt.pooling if stage.cycle.adaptive else 1)
+    if rounds and not attempt.amplitudes_wait:
+        depth = rounds[-1].statistics["threshold"] / (rounds[0].statistics["peak"] or 1)
+        complete |= depth < safeguards.SHALLOW_ENOUGH
+    # Each search sees deeper than the last, as the residual falls.
+    searches = major_cycle.place in (0, 2) or has_found_outside_source(attempt)
+    mature = len(rounds) > 2 or is_deep or bool(settings.branch)
+    refinement = replace(
+        refinement,
+        model_moves=not is_deep,
+        holds_sky=not (settings.anchored or settings.branch or is_centred(settings, attempt)),
+        directions=refinement.directions * mature,
+        regions=refinement.regions if mature else (),
+        search=refinement.search and searches and (mature or len(rounds) > 1),
+        step=DAMPED_STEP if any("change" in each.statistics for each in attempt.solves) else 1,
+    )
+    return replace(
+        solver,
+        refinement=refinement,
+        scale=scale_of_bright_model(settings, attempt),
+        model_complete=complete,
+        amplitudes_in_use=attempt.has_amplitudes or bool(settings.branch),
+    )
+
+
+def solve(
+    imager: Imager, attempt: Attempt, major_cycle: MajorCycle, solver: Solver, name: str = ""
+) -> Attempt:
+    """Solve against the present model, in a pass that makes no image."""
+    stage, outliers = major_cycle.stage, imager.settings.outliers
+    operation = Solve(model=attempt.model, solver=solver, gains=attempt.gains, outliers=outliers)
+    name, data = name or f"gains-{major_cycle.label}", imager.data_for(attempt, stage)
+    return imager.run(attempt, name, operation, data, stage.series)
+
+
+def image_and_solve(
+    imager: Imager, attempt: Attempt, major_cycle: MajorCycle, solver: Solver
+) -> Attempt:
+    """Image the residual with the present gains, and solve for the next in the same pass."""
+    series, data = major_cycle.stage.series, imager.data_for(attempt, major_cycle.stage)
+    attempt = imager.with_psf(attempt, data, series)
+    both = ResidualAndSolve(**vars(imager.imaging(attempt, data)), solver=solver)
+    return imager.run(attempt, f"residual-{major_cycle.label}", both, data, series)
+
+
+def accept(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
+    """Apply the last step's gains if they are good, or else give the next solve more data."""
+    step, found, stage = attempt.last, attempt.last.statistics, major_cycle.stage
+    usable = has_enough_unflagged_gains(found)
+    only_starts = bool(stage.solver.refinement) and "change" not in found  # and finds no delays
+    if attempt.first_cycle is not FirstCycle.OVER:
+        doubted = not only_starts and doubt_of_positions(imager.settings, attempt, found)
+        if doubted or not (attempt.first_cycle is FirstCycle.PROMISING or _is_promising(attempt)):
+            return with_longer_intervals(attempt, stage).without_first_cycle()
+        attempt = replace(attempt, first_cycle=FirstCycle.PROMISING)
+    if only_starts:
+        gains = step.result if usable and safeguards.errors_are_clear(found) else None
+        has_moved = bool(gains and attempt.rounds and found.get("moved_sky"))
+        return replace(attempt, gains=gains, afresh=has_moved)
+    if _has_doubtful_amplitudes(imager.settings, attempt, stage):
+        attempt = replace(attempt, amplitudes_wait=True)
+    elif usable:
+        attempt = with_new_gains(attempt)
+    is_faint = found["snr"] < WANTED_SNR and not stage.solver.refinement
+    if step.data.thin and (is_faint or not usable):
+        return replace(attempt, sample=None)
+    longer = with_longer_intervals(attempt, stage)
+    tries_left = not major_cycle.is_last or any(each.cycle.adaptive for each in attempt.stages)
+    if usable or (longer.pooling > attempt.pooling and tries_left):
+        return longer
+    bad = attempt.rounds[-1] if attempt.rounds else step
+    return longer.rolled_back(bad, describe_flagging(found), "longer intervals or fewer bands")
+
+
+def with_new_gains(attempt: Attempt) -> Attempt:
+    """Apply the last step's gains, or none if they would add more error than they remove."""
+    is_worth_it = safeguards.worth_applying(attempt.last.statistics)
+    return replace(attempt, gains=attempt.last.result if is_worth_it else None)
+
+
+def with_longer_intervals(attempt: Attempt, stage: SelfcalStage) -> Attempt:
+    """Join solution intervals if the last step's signal to noise was low."""
+    if stage.solver.refinement or not stage.cycle.adaptive:
+        return attempt
+    found = attempt.last.statistics
+    wanted = intervals_to_join(found["snr"], attempt.pooling)
+    return replace(attempt, pooling=min(wanted, attempt.pooling * int(found["times"])))
+
+
+def scale_of_bright_model(settings: SelfcalSettings, attempt: Attempt) -> float | None:
+    """Return the factor that a user's model needs, if the last step found it far too bright."""
+    operation = attempt.last.operation
+    if not (isinstance(operation, Solve) and operation.model == settings.model):
+        return None
+    keeps_flux_scale = all(each.cycle.calibration.normalise for each in settings.stages)
+    scale = attempt.last.statistics.get("brightness", 1.0)
+    return scale if scale < safeguards.MIN_BRIGHTNESS and keeps_flux_scale else None
+
+
+def has_found_outside_source(attempt: Attempt) -> bool:
+    """Return whether the last solve found a new source outside the image."""
+    counts = [0, 0, *(each.statistics.get("outside_sources", 0) for each in attempt.solves)]
+    return counts[-1] > counts[-2]
+
+
+def is_centred(settings: SelfcalSettings, attempt: Attempt) -> bool:
+    """Return whether the antennas' delays have shown where the sky lies."""
+    solves = settings.inherited_figures, *(each.statistics for each in attempt.solves)
+    return any(each.get("moved_sky") for each in solves)
+
+
+def with_sidelobe(attempt: Attempt, solve: Figures) -> Figures:
+    """Add the PSF's highest sidelobe to a solve's statistics, as the safeguards want them."""
+    last = attempt.rounds[-1].statistics if attempt.rounds else {}
+    return {**solve, "sidelobe": last.get("sidelobe", 0)}
+
+
+def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
+    centred = is_centred(settings, attempt)
+    return safeguards.reason_to_doubt_positions(with_sidelobe(attempt, solve), centred)
+
+
+def _is_promising(attempt: Attempt) -> bool:
+    """Return whether a first solve lets the cycles go on before any clean without gains.
+
+    Slight phases can lead no model astray, and thinned cycles cost little. So those make their own
+    model, since that of cleaning alone would keep some of the errors.
+    """
+    found = attempt.last.statistics
+    is_slight = attempt.last.data.thin and found["phase_rms"] <= safeguards.CLEAR_PHASE_DEGREES
+    return has_enough_unflagged_gains(found) and (is_slight or safeguards.errors_are_clear(found))
+
+
+def _has_doubtful_amplitudes(
+    settings: SelfcalSettings, attempt: Attempt, stage: SelfcalStage
+) -> bool:
+    """Return whether the last refinement has begun amplitudes that its model does not support."""
+    found, cautious = attempt.last.statistics, stage.cycle.calibration.cautious
+    if not (stage.solver.refinement and cautious and found["amplitudes_applied"]):
+        return False
+    supported = attempt.has_amplitudes or _model_is_complete(attempt) or settings.branch
+    return not supported and found["amplitude_significance"] < safeguards.CLEAR_AMPLITUDES
+
+
+def _model_is_complete(attempt: Attempt) -> bool:
+    deep = takewhile(lambda each: cleaning_of(each).negative, attempt.rounds[::-1])
+    return safeguards.model_is_complete([each.statistics["model_flux"] for each in deep][::-1])

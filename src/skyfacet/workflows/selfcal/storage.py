@@ -1,0 +1,62 @@
+"""How many images a self-calibration keeps, and the quota that it reserves for them."""
+
+from itertools import pairwise
+
+from skyfacet.science.calibration.selfcal import FINAL
+from skyfacet.workflows.base import StepOutcome
+from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalSettings
+
+SPARE_MAJOR_CYCLES = 2
+"""The number of major cycles whose images are kept, besides the last of each series."""
+
+
+def expire_old_images(attempt: Attempt, begun: set[str]) -> None:
+    """Mark the oldest images that the run can no longer need for deletion, once it holds too many.
+
+    A branch begins from the end of a series. Going back may undo the last round, or all those from
+    the quietest on, and then needs the major cycle before. Gains always stay.
+
+    Args:
+        attempt: Where the run stands.
+        begun: The series that it has begun.
+    """
+    if not attempt.rounds:
+        return
+    steps = attempt.steps
+    models = [each for each in steps if each.kind == "model"]
+    ends = set({(each.series, each.kind): each for each in steps}.values())
+    psfs = {each for each in ends if each.kind == "psf"}  # which stay without their major cycle
+    needed = {*ends - psfs, *models[-2:], *models[: models.index(attempt.quietest_round)][-1:]}
+    needed |= {each for each in steps if each.result == attempt.gains}
+    if attempt.verdict is Verdict.PENDING:  # the image is compared with the first model
+        needed.add(models[0])
+    psfs |= set({each.data.thin: each for each in steps if each.kind == "psf"}.values())
+    starts = [*map(steps.index, models), len(steps)]
+    held = [steps[start:stop] for start, stop in pairwise(starts) if not steps[start].expired]
+    series = begun - {""} | (set() if attempt.verdict is Verdict.CLEANING_ALONE else {FINAL})
+    excess = len(held) - len(series) - len(attempt.stages) - SPARE_MAJOR_CYCLES
+    spare = [major_cycle for major_cycle in held if needed.isdisjoint(major_cycle)]
+    for major_cycle in spare[: max(excess, 0)]:
+        for each in major_cycle:
+            each.expired = "image" in each.operation.makes and not (
+                each.name == "psf" or each in psfs
+            )
+
+
+def reserved_bytes(settings: SelfcalSettings, forecast: list[StepOutcome]) -> int:
+    """Return the quota that a new run reserves, allowing for old images that will be deleted.
+
+    One more is being written, and the PSF may be made again. A run that is compared with cleaning
+    alone keeps that too, and what it has discarded. Flagged gains can add a residual, and densities
+    with their PSFs.
+    """
+    models = [each for each in forecast if each.kind == "model"]
+    expiring = models[len({each.series for each in models}) + SPARE_MAJOR_CYCLES + 1 :]
+    image = next(each.stored_bytes for each in reversed(forecast) if each.kind == "image")
+    freed = sum(each.stored_bytes + image for each in expiring)
+    usual = sum(each.stored_bytes for each in forecast) - freed + 2 * image
+    weights = image + sum(each.stored_bytes for each in forecast if each.kind == "density")
+    passes = sum(each.cycle.cleaning.nmiter for each in settings.stages) + FULL_READS
+    again = image + weights * int(min(passes, settings.max_reads or 1))
+    return usual * (3 if settings.compares else 1) + again * settings.weighting.needs_density
