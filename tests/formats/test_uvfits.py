@@ -153,3 +153,40 @@ def test_a_table_of_flags_is_refused_unless_it_is_empty(tmp_path, rows):
             open_chunked_file(path)
     else:
         assert open_chunked_file(path).visibilities
+
+
+def with_sidebands(path, step, widths, sidebands):
+    write_by_hand(path)
+    with fits.open(path, mode="update") as hdus:
+        hdus[0].header["CDELT4"] = step
+        hdus["AIPS FQ"].data["CH WIDTH"][0] = widths
+        hdus["AIPS FQ"].data["SIDEBAND"][0] = sidebands
+    return open_chunked_file(path)
+
+
+@pytest.mark.parametrize(
+    ("widths", "sidebands"),
+    [((1e6, 1e6), (-1, -1)), ((-1e6, -1e6), (-1, -1)), ((-1e6, 1e6), (-1, 1))],
+)
+def test_a_lower_sideband_descends_whether_or_not_its_width_has_a_sign(tmp_path, widths, sidebands):
+    windows = with_sidebands(tmp_path / "a.uvfits", -1e6, widths, sidebands).contents.windows
+    assert tuple(np.diff(each.frequencies).mean() / 1e6 for each in windows) == sidebands
+
+
+@pytest.mark.parametrize(("step", "sidebands"), [(-1e6, (1, 1)), (1e6, (1, -1))])
+def test_channels_whose_order_is_in_doubt_are_refused(tmp_path, step, sidebands):
+    with pytest.raises(BadInputError, match="sideband"):
+        with_sidebands(tmp_path / "a.uvfits", step, (1e6, 1e6), sidebands)
+
+
+def test_an_axis_needs_a_name_only_if_it_has_several_places(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    fits.delval(path, "CTYPE5")
+    with pytest.raises(BadInputError, match="CTYPE5"):
+        open_chunked_file(path)
+    with fits.open(path) as hdus:
+        old = hdus[0].data
+        values = [old.field(n) for n in range(len(old.parnames))]
+        first_if = fits.GroupData(old.data[:, :, :, :1], -32, values, old.parnames)
+        fits.HDUList([fits.GroupsHDU(first_if, hdus[0].header), hdus[1]]).writeto(tmp_path / "b")
+    assert open_chunked_file(tmp_path / "b").visibilities == 18 * 5

@@ -131,8 +131,15 @@ class UvFits(VisibilityReader):
         if not isinstance(primary, fits.GroupsHDU) or not header["GCOUNT"]:
             raise BadInputError(f"{self.path} is FITS, but holds no visibilities: give UVFITS.")
         numbers = range(header["NAXIS"], 1, -1)  # slowest first, as NumPy has them
-        self._axes = {header[f"CTYPE{n}"].strip().split("-")[0]: n for n in numbers}
+        names = (str(header.get(f"CTYPE{n}") or "").strip().split("-")[0] for n in numbers)
+        self._axes = {name or str(n): n for name, n in zip(names, numbers, strict=True)}
         lengths = {name: header[f"NAXIS{n}"] for name, n in self._axes.items()}
+        for name, length in lengths.items():
+            if length > 1 and name not in _CELL_AXES:
+                raise BadInputError(
+                    f"Axis {name} of {self.path} has {length} places, and is none of "
+                    f"{', '.join(_CELL_AXES)}: correct its CTYPE{self._axes[name]}."
+                )
         order = sorted(lengths, key=lambda name: (*_CELL_AXES, name).index(name))
         self._axis_order = [0, *(1 + list(lengths).index(name) for name in order)]
         self._cell_shape = [lengths.get(name, 1) for name in _CELL_AXES]
@@ -233,9 +240,31 @@ class UvFits(VisibilityReader):
             rows = {int(row["FRQSEL"]): row for row in hdus["AIPS FQ"].data}
             row = rows[band.frequency_id if "FREQSEL" in self._parameters else min(rows)]
             offset, width = (float(np.ravel(row[n])[band.place]) for n in ("IF FREQ", "CH WIDTH"))
+            width *= self._sense(header, row, band.place)
         if source is not None and "FREQOFF" in source.array.names:
             offset += float(np.resize(source["FREQOFF"], self._cell_shape[0])[band.place])
         return self._axis_values(header, "FREQ", width) + offset, abs(width)
+
+    def _sense(self, header: fits.Header, row: Any, place: int) -> int:
+        """Return -1 if an IF's channels descend although its width in the FQ table is positive.
+
+        AIPS gives widths a sign. Casacore may not, and then says it by SIDEBAND and the header.
+        """
+        axis, widths = self._axes["FREQ"], np.ravel(row["CH WIDTH"])
+        is_one_channel = header[f"NAXIS{axis}"] == header.get(f"CRPIX{axis}", 1) == 1
+        if is_one_channel or (widths <= 0).any():
+            return 1
+        descends = header.get(f"CDELT{axis}", 1.0) < 0
+        has_sidebands = "SIDEBAND" in row.array.names
+        lower = np.ravel(row["SIDEBAND"]) < 0 if has_sidebands else np.full(len(widths), descends)
+        if descends and lower[0]:
+            return -1 if lower[place] else 1
+        if descends or lower[place] != lower[0]:
+            raise BadInputError(
+                f"The sideband and the channel width of IF {place + 1} in {self.path} leave the "
+                "order of its channels in doubt: give CH WIDTH, SIDEBAND and CDELT the same sign."
+            )
+        return 1
 
     def _axis_values(
         self, header: fits.Header, name: str, step: float | None = None
