@@ -334,3 +334,55 @@ def test_directions_that_are_polynomials_are_judged_by_their_first_terms(tmp_pat
         zarr.create_array(folder, data=terms, attributes=dict(old.attrs), overwrite=True)
     pointing = open_chunked_file(tmp_path / "a.ps.zarr").pointing
     assert pointing == open_chunked_file(path).pointing and pointing.peculiarities
+
+
+def write_as_xarray_ms(path, *parts):
+    """Write the layout of xarray-ms 0.5.13. A partition is its dumps' (name, declination)."""
+    root = zarr.open_group(path, mode="w", zarr_format=2)
+    for number, fields in enumerate(parts):
+        part, own = root.create_group(f"a_partition_{number:03}"), "field_and_source_base_xds"
+        roles = {"correlated_data": "VISIBILITY", "weight": "WEIGHT", "flag": "FLAG", "uvw": "UVW"}
+        roles["field_and_source"] = f"{part.basename}/{own}"
+        part.attrs.update(type="visibility", data_groups={"base": roles})
+        part.create_group(own).attrs["type"] = "field_and_source"
+        names, ones = [name for name, _ in fields], np.ones((len(fields), 1, 2, 2), "f4")
+        window = {"spectral_window_name": "w_7", "channel_width": {"data": 1e8}}
+        for name, values, *attributes in [
+            ("VISIBILITY", ones + 0j),
+            ("CORRECTED_DATA", ones + 1j),
+            ("WEIGHT", ones),
+            ("FLAG", ones < 0),
+            ("UVW", np.ones((len(fields), 1, 3)), {"frame": "fk5"}),
+            ("time", 1e9 + 99 * number + np.arange(len(fields)), {"format": "unix", "units": "s"}),
+            ("frequency", [1e9, 1.1e9], window),
+            ("polarization", ["XX", "YY"]),
+            ("baseline_id", [0]),
+            ("baseline_antenna1_name", ["a"]),
+            ("baseline_antenna2_name", ["b"]),
+            ("field_name", names),
+            ("antenna_xds/antenna_name", ["a", "b"]),
+            (f"{own}/field_name", names),
+            (f"{own}/FIELD_PHASE_CENTER_DIRECTION", [(1, d) for _, d in fields], {"frame": "fk5"}),
+        ]:
+            part.create_array(name, data=np.array(values), attributes=dict(*attributes))
+    return path
+
+
+def test_xarray_ms_s_names_are_not_ids_and_its_columns_are_found(tmp_path):
+    path = write_as_xarray_ms(tmp_path / "a.zarr", [("Deep_1", 0.1), ("Deep_0", 0.2)])
+    source = open_chunked_file(path, "CORRECTED_DATA", "Deep_1")
+    assert (source.pointing.declination, source.contents.field) == (0.1, "Deep_1")
+    assert source.contents.windows[0].number == 0 and "FLAG_ROW" in source.remarks[0]
+    assert [chunk.visibilities.tolist() for chunk in all_chunks(source)] == [[[1 + 1j] * 2]]
+    with pytest.raises(BadInputError, match="does not record their numbers"):
+        open_chunked_file(path, field=1)
+
+
+def test_fields_of_one_name_are_never_blended(tmp_path):
+    fields = ("a", 0.1), ("a", 0.2)
+    apart = write_as_xarray_ms(tmp_path / "a.zarr", fields[:1], fields[1:])
+    source = open_chunked_file(apart, field=1)
+    assert (source.pointing.declination, source.visibilities) == (0.2, 2)
+    for path, field in ((apart, None), (write_as_xarray_ms(tmp_path / "b.zarr", fields), 1)):
+        with pytest.raises(BadInputError, match="several fields"):
+            open_chunked_file(path, field=field)

@@ -60,6 +60,9 @@ class VisibilityReader(ABC):
 
     has_corrected_data: bool = False
 
+    remarks: tuple[str, ...] = ()
+    """What a user should know about how the file is read."""
+
     probe_runs: int
     """How many scattered places in the file are cheap enough to read for its fingerprint."""
 

@@ -11,7 +11,7 @@ from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import zarr
@@ -47,12 +47,20 @@ def translating_zarr_errors(path: Path) -> Iterator[None]:
         ) from error
 
 
+class Named(NamedTuple):
+    """A field or a window: its name, and its direction or frequencies, since names may repeat."""
+
+    name: str
+    values: tuple[float, ...] = ()
+
+
 @dataclass(frozen=True)
 class Partition:
     """A partition of an MSv4: one window's data, as [time, baseline, frequency, polarization]."""
 
     path: Path
     variables: dict[str, str]  # its data group: the name of the array or group in each role
+    has_ids: bool = True  # at the ends of its fields' and windows' names, as xradio writes them
 
     @classmethod
     def find_all(cls, path: Path, column: str) -> list[Self]:
@@ -62,7 +70,7 @@ class Partition:
             _require_every_partition(path, members)
         groups = [(path, root), *((path / name, members[name]) for name in sorted(members))]
         found = [
-            cls(place, _data_group(place, group.attrs["data_groups"], column))
+            cls(place, _data_group(place, group.attrs["data_groups"], column), _is_xradios(group))
             for place, group in groups
             if group.attrs.get("type") == "visibility"
         ]
@@ -75,7 +83,7 @@ class Partition:
     def has_column(self, column: str) -> bool:
         """Return whether it has the data group that stands for a Measurement Set's column."""
         groups: Any = _open(self.path).attrs["data_groups"]
-        return _GROUPS[column] in groups
+        return _GROUPS[column] in groups or (self.path / column).exists()
 
     def array(self, name: str) -> zarr.Array:
         """Open a Zarr array by its role in the data group, or else by its path."""
@@ -84,11 +92,15 @@ class Partition:
     def values(self, name: str) -> NDArray[Any]:
         """Read a small array whole, or raise if it has lost a chunk.
 
-        Zarr would read that as the fill value. No name is empty, but a number may be that value.
+        Zarr would read that as the fill value. A number may be that value, and so may the name of a
+        field that has no id after it.
         """
         values = np.asarray(self.array(name)[...])
         for key, _ in self._chunks(name, stored=False):
-            if values.dtype.kind not in "biufc" or self._emptied_folder(name, key):
+            may_be_blank = name.endswith("field_name") and not self.has_ids
+            if not (values.dtype.kind in "biufc" or may_be_blank) or self._emptied_folder(
+                name, key
+            ):
                 raise BadInputError(
                     f"{self.path} lacks the file {name}/{key}: copy it again from its source."
                 )
@@ -120,7 +132,19 @@ class Partition:
     def window(self, number: int) -> Window:
         frequencies = self.values("frequency").astype(float).tolist()
         width = abs(float(self.attributes("frequency")["channel_width"]["data"]))
-        return Window(number, tuple(frequencies), (width,) * len(frequencies))
+        widths = self.values("CHANNEL_WIDTH") if math.isnan(width) else [width] * len(frequencies)
+        return Window(number, tuple(frequencies), tuple(np.abs(widths).tolist()))
+
+    def fields(self) -> list[Named]:
+        """List the fields that have dumps here. Those of one name are told apart by direction."""
+        group, used = self.variables["field_and_source"], self.values("field_name").tolist()
+        if self.has_ids or self.attributes(group)["type"] != "field_and_source":
+            return [Named(name) for name in dict.fromkeys(used)]
+        names = self.values(f"{group}/field_name").tolist()
+        if unlisted := set(used).difference(names):
+            raise KeyError(f"the field {min(unlisted)!r}")
+        centres = map(tuple, self.values(f"{group}/FIELD_PHASE_CENTER_DIRECTION").tolist())
+        return [each for each in dict.fromkeys(map(Named, names, centres)) if each.name in used]
 
     def phase_centre(self, field: str) -> tuple[tuple[float, float], str]:
         """Return a field's phase centre (right ascension, declination) and its coordinate frame."""
@@ -267,17 +291,21 @@ def chunk_bytes(array: zarr.Array) -> int:
     return math.prod(array.chunks) * array.dtype.itemsize
 
 
-def number_distinct_names(names: Iterable[str]) -> dict[str, tuple[int, str]]:
-    """Give each distinct name of a field or window a number, and its name without that number.
+def numbered(things: Iterable[Named], has_ids: bool) -> dict[Named, tuple[int, str]]:
+    """Give each distinct field or window a number, and its name without that number.
 
-    Converting an MSv2 appends the ids of fields and windows to their names, and users go on
-    using those. Other names are numbered in the order that they come.
+    Xradio appends an MSv2's ids of fields and windows to their names, and users go on using those.
+    Other writers' are numbered in the order that they come.
     """
-    matches = {name: _NUMBERED.fullmatch(name) for name in names}
-    found = {name: (int(match[2]), match[1]) for name, match in matches.items() if match}
+    matches = {each: has_ids and _NUMBERED.fullmatch(each.name) for each in things}
+    found = {each: (int(match[2]), match[1]) for each, match in matches.items() if match}
     if len({number for number, _ in found.values()}) == len(matches):
         return found
-    return {name: (number, name) for number, name in enumerate(matches)}
+    return {each: (number, each.name) for number, each in enumerate(matches)}
+
+
+def _is_xradios(partition: zarr.Group) -> bool:
+    return "xradio_version" in partition.attrs or "xradio" in str(partition.attrs.get("creator"))
 
 
 def _open(path: Path) -> zarr.Group:
@@ -299,8 +327,18 @@ def _require_every_partition(path: Path, found: Collection[str]) -> None:
 
 
 def _data_group(path: Path, groups: Any, column: str) -> dict[str, str]:
-    if (name := _GROUPS.get(column, column)) not in groups:
+    """Return the name within its partition of the array or group in each role.
+
+    Xarray-ms keeps other columns under their own names, with no data group.
+    """
+    name = _GROUPS.get(column, column)
+    if name in groups:
+        roles = dict(groups[name])
+    elif "base" in groups and column.endswith("DATA") and (path / column).exists():
+        roles = groups["base"] | {"correlated_data": column}
+    else:
         raise BadInputError(
             f"{path} has no data group {name}: choose one of {', '.join(groups)} with --column."
         )
-    return dict(groups[name])
+    # Xarray-ms gives this one's path from the root of the set.
+    return roles | {"field_and_source": Path(roles["field_and_source"]).name}

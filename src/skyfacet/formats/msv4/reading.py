@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import accumulate
+from itertools import accumulate, chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -26,9 +26,10 @@ from skyfacet.formats.archive import (
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
 from skyfacet.formats.frames import spectral_frame, uvw_axes
 from skyfacet.formats.msv4.partitions import (
+    Named,
     Partition,
     chunk_bytes,
-    number_distinct_names,
+    numbered,
     translating_zarr_errors,
 )
 
@@ -50,6 +51,9 @@ class ProcessingSet(VisibilityReader):
     """The reader of an MSv4 processing set, with one setup for each partition, in order of name."""
 
     probe_runs = 2
+    remarks = (
+        "An MSv4 has no FLAG_ROW: rows that its Measurement Set flagged only there are used.",
+    )
 
     def __init__(self, path: Path, column: str, wanted_field: int | str | None) -> None:
         self.path, self.column = path, column
@@ -58,11 +62,10 @@ class ProcessingSet(VisibilityReader):
             self.has_corrected_data = any(each.has_column("CORRECTED_DATA") for each in partitions)
             self._stamps = [self._file_stamp(each) for each in partitions]
             names = [each.values("field_name").tolist() for each in partitions]
-            fields = number_distinct_names(name for own in names for name in own)
-            number = fields.get(str(wanted_field), [wanted_field])[0]
-            number = choose_field(path, dict(fields.values()), number)
-            [self._field] = [name for name in fields if fields[name][0] == number]
-            self._field_name = fields[self._field][1]
+            self._has_ids = all(each.has_ids for each in partitions)
+            fields = [each.fields() for each in partitions]
+            chosen, self._field_name = self._choose_field(fields, wanted_field)
+            self._field = chosen.name
 
             shapes = [each.array("correlated_data").shape[:2] for each in partitions]
             firsts = accumulate(map(math.prod, shapes), initial=0)
@@ -72,7 +75,7 @@ class ProcessingSet(VisibilityReader):
             self.row_counts = {
                 key: own.count(self._field) * self._grids[key].baselines
                 for key, own in enumerate(names)
-                if self._field in own
+                if chosen in fields[key]
             }
             self.setups = self._read_setups()
             # A set whose visibilities are all 0 is a template for a predict.
@@ -86,6 +89,27 @@ class ProcessingSet(VisibilityReader):
                 partitions[key].check_antennas()
                 stated = partitions[key].array("uvw").attrs.get("frame", "")
                 self._frames[key] = uvw_axes(field.direction, field.frame, str(stated))
+
+    def _choose_field(
+        self, fields: list[list[Named]], wanted: int | str | None
+    ) -> tuple[Named, str]:
+        """Choose among each partition's fields. Return the field, and its name without any id."""
+        known = numbered(chain(*fields), self._has_ids)
+        named = [number for each, (number, _) in known.items() if each.name == str(wanted)]
+        names = dict(known.values())
+        if not (self._has_ids or named) and len(set(names.values())) == len(names) > 1:
+            raise BadInputError(
+                f"{self.path} has several fields, and does not record their numbers: "
+                f"choose one of {', '.join(map(repr, names.values()))} with --field."
+            )
+        number = choose_field(self.path, names, named[0] if len(named) == 1 else wanted)
+        [chosen] = [each for each in known if known[each][0] == number]
+        if any(chosen in own and [e.name for e in own].count(chosen.name) > 1 for own in fields):
+            raise BadInputError(
+                f"{self.path} has several fields named {chosen.name!r}, whose dumps it does not "
+                "tell apart: convert it again with a partition for each FIELD_ID."
+            )
+        return chosen, names[number]
 
     def field(self) -> Field:
         with translating_zarr_errors(self.path):
@@ -168,11 +192,15 @@ class ProcessingSet(VisibilityReader):
                 raise self.modified_error()
 
     def _read_setups(self) -> dict[int, SpectralSetup]:
-        numbers, setups = number_distinct_names(each.window_name() for each in self._partitions), {}
+        named = [
+            Named(each.window_name(), () if self._has_ids else tuple(each.values("frequency")))
+            for each in self._partitions
+        ]
+        numbers, setups = numbered(named, self._has_ids), {}
         for key in self.row_counts:
             partition = self._partitions[key]
             partition.check_shapes()
-            window = partition.window(numbers[partition.window_name()][0])
+            window = partition.window(numbers[named[key]][0])
             hands = tuple(partition.values("polarization").tolist())
             frame = spectral_frame(str(partition.attributes("frequency").get("observer")))
             setups[key] = SpectralSetup(window, hands, frame)
