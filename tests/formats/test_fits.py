@@ -102,7 +102,7 @@ def test_models_are_read_in_their_own_precision(path, dtype, planes):
     [
         ({"pixels": np.where(np.eye(50, k=3), np.nan, 0)}, "NaN.*x = 3, y = 0"),
         ({"pixels": PIXELS[:48]}, "CRPIX1 = 26 and CRPIX2 = 25"),
-        ({"pixels": PIXELS[:49, :49]}, "even"),
+        ({"pixels": PIXELS[:47, :47]}, "CRPIX1 = 24 and CRPIX2 = 24"),
         ({"pixels": np.zeros((3, 1, 50, 50))}, "3 planes"),
         ({"pixels": np.zeros(50)}, "no image"),
         ({"CTYPE1": "RA---TAN", "CTYPE2": "DEC--TAN"}, "RA---TAN"),
@@ -300,3 +300,18 @@ def test_each_channel_of_a_descending_window_gets_its_own_sub_band(path):
     wanted = np.repeat(1 + np.arange(6) ** 2 % 5, counts) * PIXELS[7, 9]
     for offset in (-4e6, 0, 4e6):
         np.testing.assert_allclose(spectrum_of(model, channels + offset), wanted, rtol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("height", "width", "y", "x"),
+    [(49, 49, 24, 24), (49, 49, 25, 25), (35, 50, 17, 25), (5, 5, 2, 2)],
+)
+def test_a_model_of_odd_or_small_sides_keeps_its_reference_pixel(path, height, width, y, x):
+    model = FitsModel(rewrite(path, PIXELS[:height, :width], CRPIX1=x + 1, CRPIX2=y + 1))
+    size = model.geometry.size
+    wanted, (top, left) = np.zeros((size, size)), (size // 2 - y, size // 2 - x)
+    wanted[top : top + height, left : left + width] = PIXELS[:height, :width]
+    parts = slice(0, 7), slice(7, size)
+    np.testing.assert_array_equal(
+        np.block([[model.read(a, b) for b in parts] for a in parts]), wanted
+    )

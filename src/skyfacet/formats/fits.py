@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from skyfacet.data.quantities import frequency
 from skyfacet.data.sky import (
     NEARLY_CENTRED,
+    SMALLEST_IMAGE,
     STOKES,
     ImageGeometry,
     Pointing,
@@ -146,7 +147,9 @@ class FitsModel:
         self.path, self._role = Path(path), role
         with warnings.catch_warnings(action="ignore", category=AstropyWarning), self._open() as hdu:
             sides, axes = self._width_and_height(hdu.shape), Axes.read(hdu.header)
-            self.geometry = ImageGeometry.rectangle(*sides, self._pixel_scale(axes, sides))
+            pixel, self._padding = self._pixel_scale(axes), self._padding_for(axes, sides)
+            height, width = (sum(pad, n) for pad, n in zip(self._padding, sides[::-1], strict=True))
+            self.geometry = ImageGeometry.rectangle(width, height, pixel)
             self._check_frame(hdu.header)
             self._janskys = self._janskys_per_unit(hdu.header) if role == "model" else 1.0
             self.dtype: Literal["float32", "float64"] = (
@@ -188,9 +191,20 @@ class FitsModel:
         return read_padded(self.geometry, self._read_pixels, y, x)
 
     def _read_pixels(self, y: slice, x: slice) -> NDArray[np.floating]:
-        with self._open() as hdu:
-            planes = [np.asarray(hdu.section[(*each, y, x)], self.dtype) for each in self._planes]
-        pixels = np.array(planes) if planes[1:] else planes[0]
+        wanted = [range(side)[own] for side, own in zip(self.geometry.sides, (y, x), strict=True)]
+        planes = np.zeros((len(self._planes), *map(len, wanted)), self.dtype)
+        stored, placed = [], []
+        for own, side, (before, after) in zip(
+            wanted, self.geometry.sides, self._padding, strict=True
+        ):
+            start, stop = max(own.start, before), min(own.stop, side - after)
+            stored.append(slice(start - before, stop - before))
+            placed.append(slice(start - own.start, stop - own.start))
+        if all(each.start < each.stop for each in stored):
+            with self._open() as hdu:
+                for plane, index in zip(planes, self._planes, strict=True):
+                    plane[*placed] = hdu.section[(*index, *stored)]
+        pixels = planes if self._planes[1:] else planes[0]
         return pixels if self._janskys == 1 else pixels * self._janskys
 
     @contextmanager
@@ -229,18 +243,25 @@ class FitsModel:
         # WSClean's is two channels short if they descend, so only its sign keeps differences right.
         return planes, (values * hertz).tolist(), width if "WSCIMGWG" in hdu.header else abs(width)
 
-    def _pixel_scale(self, axes: Axes, sides: tuple[int, int]) -> float:
+    def _padding_for(self, axes: Axes, sides: tuple[int, int]) -> list[tuple[int, int]]:
+        """Return the zeros before and after y, and x, that give the model an image's even sides."""
+        padding, least = [], SMALLEST_IMAGE // 2 if max(sides) < SMALLEST_IMAGE else 1
+        for side, given in zip(sides, axes.pixels[:2].tolist(), strict=True):
+            centre, half = round(given) - 1, max(math.ceil(side / 2), least)
+            if abs(given - 1 - centre) > 1e-6 or abs(centre - side / 2) > 0.5:
+                raise self._refusal(
+                    f"has its reference pixel at {axes.pixels[:2].tolist()}",
+                    f"regrid it so that CRPIX1 = {sides[0] // 2 + 1} and "
+                    f"CRPIX2 = {sides[1] // 2 + 1}",
+                )
+            padding.append((half - centre, half + centre - side))
+        return padding[::-1]
+
+    def _pixel_scale(self, axes: Axes) -> float:
         if axes.types[:2] != ["RA---SIN", "DEC--SIN"] or axes.slanted:
             raise self._refusal(
                 "has a slant projection" if axes.slanted else f"has the axes {axes.types[:2]}",
                 "regrid it to the plain projection RA---SIN, DEC--SIN",
-            )
-        x, y = (side // 2 + 1 for side in sides)
-        is_even = not any(side % 2 for side in sides)
-        if is_even and not np.allclose(axes.pixels[:2], (x, y), rtol=0, atol=1e-6):
-            raise self._refusal(
-                f"has its reference pixel at {axes.pixels[:2].tolist()}",
-                f"regrid it so that CRPIX1 = {x} and CRPIX2 = {y}",
             )
         (east, skew_x), (skew_y, north) = axes.matrix[:2, :2]
         if not axes.north_up or max(abs(skew_x), abs(skew_y)) > _SCALE_TOLERANCE * abs(north):
