@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.calibration import SkyCircle
 from skyfacet.science.calibration.patches import (
     MARGIN,
     Patch,
@@ -84,3 +85,12 @@ def test_equal_pixels_make_one_source() -> None:
     pixels = np.zeros((96, 96))
     pixels[44:47, 35:38] = 1
     assert [each.place for each in brightest(pixels, 3)] == [(44, 35)]
+
+
+@pytest.mark.parametrize(("pixels_away", "places"), [(3, [(40, 50)]), (20, [])])
+def test_a_point_placed_by_eye_finds_the_source_beside_it(pixels_away, places) -> None:
+    pixels = point(40, 50, 2).round(6)
+    region = SkyCircle("mine", *cosines_of(IMAGE, 40, 50 + pixels_away), 0.0)
+    assert [
+        each.place for each in fitter_of(pixels).in_region([(pixels, (0, 0))], region)
+    ] == places

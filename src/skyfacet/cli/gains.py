@@ -123,5 +123,20 @@ def report(client: Client, run: str) -> None:
         f"{summary.phase_rms:.1f} degrees and {summary.amplitude_rms:.1%} rms. "
         f"The misfit goes from {summary.misfit_before:.3g} to {summary.misfit_after:.3g}."
     )
-    if info.chain and (names := [each.name for each in info.chain.directions]):
+    names = [each.name for each in info.chain.directions] if info.chain else []
+    if names:
         print(f"Directions with gains of their own: {', '.join(names)}.")
+    say_which_regions_lack_gains(client, run)
+
+
+def say_which_regions_lack_gains(client: Client, run: str) -> None:
+    status = client.status(run)
+    asking = [status.provenance.settings, *status.provenance.settings.get("refinements", ())]
+    lacking = {region["name"] for each in asking for region in each.get("regions", ())}
+    if lacking and status.chief_gains and (chain := client.gains_info(run).chain):
+        lacking -= {each.name for each in chain.directions}
+    if lacking:
+        print(
+            f"These regions got no gains of their own: {', '.join(sorted(lacking))}. Check that "
+            "each holds a source of the model that no other region has."
+        )

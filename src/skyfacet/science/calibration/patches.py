@@ -159,7 +159,8 @@ class PatchFitter:
 
 
 def _radius_of(region: SkyCircle, image: ImageGeometry) -> float:
-    return max(region.radius, 2 * image.pixel)
+    """A point is placed by eye, so it stands for any source whose patch would hold it."""
+    return region.radius if region.radius >= 2 * image.pixel else REACH * image.pixel
 
 
 def squares_of(region: SkyCircle, image: ImageGeometry, side: int) -> list[tuple[slice, slice]]:
