@@ -50,3 +50,8 @@ def test_what_names_no_direction_is_refused(tmp_path, text) -> None:
 def test_an_excluded_region_is_refused(tmp_path) -> None:
     with pytest.raises(BadInputError, match="excluded"):
         read(tmp_path, "fk5\ncircle(150,-30,1)\n-circle(150,-30,0.1)\n")
+
+
+def test_a_file_that_windows_saved_gives_the_same_regions(tmp_path) -> None:
+    text = "fk5\ncircle(150,-30,1')\n"
+    assert read(tmp_path, "\ufeff" + text.replace("\n", "\r\n")) == read(tmp_path, text)

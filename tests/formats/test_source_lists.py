@@ -9,11 +9,13 @@ from astropy import units
 from astropy.coordinates import SkyCoord
 
 from skyfacet import reference
+from skyfacet.client.models import model_named
 from skyfacet.data.directions import direction_at
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Pointing
 from skyfacet.errors import BadInputError
 from skyfacet.formats.rendering import Baselines, DrawnSources, geometry_for
-from skyfacet.formats.source_lists import ListedSource, read_source_list
+from skyfacet.formats.source_lists import read_source_list
 
 POINTING = Pointing(0.01, -1.2, 1.2e9, 8e8)
 CENTRE = SkyCoord(*POINTING.direction, unit="rad")
@@ -234,3 +236,25 @@ def test_unusual_rows_mean_what_they_mean_to_dp3(tmp_path):
 def test_a_comment_that_may_be_another_format_is_refused(tmp_path):
     with pytest.raises(BadInputError, match="second format"):
         sources_of(tmp_path, "# (Name, Type, Dec, Ra, I) = format", "a, POINT, 1deg, 2deg, 1")
+
+
+FORMAT, ROW = "Format = Name, Type, Ra, Dec, I\n", "a, POINT, 03:49:30.0, -34.20.01.5, 2.0\n"
+FORMS = {
+    "seconds with an exponent": FORMAT + ROW.replace("01.5", "0.15e1"),
+    "spaces for commas": (FORMAT + ROW).replace(",", ""),
+    "tabs for commas": (FORMAT + ROW).replace(", ", "\t"),
+    "a comment after a row": FORMAT + ROW.replace("\n", " # bright, and near\n"),
+    "the format in a comment": "# " + FORMAT.lower() + ROW,
+    "a fixed column": FORMAT.replace("Type", "Type=fixed'POINT'") + ROW.replace(" POINT,", ""),
+    "as Windows saves it": "\ufeff" + (FORMAT + ROW).replace("\n", "\r\n"),
+    "empty rows and cells": FORMAT + ROW.replace("\n", ",,\n,,,,\n"),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_every_form_of_a_list_gives_the_same_source(tmp_path, form):
+    (tmp_path / "plain.txt").write_text(FORMAT + ROW)
+    (tmp_path / "other.txt").write_text(FORMS[form], "utf-8")
+    assert model_named(str(tmp_path / "other.txt")).sources == read_source_list(
+        tmp_path / "plain.txt"
+    )

@@ -33,7 +33,7 @@ def _load_settings_file(context: typer.Context, path: Path | None) -> Path | Non
     if path is None:
         return None
     try:
-        table = tomllib.loads(path.read_text("utf-8"))
+        table = tomllib.loads(path.read_text("utf-8-sig"))
     except ValueError as error:
         raise BadInputError(f"{path} is not TOML: correct it ({error}).") from None
     options = _options(context.command)
@@ -127,7 +127,7 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield from zip(("height", "size"), group["shape"], strict=True)
             case "shape":
                 pass
-            case "centre":
+            case "centre" | "pointing":
                 yield name, [f"{each!r}rad" for each in value]
             case "taper":
                 yield name, _format_angle(value)

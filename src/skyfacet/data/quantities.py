@@ -22,7 +22,7 @@ else:
 
 NUMBER = r"[-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?"
 _QUANTITY = re.compile(rf"\s*({NUMBER})\s*([A-Za-z/]*)\s*")
-_SIXTIETHS = re.compile(r"\s*([-+]?)(\d+)([hd:.])(\d+)[m:.](\d+\.?\d*)s?\s*")
+_SIXTIETHS = re.compile(r"\s*([-+]?)(\d+)([hd:.])(\d+)[m:.](\d+\.?\d*(?:[eE][-+]?\d+)?)s?\s*")
 _DEGREE = math.pi / 180
 
 

@@ -26,7 +26,7 @@ def read_regions(
 
     try:
         with warnings.catch_warnings(action="error"):  # it would skip a line that it cannot read
-            found = Regions.parse(Path(path).read_text(), format="ds9")
+            found = Regions.parse(Path(path).read_text("utf-8-sig", "replace"), format="ds9")
     except (OSError, ValueError, TypeError, IndexError, Warning) as error:
         raise BadInputError(f"Give a DS9 region file: {path} cannot be read ({error}).") from None
     if not (len(found) and all(isinstance(each, SkyRegion) for each in found)):

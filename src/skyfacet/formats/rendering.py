@@ -19,6 +19,7 @@ from scipy.special import ndtr
 from skyfacet.data import linear
 from skyfacet.data.contents import LOWEST_FREQUENCY
 from skyfacet.data.directions import PhaseShift, direction_cosines, rotation_between
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import (
     DIRECTION_ROUNDING,
     HALF_POWER,
@@ -36,7 +37,6 @@ from skyfacet.data.spectra import (
     frequencies_across,
 )
 from skyfacet.errors import BadInputError
-from skyfacet.formats.source_lists import ListedSource
 
 Floats = NDArray[np.float64]
 

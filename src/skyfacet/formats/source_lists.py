@@ -3,19 +3,24 @@
 import math
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple, TextIO
 
-import numpy as np
-from numpy.polynomial import polynomial
-from numpy.typing import NDArray
-
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.quantities import sky_angle
-from skyfacet.data.sky import STOKES, Direction, Stokes
+from skyfacet.data.sky import STOKES, Stokes
 from skyfacet.errors import BadInputError
 
 _FORMAT = re.compile(r"format\s*=\s*(.*)|#\s*\((.*)\)\s*=\s*format\s*", re.IGNORECASE)
-_FIELD = re.compile(r"""((?:\[[^\]]*\]|'[^']*'|"[^"]*"|[^,\['"])*),""")
+_FORMAT_IN_COMMENT = re.compile(r"#\s*format\s*=\s*(.*\bra\b.*)()", re.IGNORECASE)
+_ENCLOSED = r"""\[[^\]]*\]|'[^']*'|"[^"]*\""""
+_BEFORE_COMMENT = re.compile(rf"(?:{_ENCLOSED}|[^#]|(?<![\s,])#(?=[^,\s]*,))*")
+_UNTIL_COMMA = re.compile(rf"((?:{_ENCLOSED}|[^,])*),?")
+_UNTIL_SPACE = re.compile(rf"\s*((?:{_ENCLOSED}|[^,\s])*)\s*,?")
+_COLUMN = re.compile(
+    rf"""\s*([^,\s=]*)(?:\s*=\s*(fixed(?=\s*['"]))?\s*((?:{_ENCLOSED}|[^,\s])*))?\s*(,?)""",
+    re.IGNORECASE,
+)
 _NUMBERED_TERM = re.compile(r"spectralindex:(\d{1,2})")  # the older form of BBS, and Tigger's
 _COLUMNS = {
     *("name", "type", "patch", "category", "ra", "dec", "i", "q", "u", "v"),
@@ -32,43 +37,19 @@ _ARCSECOND = math.pi / 648_000
 _LONGEST_LINE = 2**16
 
 
-@dataclass(frozen=True)
-class ListedSource:
-    """A point or an elliptical Gaussian, with its spectrum."""
-
+class _Column(NamedTuple):
     name: str
-    direction: Direction  # J2000
-    fluxes: tuple[float, ...]  # I, Q, U and V in Jy, at the reference frequency
-    reference: float  # Hz
-    terms: tuple[float, ...]
-    logarithmic: bool
-    major: float = 0.0  # the full widths at half maximum, in radians
-    minor: float = 0.0
-    angle: float = 0.0  # of the major axis, from north through east
-    own_north: bool = False  # whether that is the north at the source, or else at the phase centre
-    terms_of: Stokes = "I"  # the other parameters are the same at every frequency
-
-    def flux(self, stokes: Stokes, frequencies: NDArray[np.float64]) -> NDArray[np.floating]:
-        """Return the flux in Jy at some frequencies in Hz.
-
-        With x = frequency / reference and the terms c, a logarithmic spectrum is
-        flux * x^(c0 + c1 log10 x + ...), and an ordinary one is flux + c0 (x - 1) + ...
-        """
-        flux = self.fluxes[STOKES.index(stokes)]
-        if not self.terms or stokes != self.terms_of:
-            return np.full(len(frequencies), flux)
-        x = frequencies / self.reference
-        if self.logarithmic:
-            return flux * x ** polynomial.polyval(np.log10(x), self.terms)
-        return polynomial.polyval(x - 1, (flux, *self.terms))
+    default: str
+    is_fixed: bool  # it has its default in every row, and no field there
+    field: re.Pattern[str]  # which reads its field, as far as the separator that the format has
 
 
 def is_source_list(path: Path) -> bool:
     """Return whether a file has a format line, before any line that is not a comment."""
     try:
-        with path.open(errors="replace") as file:
+        with _open(path) as file:
             while line := file.readline(_LONGEST_LINE):
-                if _FORMAT.fullmatch(line.strip()):
+                if _FORMAT.fullmatch(line.strip()) or _FORMAT_IN_COMMENT.fullmatch(line.strip()):
                     return True
                 if line.strip() and not line.lstrip().startswith("#"):
                     break
@@ -79,26 +60,24 @@ def is_source_list(path: Path) -> bool:
 
 def read_source_list(path: Path) -> list[ListedSource]:
     """Read every source of a list. Patches are only labels, and are passed over."""
-    sources, columns = [], list[tuple[str, str]]()
-    with path.open(errors="replace") as file:
+    sources, columns = [], list[_Column]()
+    with _open(path) as file:
         for number, line in enumerate(map(str.strip, file), 1):
-            if match := _FORMAT.fullmatch(line):
+            match = _FORMAT.fullmatch(line)
+            match = match if match or columns else _FORMAT_IN_COMMENT.fullmatch(line)
+            if match:
                 earlier, columns = columns, _columns(match[1] or match[2] or "", path)
                 if match[2] and earlier and earlier != columns:
                     raise BadInputError(
                         f"Line {number} of {path} may be a comment or a second format: remove "
                         "it, or begin it with Format =."
                     )
-            elif line and not line.startswith("#"):
-                fields = list(map(_bare, _fields(line)))
-                given = {name: cell for (name, _), cell in zip(columns, fields, strict=False)}
-                cells = {name: given.get(name) or value for name, value in columns}
-                if cells.get("patch") and not given.get("name" if "name" in cells else "type"):
-                    continue
+            elif _without_comment(line).strip(", \t"):
                 try:
-                    if any(fields[len(columns) :]):
-                        raise ValueError("it has more fields than the format has columns")
-                    sources.append(_source(cells))
+                    given = _fields(_without_comment(line), columns)
+                    cells = {each.name: given.get(each.name) or each.default for each in columns}
+                    if not cells.get("patch") or given.get("name" if "name" in cells else "type"):
+                        sources.append(_source(cells))
                 except ValueError as error:
                     raise BadInputError(
                         f"Line {number} of {path} is not a source ({error}): correct or remove it."
@@ -108,21 +87,33 @@ def read_source_list(path: Path) -> list[ListedSource]:
     return sources
 
 
-def _columns(text: str, path: Path) -> list[tuple[str, str]]:
-    """Return the name and default of each column of a format, unless one would be misread."""
-    parts = [each.partition("=") for each in _fields(text)]
-    names = [name.strip().lower() for name, _, _ in parts]
-    for name, (written, _, _) in zip(names, parts, strict=True):
+def _open(path: Path) -> TextIO:
+    return path.open(encoding="utf-8-sig", errors="replace")
+
+
+def _columns(text: str, path: Path) -> list[_Column]:
+    """Return the columns of a format, unless one would be misread."""
+    parts = _COLUMN.findall(_without_comment(text).strip())[:-1]  # the last match is empty
+    names = [name.lower() for name, *_ in parts]
+    for name, (written, *_) in zip(names, parts, strict=True):
         if name not in _COLUMNS and not _NUMBERED_TERM.fullmatch(name):
             raise BadInputError(
-                f"{path} has an unknown column, {written.strip()[:40]}: correct its name, or "
+                f"{path} has an unknown column, {written[:40]}: correct its name, or "
                 "call it Dummy to have it passed over."
             )
         if name not in ("dummy", "") and names.count(name) > 1:
-            raise BadInputError(f"{path} has two columns {written.strip()}: remove one.")
+            raise BadInputError(f"{path} has two columns {written}: remove one.")
     if not set("iquv") & set(names):
         raise BadInputError(f"{path} has no column of fluxes: give them in Jy, in a column I.")
-    return [(name, _bare(value)) for name, (_, _, value) in zip(names, parts, strict=True)]
+    return [
+        _Column(
+            name.lower(),
+            _bare(value),
+            bool(fixed),
+            _UNTIL_COMMA if comma or place == len(parts) else _UNTIL_SPACE,
+        )
+        for place, (name, fixed, value, comma) in enumerate(parts, 1)
+    ]
 
 
 def _column_of_terms(cells: Mapping[str, str]) -> tuple[Stokes, str]:
@@ -196,9 +187,20 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
     )
 
 
-def _fields(line: str) -> list[str]:
-    """Split a line at the commas that are not within brackets or quotes."""
-    return _FIELD.findall(line + ",")
+def _without_comment(line: str) -> str:
+    """Cut a line at its first # that is neither quoted nor within a name."""
+    return str(_BEFORE_COMMENT.findall(line)[0]) if "#" in line else line
+
+
+def _fields(line: str, columns: list[_Column]) -> dict[str, str]:
+    """Return the text of a row's fields, by their columns' names."""
+    fields, end = {}, 0
+    for column in columns:
+        if not column.is_fixed and (match := column.field.match(line, end)):
+            fields[column.name], end = _bare(match[1]), match.end()
+    if line[end:].strip(", \t"):
+        raise ValueError("it has more fields than the format has columns")
+    return fields
 
 
 def _bare(text: str) -> str:

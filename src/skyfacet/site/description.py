@@ -46,14 +46,14 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @classmethod
     def read(cls, path: Path) -> "Site":
         try:
-            tables = msgspec.toml.decode(path.read_bytes())
+            tables = msgspec.toml.decode(path.read_text("utf-8-sig"))
             if "seaweed" in tables:
                 raise BadInputError(
                     f"{path} names SeaweedFS, which Skyfacet no longer runs: copy the store with "
                     'the earlier release, as "Leaving SeaweedFS" in docs/runbook.md says.'
                 )
             site = msgspec.convert(tables, cls)
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, UnicodeError, msgspec.DecodeError) as error:
             raise BadInputError(f"{path}: {error}") from None
         return msgspec.structs.replace(site, keys=str(path.absolute().parent / site.keys))
 
