@@ -9,11 +9,12 @@ from pydantic import BaseModel, ConfigDict, Field, GetCoreSchemaHandler, model_v
 
 from skyfacet import errors
 from skyfacet.data.contents import Contents
+from skyfacet.data.listed import MAX_SUMMED, ListedSource
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.options import Option
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes
+from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes, check_direction
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import (
     Calibration,
@@ -330,6 +331,11 @@ class NewModel(RequestBody):
         allow_inf_nan=False,
         description="Wavelengths. Only runs that leave out longer baselines may use it.",
     )
+    sources: tuple[ListedSource, ...] = Field(
+        default=(),
+        max_length=MAX_SUMMED,
+        description="Added to its pixels by a direct sum. No run that cleans can use them.",
+    )
 
 
 class ImageInfo(ResponseBody):
@@ -395,6 +401,9 @@ class PlanRequest(RequestBody):
     stokes: list[Stokes] = Field(
         default=[], description="An image for each, from the observations that hold it."
     )
+    pointing: Direction | None = Field(
+        default=None, description="Where the antennas pointed, if not where the data say. Radians."
+    )
 
     @property
     def observations(self) -> list[str]:
@@ -402,6 +411,7 @@ class PlanRequest(RequestBody):
 
     @model_validator(mode="after")
     def _check(self) -> Self:
+        check_direction(self.pointing)
         if len(set(self.observations)) < len(self.observations):
             raise errors.BadInputError("An observation would count twice: name each only once.")
         if len(self.observations) * self.channels_out > MAX_PORTIONS:

@@ -17,19 +17,22 @@ from numpy.typing import NDArray
 from skyfacet.api.schemas import LARGEST_TILE, NewModel, PixelType
 from skyfacet.client.api import Api, new_id
 from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.data.listed import MAX_SUMMED, ListedSource
 from skyfacet.data.quantities import Written, angle, frequency
-from skyfacet.data.sky import Direction, ImageGeometry, Pointing
+from skyfacet.data.sky import SMALLEST_IMAGE, Direction, ImageGeometry, Pointing, separation
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
+from skyfacet.transform.direct import neglected_phase
 
 if TYPE_CHECKING:
     from skyfacet.formats.fits import FitsModel, Role
     from skyfacet.formats.rendering import Baselines
-    from skyfacet.formats.source_lists import ListedSource
 
 _TILES_AT_ONCE = 4
+_FRINGES_PER_PIXEL = 10  # terms of a direct sum that cost about as much as one pixel of a model
+_CUBIC_PHASE = 4e-7  # radians at one sigma of a Gaussian, which a direct sum leaves out
 
 
 @dataclass(frozen=True)
@@ -47,6 +50,7 @@ class Model:
     terms: TaylorTerms | None = None
     centre: Direction | None = None  # if it may be a fraction of a pixel from the data's
     max_uv: float | None = None  # wavelengths, if it is wrong on longer baselines
+    listed: tuple[ListedSource, ...] = ()  # which a direct sum adds to the pixels
 
     @classmethod
     def from_array(
@@ -103,7 +107,7 @@ class Model:
 class SourceList:
     """Points and Gaussians, which become a `Model` once the data and the image are known."""
 
-    sources: Sequence["ListedSource"]
+    sources: Sequence[ListedSource]
 
     @classmethod
     def from_text(cls, path: str | Path) -> Self:
@@ -111,6 +115,29 @@ class SourceList:
         from skyfacet.formats.source_lists import read_source_list
 
         return cls(read_source_list(Path(path)))
+
+    def models(
+        self,
+        pointing: Pointing,
+        image: ImageGeometry | None,
+        baselines: "Baselines",
+        max_uv: float | None,
+        visibilities: int,
+    ) -> list[Callable[[], Model]]:
+        """List the ways to make a model for a run that needs only its visibilities, best first."""
+        draw = partial(self.drawn, pointing, image, baselines, max_uv)
+        errors = (
+            neglected_phase(each, pointing.direction, baselines.longest) for each in self.sources
+        )
+        if len(self.sources) > MAX_SUMMED or max(errors) > _CUBIC_PHASE:
+            return [draw]
+        # A summed list has blank pixels, which are so fine that no sample is off their grid.
+        blank = image or ImageGeometry(SMALLEST_IMAGE, min(0.25 / max(baselines.longest, 1), 1e-3))
+        add = partial(Model, blank, lambda y, x: None, listed=tuple(self.sources))
+        radii = [separation(each.direction, pointing.direction) for each in self.sources]
+        pixels = (5 * max(radii) * baselines.longest) ** 2
+        is_cheaper = len(self.sources) * visibilities < _FRINGES_PER_PIXEL * pixels
+        return [add] if is_cheaper and not image else [draw, add]
 
     def drawn(
         self,
@@ -209,6 +236,7 @@ def upload_model(api: Api, model: Model, pointing: Pointing, progress: Progress 
         tiles=[each for term in range(terms) for each in sent[term::terms]],
         terms=model.terms,
         max_uv=model.max_uv,
+        sources=model.listed,
     )
     api.commit_model(id, new)
     return id

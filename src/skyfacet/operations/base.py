@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.faceting import FINEST_ACCURACY
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
@@ -101,6 +102,7 @@ class Job:
     owner: str = ""  # of the run
     sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
+    listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from dataclasses import dataclass, is_dataclass, replace
 from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.chunks import Tally
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
@@ -46,6 +47,7 @@ class StoredImage:
     band_weights: tuple[ImagedBand, ...] = ()
     """If it has no sub-bands, how its imaging weights are spread over the pieces of its band."""
     max_uv: float | None = None  # wavelengths, if it is a list that is wrong on longer baselines
+    listed: tuple[ListedSource, ...] = ()  # which a direct sum adds to a model's pixels
 
     @property
     def planes(self) -> int:

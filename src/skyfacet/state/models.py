@@ -14,6 +14,7 @@ from typing import Literal
 import numpy as np
 
 from skyfacet.catalog import ABSENT, Catalog, Change, Entry
+from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import ImageGeometry, Pointing
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnreadableError
@@ -65,6 +66,7 @@ class Models:
         by: User = CLUSTER,
         terms: TaylorTerms | None = None,
         max_uv: float | None = None,
+        listed: tuple[ListedSource, ...] = (),
     ) -> StoredImage:
         """Finish a model's upload by committing the list of its tiles. None is a tile of zeros.
 
@@ -83,7 +85,15 @@ class Models:
                 raise BadInputError(f"Tile {index} of the model has not arrived: send it first.")
         refs = refs[:in_plane] + refs if terms else refs
         image = StoredImage(
-            geometry, pointing, tile, dtype, refs, unit="Jy/pixel", terms=terms, max_uv=max_uv
+            geometry,
+            pointing,
+            tile,
+            dtype,
+            refs,
+            unit="Jy/pixel",
+            terms=terms,
+            max_uv=max_uv,
+            listed=listed,
         )
         self._claim(model, by)
         made = self._catalog.commit({key: ABSENT}, {key: encode(image)})

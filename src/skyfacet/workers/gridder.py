@@ -53,6 +53,7 @@ from skyfacet.transform import (
     Unit,
     Workspace,
 )
+from skyfacet.transform.direct import add_sources
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.read_ahead import ChunkPrefetcher
@@ -287,6 +288,7 @@ class Gridder(WorkerActor[_State]):
         with self._attempt(job, attempt, released, number) as (state, check):
             samplings = deque(each.sampling for each in self._open_chunks(state.source, chunks))
             bandwidths = [packing.bandwidth(job.layout.image, each) for each in samplings]
+            summed = deque(samplings if job.listed else ())
             with self._core:
                 turn = _CoreUseTimer()
                 check()
@@ -298,9 +300,12 @@ class Gridder(WorkerActor[_State]):
                 arrays = unit.predict(model.images(), turn.waiting()(writer.next_chunk_array))
                 for cycles, values in zip(bandwidths, operation.produce(arrays), strict=True):
                     check()
+                    if summed:
+                        sky = job.listed, job.observation.pointing
+                        add_sources(values, summed.popleft(), *sky, check)
                     # A local disk that keeps up takes all the bytes for less than packing costs.
                     if self._store.remote or self._behind.store_is_behind():
-                        share = packing.faintest_share(values) if job.terms else 1.0
+                        share = packing.faintest_share(values) if job.terms or job.listed else 1.0
                         _pack_last_chunk(writer, values, cycles, share * operation.accuracy)
                 writer.flush()
                 spent, tally, subgrids = (

@@ -19,6 +19,7 @@ from skyfacet.operations.base import (
 from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
+from skyfacet.transform.direct import add_sources
 from skyfacet.transform.sub_bands import SubBandUnit
 from skyfacet.workers.model_reader import ModelReader
 from skyfacet.workers.peers import LARGEST_MESSAGE, MESSAGE_BYTES, PULLS
@@ -56,6 +57,8 @@ class GridderUnit:
         model = ModelReader(self.job, self.hosts, transform.model_subgrids)
         for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
             self.awaiting_facets = model.waited
+            sky = self.job.listed, self.job.observation.pointing
+            add_sources(predicted, chunk.sampling, *sky, self.check)
             yield chunk, predicted
 
     @cached_property

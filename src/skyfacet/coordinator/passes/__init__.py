@@ -50,10 +50,11 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         if isinstance(operation, Rewrite):
             return RewritePass(context, fenced, job, schedule, runs)
         served = await retry_until_available(operation.model.image, store)
-        return MapPass(context, fenced, replace(job, terms=served.terms), schedule, runs, served)
+        job = replace(job, terms=served.terms, listed=served.listed)
+        return MapPass(context, fenced, job, schedule, runs, served)
     assert isinstance(operation, Reduce)
     model = await retry_until_available(operation.model.image, store) if operation.model else None
-    job = replace(job, terms=model.terms if model else None)
+    job = replace(job, terms=model.terms, listed=model.listed) if model else job
     reduce, observation = ReducePass(context, fenced, job, plan, model), job.observation
     if store.remote and not observation.streamed:
         await reduce.follow(context.locality.holders(observation.id, observation.accepted.chunks))

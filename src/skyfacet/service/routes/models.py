@@ -53,8 +53,10 @@ async def commit_model(
 
     def commit() -> StoredImage:
         if context.models.find(model) is None:
-            record = record_bytes(parts) + _TILE_RECORD_BYTES * sum(map(bool, new.tiles))
+            record = record_bytes((*parts, *new.sources)) + _TILE_RECORD_BYTES * sum(
+                map(bool, new.tiles)
+            )
             context.holdings.require_room(caller, Usage(catalog=record))
-        return context.models.commit(model, *parts, caller, new.terms, new.max_uv)
+        return context.models.commit(model, *parts, caller, new.terms, new.max_uv, new.sources)
 
     return image_info(await context.planning.run(commit))

@@ -4,6 +4,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
+import numpy as np
+
 from skyfacet.api.schemas import (
     NewInvert,
     NewSelfcal,
@@ -16,6 +18,7 @@ from skyfacet.data.sky import (
     NEARLY_CENTRED,
     Direction,
     ImageGeometry,
+    Pointing,
     direction_text,
     same_centre,
     separation,
@@ -47,6 +50,7 @@ from skyfacet.workflows.base import RunDocuments
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
 
 
+_BRIGHTEST = 1e30  # Jy, so that single precision holds a sum of sources
 _FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
 
 
@@ -70,6 +74,24 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
 
 def term_count(model: StoredImage | None) -> int:
     return len(model.term_planes) if model else 1
+
+
+def needs_pixels_error(id: str) -> BadInputError:
+    return BadInputError(
+        f"The model {id} lists sources for a direct sum, which can be neither cleaned nor given "
+        "directions: give the list itself, or an image of it."
+    )
+
+
+def _require_finite_spectra(model: StoredImage, data: Pointing) -> None:
+    band = data.frequency + abs(data.bandwidth) * np.linspace(-0.5, 0.5, 33)
+    for source in model.listed:
+        with np.errstate(all="ignore"):
+            fluxes = np.abs(source.flux(data.stokes, band[band > 0]))
+        if not (fluxes < _BRIGHTEST).all():
+            raise BadInputError(
+                "A source's spectrum overflows in this band: check its SpectralIndex."
+            )
 
 
 class WorkflowBuilder:
@@ -167,7 +189,10 @@ class WorkflowBuilder:
                 f"Run {id} made a dirty image that is not square, which cannot be a model: "
                 "name a run that has cleaned, or give its pixels in a FITS file in Jy/pixel."
             )
-        tiles = [tile and tile.checksum for tile in model.tiles]
+        if model.listed and getattr(imaging, "cleaning", None):
+            raise needs_pixels_error(id)
+        _require_finite_spectra(model, self.observation.pointing)
+        tiles = [*(tile and tile.checksum for tile in model.tiles), *model.listed]
         self.fingerprints[f"model {id}"] = checksum(encode(tiles))
         if model.unit != "Jy/pixel":
             self.warnings.append(

@@ -9,7 +9,7 @@ from skyfacet.api.schemas import (
 from skyfacet.errors import BadInputError
 from skyfacet.planning import ChainSize, ExtraPassWork
 from skyfacet.service.inputs import InvertInputs
-from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.service.workflows.builder import WorkflowBuilder, needs_pixels_error, term_count
 from skyfacet.workflows import Calibrate
 
 
@@ -23,6 +23,8 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     builder.observation = whole.observation
     if new.refinements and new.calibration.bands > 1:
         raise BadInputError("A chain of gains has a bandpass, and no bands: solve in one band.")
+    if model.listed and any(e.directions or e.regions or e.search for e in new.refinements):
+        raise needs_pixels_error(new.model)
     if new.gains and not (new.residual or new.refinements):
         raise BadInputError("A solve applies earlier gains only to its residual: ask for that too.")
     solving = builder.solve_setup(new.calibration)

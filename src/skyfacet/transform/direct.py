@@ -1,0 +1,82 @@
+"""The visibilities of a short list of sources by a direct sum, which needs no image."""
+
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.directions import direction_cosines, rotation_between
+from skyfacet.data.listed import ListedSource
+from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Direction, Pointing
+
+_SAMPLES_IN_CACHE = 2**14
+
+
+def add_sources(
+    visibilities: NDArray[np.complex64],
+    sampling: Sampling,
+    sources: Sequence[ListedSource],
+    pointing: Pointing,
+    check: Callable[[], None] = lambda: None,
+) -> None:
+    """Add flux * shape * exp(2 pi i (u l + v m + w (n - 1))) for each source, in double precision.
+
+    Args:
+        visibilities: [row, channel], in Jy, which are changed in place.
+        sampling: Their coordinates.
+        sources: Points and Gaussians, anywhere on the sky.
+        pointing: The phase centre and the Stokes parameter.
+        check: Called between long steps. It may raise, to give the work up.
+    """
+    if not sources:
+        return
+    centre, waves = pointing.direction, sampling.frequencies / SPEED_OF_LIGHT
+    places = [direction_cosines(*each.direction, centre) for each in sources]
+    spectra = [each.flux(pointing.stokes, sampling.frequencies) for each in sources]
+    step = max(1, _SAMPLES_IN_CACHE // len(waves))
+    for rows in (slice(first, first + step) for first in range(0, len(visibilities), step)):
+        check()
+        uvw, total = sampling.uvw[rows], visibilities[rows].astype(np.complex128)
+        for source, place, fluxes in zip(sources, places, spectra, strict=True):
+            fringes = fluxes * np.exp(2j * np.pi * np.outer(uvw @ place, waves))
+            is_point = not (source.major or source.minor)
+            total += fringes if is_point else fringes * _gaussian(source, centre, uvw, waves)
+        visibilities[rows] = total
+
+
+def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> float:
+    """Bound the radians beyond second order at one sigma of a Gaussian, which the sum leaves out.
+
+    `longest` is the longest baseline, in wavelengths.
+    """
+    sigma = max(source.major, source.minor) / math.sqrt(2 * HALF_POWER)
+    l, m, drop = direction_cosines(*source.direction, centre)
+    radius, n = (0.0, 1.0) if source.own_north or drop <= -1 else (math.hypot(l, m), 1 + drop)
+    return math.pi * longest * sigma**3 * (radius + sigma) / n**5
+
+
+def _gaussian(
+    source: ListedSource, centre: Direction, uvw: NDArray[np.float64], waves: NDArray[np.float64]
+) -> NDArray[np.complex128]:
+    """Return a Gaussian's visibilities over those of a point at its middle, as [row, channel].
+
+    With x in sigmas along its axes, the phase across it is k.x - x.H.x / 2 to second order, where H
+    comes from the w term. The mean of exp(i phase) is then exp(-k.A^-1.k / 2) / sqrt(det A), for
+    A = 1 + i H.
+    """
+    cos, sin = math.cos(source.angle), math.sin(source.angle)
+    sigmas = np.array([source.major, source.minor]) / math.sqrt(2 * HALF_POWER)
+    axes = np.array([[sin, cos], [cos, -sin]]) * sigmas  # [(l, m), (major, minor)]
+    l, m, drop = direction_cosines(*source.direction, centre)
+    if source.own_north or drop <= -1:  # no image's plane reaches beyond the horizon
+        uvw, l, m, drop = uvw @ rotation_between(centre, source.direction).T, 0.0, 0.0, 0.0
+    slope = np.array([l, m]) / (1 + drop)
+    curvatures, turn = np.linalg.eigh(axes.T @ (np.eye(2) + np.outer(slope, slope)) @ axes)
+    rates = (uvw[:, :2] - uvw[:, 2:] * slope) @ axes @ turn
+    shape = np.ones((len(uvw), len(waves)), np.complex128)
+    for rate, curvature in zip(rates.T, curvatures / (1 + drop), strict=True):
+        a = 1 + 2j * np.pi * curvature * np.outer(uvw[:, 2], waves)
+        shape *= np.exp(-2 * (np.pi * np.outer(rate, waves)) ** 2 / a) / np.sqrt(a)
+    return shape

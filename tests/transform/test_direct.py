@@ -1,0 +1,50 @@
+"""The direct sum gives the visibilities of many points that sample each source."""
+
+import math
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.directions import direction_at, direction_cosines
+from skyfacet.data.listed import ListedSource
+from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
+from skyfacet.transform.direct import add_sources, neglected_phase
+
+POINTING = Pointing(0.3, -1.0, 1.2e9, 4e8)
+HERTZ = np.linspace(1e9, 1.4e9, 3)
+UVW = np.random.default_rng(0).uniform(-1500, 1500, (60, 3))
+LONGEST = np.linalg.norm(UVW, axis=1).max() * HERTZ[-1] / SPEED_OF_LIGHT
+
+
+def by_quadrature(source):
+    nodes, weights = np.polynomial.hermite_e.hermegauss(40)
+    along, across = np.meshgrid(nodes * source.major, nodes * source.minor)
+    offsets = (along + 1j * across).ravel() * np.exp(1j * source.angle) / math.sqrt(8 * math.log(2))
+    centre = POINTING.direction
+    if source.own_north:
+        places = [direction_at(each.imag, each.real, source.direction) for each in offsets]
+    else:
+        l, m, _ = direction_cosines(*source.direction, centre)
+        places = [direction_at(l + each.imag, m + each.real, centre) for each in offsets]
+    metres = UVW @ np.transpose([direction_cosines(*each, centre) for each in places])
+    fringes = np.exp(2j * np.pi * metres[:, None] * HERTZ[:, None] / SPEED_OF_LIGHT)
+    return fringes @ np.outer(weights, weights).ravel() / weights.sum() ** 2
+
+
+@pytest.mark.parametrize("own_north", [False, True])
+@pytest.mark.parametrize("direction", [(0.3, -1.0), (0.5, -0.9), (0.1, -0.4)])
+@pytest.mark.parametrize(("major", "minor"), [(0, 0), (1e-4, 0), (1.2e-4, 5e-5)])
+def test_points_and_gaussians_are_right_far_from_the_centre(direction, major, minor, own_north):
+    shape = major, minor, 0.4, own_north
+    source = ListedSource("s", direction, (2, 0, 0, 0), 1e9, (-0.7,), True, *shape)
+    assert neglected_phase(source, POINTING.direction, LONGEST) < 4e-7
+    found = np.ones((len(UVW), len(HERTZ)), np.complex64)
+    add_sources(found, Sampling(UVW, HERTZ, np.arange(len(UVW))), [source], POINTING)
+    assert reference.error(found, 1 + 2 * (HERTZ / 1e9) ** -0.7 * by_quadrature(source)) < 2e-7
+
+
+def test_a_gaussian_that_is_too_wide_for_the_sum_is_known_to_be():
+    source = ListedSource("s", (0.5, -0.9), (1, 0, 0, 0), major=0.01, minor=0.01)
+    assert neglected_phase(source, POINTING.direction, LONGEST) > 1e-6
