@@ -287,3 +287,40 @@ def test_the_telescope_is_the_one_that_the_rows_name(path, used, name):
     with edit(path) as main:
         main.putcol("OBSERVATION_ID", np.resize(used, main.nrows()))
     assert open_chunked_file(path).pointing.telescope == name
+
+
+def offset_feeds(path, telescope, *offsets):
+    with edit(path, "OBSERVATION") as observations:
+        observations.addrows(1)
+        observations.putcell("TELESCOPE_NAME", 0, telescope)
+    with edit(path, "FEED") as feeds:
+        feeds.addrows(len(offsets))
+        feeds.putcol("FEED_ID", np.arange(len(offsets)))
+        feeds.putcol("BEAM_OFFSET", np.array([[each, each] for each in offsets]))
+
+
+def test_one_of_askaps_beams_is_centred_where_its_own_feed_looked(path):
+    offset_feeds(path, "ASKAP", (0.01, 0.0), (0.0, 0.02))
+    with edit(path) as main:
+        main.putcol("FEED1", np.ones(40, int))
+    pointing = open_chunked_file(path).pointing
+    assert pointing.aim == pointing.direction == pytest.approx((1.0, -0.48))
+    with edit(path) as main:
+        main.putcell("FEED1", 0, 0)
+    with pytest.raises(BadInputError, match="one set for each beam"):
+        open_chunked_file(path)
+
+
+def test_another_telescopes_offset_feed_has_no_beam_until_its_pointing_is_given(path):
+    offset_feeds(path, "VLA", (0.0, 0.02))
+    found, told = (open_chunked_file(path, pointing=aim).pointing for aim in (None, AIM))
+    assert (found.direction, found.mixed_pointings) == (CENTRE, True)
+    assert (told.direction, told.aim, told.mixed_pointings) == (CENTRE, AIM, False)
+
+
+def test_a_declination_may_be_rounded_past_the_pole(path):
+    put(path, PHASE_DIR=(0.0, -1.5708))
+    assert open_chunked_file(path).pointing.declination == -np.pi / 2
+    put(path, PHASE_DIR=(0.0, 1.6))
+    with pytest.raises(BadInputError, match="beyond a pole"):
+        open_chunked_file(path)

@@ -9,7 +9,9 @@ import numpy as np
 import pytest
 from casacore.tables import default_ms, table
 
+from skyfacet.client.ingest import open_files
 from skyfacet.data import ordering
+from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats import sorting, survey
 from skyfacet.formats.ms import MeasurementSet, stokes, tiles, write_model_column
@@ -182,7 +184,39 @@ def test_nothing_usable(tmp_path, column, value):
     with edit(path) as main:
         main.putcol(column, np.full_like(main.getcol(column), value))
     with pytest.raises(BadInputError, match="Every sample"):
-        MeasurementSet(path)
+        open_files([path])
+    assert open_files([path], template=True)[0].visibilities == 120 * 6
+
+
+def test_a_flagged_file_is_taken_beside_one_that_has_data(tmp_path):
+    paths = [build(tmp_path / name) for name in ("a.ms", "b.ms")]
+    with edit(paths[0]) as main:
+        main.putcol("FLAG_ROW", np.ones(120, bool))
+    assert [each.path for each in open_files(paths)] == paths
+
+
+def test_a_window_or_a_file_need_be_usable_only_if_it_is_selected(tmp_path):
+    crossed = Setup(2 * PLAIN.frequencies, "XX XY")
+    paths = [build(tmp_path / "a.ms", [crossed, PLAIN]), build(tmp_path / "b.ms", [crossed])]
+    [file] = open_files(paths, wanted=Selection(frequencies=(1e9, 1.5e9)))
+    assert [each.frequencies for each in file.contents.windows] == [tuple(PLAIN.frequencies)]
+    assert "only the selected windows" in file.remarks[0]
+    assert {chunk.sampling.window for chunk in all_chunks(file)} == {0}
+    for path in paths:
+        with pytest.raises(BadInputError, match="lack the two hands"):
+            open_files([path], wanted=Selection(frequencies=(1e9, 2.1e9)))
+
+
+def test_weights_come_from_sigma_only_if_that_is_asked_for(tmp_path):
+    path = build(tmp_path / "a.ms", [replace(PLAIN, spectrum=1)], blemished=False)
+    with edit(path) as main:
+        main.putcol("SIGMA", np.tile([0.5, 9, 9, 2], (120, 1)))
+        main.putcell("SIGMA", 0, np.full(4, -1.0))  # as CASA marks a row with no data
+    usual, asked = (
+        np.concatenate([chunk.weights.ravel() for chunk in all_chunks(*open_files([path], **own))])
+        for own in ({}, {"weights": "SIGMA"})
+    )
+    assert usual.min() >= 3 and set(asked.tolist()) == {0, 0.25}
 
 
 def test_things_that_cannot_be_read(tmp_path):

@@ -1,14 +1,17 @@
 import math
 from dataclasses import replace
 
+import numpy as np
 import pytest
 from pydantic import ValidationError
 
 from skyfacet.client import Selection
+from skyfacet.client.models import Model
 from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service import admission
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
@@ -111,3 +114,45 @@ def test_selections_as_people_write_them():
     ]:
         with pytest.raises(BadInputError):
             selection(*(wrong if each == place else None for each in range(5)))
+
+
+def send_next_day(client, name, **changes):
+    dumps, chunk = tuple(each + 86400 for each in SIMULATION.contents.dumps), SIMULATION.chunk(0)
+    contents = replace(SIMULATION.contents, times=(dumps[0], dumps[-1]), dumps=dumps)
+    described = {"pointing": replace(SIMULATION.pointing, **changes), "contents": contents}
+    observation = client.open(name, NEW.model_copy(update=described))
+    sampling = replace(chunk.sampling, times=chunk.sampling.times + 86400)
+    client.put_chunk(observation, 0, replace(chunk, sampling=sampling))
+    client.seal(observation, 1)
+
+
+def test_pointings_that_differ_by_a_part_of_the_beam_are_not_cleaned_together(service):
+    client, centre = service.client, SIMULATION.pointing.direction
+    service.add_node()
+    service.simulate()
+    send_next_day(client, "far", declination=centre[1] + 3e-3)
+    send_next_day(client, "near", declination=centre[1] + 2e-5)
+    asked = {"selection": Selection(centre=centre), "cleaning": Cleaning(niter=10)}
+    for job in (client.invert, client.selfcal):
+        for own in (asked, asked | {"selection": Selection()}):
+            with pytest.raises(
+                BadInputError, match=r"10\.3 arcminutes apart.*by itself"
+            ) as refusal:
+                job(["obs", "far"], IMAGE, **own)
+            assert "--centre" not in str(refusal.value)
+    assert client.invert(["obs", "near"], IMAGE, **asked).state == "queued"
+    assert client.invert(["obs", "far"], IMAGE, pointing=centre, **asked).state == "queued"
+
+
+def test_a_run_says_when_it_may_subtract_a_line_or_images_in_the_feeds_frame(service):
+    service.add_node()
+    send(service.client, "obs.Q", service.simulate().fingerprint, stokes="Q")
+    model = Model.from_array(np.eye(IMAGE.size), f"{IMAGE.pixel!r}rad")
+
+    def said(**options):
+        return " ".join(service.client.invert("obs", IMAGE, **options).warnings)
+
+    assert said(subtract=model) == said(channels_out=2) == ""
+    assert "spectral line" in said(subtract=model, channels_out=2)
+    assert "spectral line" in said(subtract=model, selection=Selection(channels=(3, 5)))
+    assert "parallactic angle" in said(stokes="IQ")

@@ -8,6 +8,7 @@ import typer
 from skyfacet.api.schemas import ObservationInfo, RunObservation
 from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
+from skyfacet.data.sky import Direction
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
 """The images that are written beside the restored one."""
@@ -43,21 +44,28 @@ def check_outputs(image: Path, calibrated: bool = False) -> None:
         gains.files_of(*_gain_files(image), directions=True)
 
 
-def check_beam(client: Client, observations: list[ObservationInfo], primary_beam: str) -> None:
+def check_beam(
+    client: Client, observations: list[ObservationInfo], primary_beam: str, aim: Direction | None
+) -> None:
     """Refuse a primary beam that could not be used, before any work is done."""
     if primary_beam != "auto":
         from skyfacet.client.primary_beam import beam_named
 
-        beam_named(client, list(map(RunObservation.model_validate, observations)), primary_beam)
+        beam_named(
+            client, list(map(RunObservation.model_validate, observations)), primary_beam, aim
+        )
 
 
-def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "auto") -> None:
+def write_outputs(
+    client: Client, run: str, image: Path, primary_beam: str = "auto", aim: Direction | None = None
+) -> None:
     """Write a cleaned run's restored image, and its other images and source lists beside it."""
-    from skyfacet.client.primary_beam import beam_named
+    from skyfacet.client.primary_beam import beam_named, stated_aim
     from skyfacet.formats.sources import write_catalogue
 
     status = client.status(run)
-    beam = beam_named(client, status.observations, primary_beam)
+    aim = aim or stated_aim(status)
+    beam = beam_named(client, status.observations, primary_beam, aim)
     outputs.write_image(client, run, image)
     for product in PRODUCTS:
         if product == "dirty" and product not in status.products:
@@ -71,17 +79,17 @@ def write_outputs(client: Client, run: str, image: Path, primary_beam: str = "au
     for name, product in spectral.items():
         outputs.write_image(client, run, beside(image, name), product)
     for name in ("pb", "alpha-pb")[: 1 + ("alpha" in spectral)] if beam else ():
-        client.export_beam_corrected(run, beside(image, name), primary_beam, name != "pb")
+        client.export_beam_corrected(run, beside(image, name), primary_beam, name != "pb", aim)
         print(f"Wrote {beside(image, name)}, for the primary beam {beam and beam[0]}.")
     if not beam and primary_beam == "auto":
         print(
             "These data's primary beam is not known, or is not the same for all of them: "
-            "give --primary-beam to correct for one."
+            "give --primary-beam or --pointing to correct for one."
         )
     components, catalogue = _source_files(image)
     client.export_components(run, components)
     print(f"Wrote {components}.")
-    write_catalogue(catalogue, client.sources(run, primary_beam))
+    write_catalogue(catalogue, client.sources(run, primary_beam, aim))
     print(f"Wrote {catalogue}.")
     if status.chief_gains:
         gains.write_outputs(client, run, *_gain_files(image))

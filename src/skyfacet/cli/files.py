@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import wraps
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -34,6 +34,10 @@ Column = Annotated[
     str | None, typer.Option(help="The file's column that holds the visibilities. Default: DATA.")
 ]
 Field = Annotated[str | None, typer.Option(help="The file's field, by number or name, if several.")]
+WeightsFrom = Annotated[
+    str | None,
+    typer.Option(help="WEIGHT, the default, or SIGMA, which describes DATA after CASA's applycal."),
+]
 
 _FILE_SUFFIXES = (".ms", ".mms", ".uvfits", ".zarr")
 
@@ -63,19 +67,23 @@ def open_recordings(
     column: str | None,
     field: str | None,
     stokes: str,
-    processes: int | None = None,
-    gains: str | None = None,
+    weights: str | None,
+    **choices: Any,
 ) -> list[ChunkedFile]:
-    """Check the files for an ingest, and decide their chunks."""
+    """Check the files for an ingest, and decide their chunks. For `choices`, see `open_files`."""
     from skyfacet.client.ingest import open_files
     from skyfacet.client.parallel import allow_forking
 
     allow_forking()
-    return open_files(paths, column or "DATA", field, stokes, processes, gains)
+    return open_files(
+        paths, column or "DATA", field, stokes, weights=weights or "WEIGHT", **choices
+    )
 
 
-def say_which_column(files: Sequence[ChunkedFile], column: str | None) -> None:
-    """Warn users of other imagers, which would have taken the corrected data unasked."""
+def say_how_read(files: Sequence[ChunkedFile], column: str | None) -> None:
+    """Say what may surprise. Other imagers would have taken the corrected data unasked."""
+    for sentence in dict.fromkeys(remark for each in files for remark in each.remarks):
+        _remark(sentence)
     if column is None and any(each.has_corrected_data for each in files):
         _remark("Took DATA. There is also CORRECTED_DATA: to take that, give it to --column.")
 
@@ -92,6 +100,8 @@ def observation_names(
     gains: str | None = None,
     preferred: Sequence[str] = (),
     selection: Selection = EVERYTHING,
+    weights: str | None = None,
+    template: bool = False,
 ) -> list[str]:
     """Return the observations that a job's arguments name, first ingesting any that are files.
 
@@ -110,13 +120,24 @@ def observation_names(
             "or give --gains to `ingest`."
         )
     if not paths:
-        if column or field:
-            raise BadInputError("--column and --field are for files: give them to `ingest`.")
+        if column or field or weights:
+            raise BadInputError(
+                "--weights-from, --column and --field are for files: give them to `ingest`."
+            )
         return list(arguments)
-    files = open_recordings(list(map(Path, paths)), column, field, stokes or "I", gains=gains)
+    files = open_recordings(
+        list(map(Path, paths)),
+        column,
+        field,
+        stokes or "I",
+        weights,
+        gains=gains,
+        wanted=selection,
+        template=template,
+    )
     groups = groups_for(selection, [each.description for each in files])
     names = [_ingest_once([files[place] for place in group], preferred) for group in groups]
-    say_which_column(files, column)
+    say_how_read(files, column)
     return [*names, *(each for each in arguments if each not in paths)]
 
 

@@ -13,7 +13,15 @@ from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, s
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
 from skyfacet.client import display
-from skyfacet.client.options import AnyCleaning, Centred, Running, Selecting, Solving, Weights
+from skyfacet.client.options import (
+    AnyCleaning,
+    Centred,
+    Pointed,
+    Running,
+    Selecting,
+    Solving,
+    Weights,
+)
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
 
@@ -92,6 +100,7 @@ def invert(
     scale: sizing.Scale = None,
     column: files.Column = None,
     field: files.Field = None,
+    weights_from: files.WeightsFrom = None,
     selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
     stokes: selecting.StokesOption = None,
@@ -103,6 +112,7 @@ def invert(
     clean: AnyCleaning,
     mask: cleaning.Mask = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
+    aim: Pointed,
     output: outputs.ImageOutput = None,
     psf: outputs.PsfOutput = None,
     with_psf: Annotated[
@@ -136,9 +146,11 @@ def invert(
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
     h5parm = applied if applied and "." in applied else None  # no run's id has a dot
-    names = files.observation_names(names, column, field, stokes, h5parm, selection=selection)
+    names = files.observation_names(
+        names, column, field, stokes, h5parm, selection=selection, weights=weights_from
+    )
     with connect_with_workers() as (client, ensure_workers):
-        cleaning.check_beam(client, client.find(names, stokes), primary_beam)
+        cleaning.check_beam(client, client.find(names, stokes), primary_beam, aim)
         image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
@@ -155,6 +167,7 @@ def invert(
                 gains=None if h5parm else applied,
                 cleaning=clean,
                 mask=window,
+                pointing=aim,
                 progress=update,
             ).id
         if detach:
@@ -189,7 +202,7 @@ def predict(
     if to_ms:
         require_waiting(detach, "--to-ms")
     sky = model_named(model)
-    [name] = files.observation_names([name], column, field)
+    [name] = files.observation_names([name], column, field, template=True)
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         if to_ms:
@@ -213,6 +226,7 @@ def solve(
     *,
     column: files.Column = None,
     field: files.Field = None,
+    weights_from: files.WeightsFrom = None,
     selection: Selecting,
     calibration: Solving,
     passes: gains.Passes = 0,
@@ -237,7 +251,9 @@ def solve(
     inputs = side_files.files_read(model, regions, _file, sets=files.files_among([name]))
     side_files.protect(inputs, gains.files_of(table, plot, bool(directions or regions or search)))
     sky = model_named(model)
-    [name] = files.observation_names([name], column, field)
+    [name] = files.observation_names(
+        [name], column, field, selection=selection, weights=weights_from
+    )
     with connect_with_workers() as (client, ensure_workers):
         client.observation(name)
         circles = gains.regions_in(regions, client, name, selection)

@@ -11,7 +11,8 @@ import typer
 from skyfacet.cli import files, parsing
 from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
-from skyfacet.client import display
+from skyfacet.client import display, wording
+from skyfacet.client.options import Pointed
 from skyfacet.data import quantities
 from skyfacet.data.sky import stokes_name
 from skyfacet.errors import BadInputError
@@ -39,6 +40,14 @@ def ingest(
     name: NewName,
     column: files.Column = None,
     field: files.Field = None,
+    weights_from: files.WeightsFrom = None,
+    aim: Pointed = None,
+    spw: Annotated[
+        str | None, typer.Option(help="Only these windows need be usable, such as 0,2~4.")
+    ] = None,
+    template: Annotated[
+        bool, typer.Option("--template", help="Accept wholly flagged files, to predict into.")
+    ] = False,
     stokes: Annotated[
         str, typer.Option(help="Such as IQUV. Q, U and V are stored as NAME.Q, NAME.U and NAME.V.")
     ] = "I",
@@ -61,7 +70,18 @@ def ingest(
     """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
     own, share = parsing.shard(sender, "--sender"), parsing.shard(shard)
     began = time.monotonic()
-    recordings = files.open_recordings(paths, column, field, stokes, processes, gains)
+    recordings = files.open_recordings(
+        paths,
+        column,
+        field,
+        stokes,
+        weights_from,
+        processes=processes,
+        gains=gains,
+        pointing=aim,
+        wanted=wording.selection(spw),
+        template=template or own[1] > 1,
+    )
     with connect() as client, display.progress_bar("Ingesting") as update:
         first = client.ingest(
             recordings, name, sender=own, shard=share, processes=processes, progress=update
@@ -69,7 +89,7 @@ def ingest(
         others = [client.observation(stokes_name(name, each)) for each in recordings[0].stokes[1:]]
     for observation in (first, *others):
         _print_ingest_summary(observation, time.monotonic() - began)
-    files.say_which_column(recordings, column)
+    files.say_how_read(recordings, column)
 
 
 def simulate(

@@ -9,6 +9,7 @@ import typer
 from skyfacet.cli import cleaning, files, gains, outputs, side_files
 from skyfacet.cli.service import cluster_exists, connect, connect_with_workers
 from skyfacet.client import Client, RunStatus, display
+from skyfacet.client.options import Pointed
 from skyfacet.errors import BadInputError, DamagedError, UnavailableError
 
 RunId = Annotated[str, typer.Argument(metavar="RUN", help="The run's id.")]
@@ -143,6 +144,7 @@ def export(
     plot: gains.Plot = None,
     product: outputs.Product = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
+    aim: Pointed = None,
 ) -> None:
     """Write a complete run's image or gains to files, or its visibilities to a Measurement Set.
 
@@ -171,7 +173,7 @@ def export(
         if output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             with side_files.replacing_earlier(output, run, inputs):
-                cleaning.write_outputs(client, run, output, primary_beam)
+                cleaning.write_outputs(client, run, output, primary_beam, aim)
         elif output:
             with side_files.replacing_earlier(output, run, inputs):
                 outputs.write_image(client, run, output, product or "image")

@@ -20,6 +20,7 @@ from skyfacet.cli.service import connect, connect_with_workers
 from skyfacet.client import cycles, wording
 from skyfacet.client.options import (
     FinalCleaning,
+    Pointed,
     Running,
     Selecting,
     SelfcalStrategy,
@@ -58,6 +59,7 @@ def selfcal(
     model: Start = None,
     column: files.Column = None,
     field: files.Field = None,
+    weights_from: files.WeightsFrom = None,
     selection: Selecting,
     weighting: Weights,
     solving: SolvingInCycles,
@@ -66,6 +68,7 @@ def selfcal(
     final: FinalCleaning,
     mask: cleaning.Mask = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
+    aim: Pointed,
     detach: jobs.Detach = False,
     options: Running,
     _file: settings.File = None,
@@ -94,9 +97,11 @@ def selfcal(
         with connect() as client:
             parent = cycles.parent_named(client, origin)
             its_data = [each.name for each in client.status(parent.run).observations]
-    names = files.observation_names(names, column, field, preferred=its_data, selection=selection)
+    names = files.observation_names(
+        names, column, field, preferred=its_data, selection=selection, weights=weights_from
+    )
     with connect_with_workers() as (client, ensure_workers):
-        cleaning.check_beam(client, client.find(names), primary_beam)
+        cleaning.check_beam(client, client.find(names), primary_beam, aim)
         if to_ms:
             outputs.check_corrected_output(client, names, to_ms, to_column)
         done = parent.cycle if parent else 0
@@ -117,6 +122,7 @@ def selfcal(
             mask=window,
             parent=parent,
             model=sky,
+            pointing=aim,
             strategy=strategy,
             regions=gains.regions_in(regions, client, client.find(names)[0].name, selection),
         ).id
@@ -124,6 +130,7 @@ def selfcal(
             jobs.leave(run)
             return
         follow(client, run, ensure_workers)
+        gains.say_which_regions_lack_gains(client, run)
         if output:
             with side_files.replacing_earlier(output, run, inputs):
                 cleaning.write_outputs(client, run, output, primary_beam)

@@ -44,6 +44,7 @@ if TYPE_CHECKING:
     from skyfacet.client.parallel import Progress
     from skyfacet.client.primary_beam import BeamCorrected
     from skyfacet.data.chunks import Chunk
+    from skyfacet.data.sky import Direction
     from skyfacet.formats.ms import CorrectionReport
     from skyfacet.formats.sorting import ChunkedFile
     from skyfacet.science.calibration.gain_table import GainTable
@@ -132,7 +133,7 @@ class Client(Jobs):
         own, share = ingest.SenderShare(*sender), ingest.SenderShare(*shard)
         own.check("senders")
         share.check("shards")
-        recordings = ingest.open_files(_as_list(sources), processes=processes)
+        recordings = ingest.open_files(_as_list(sources), processes=processes, template=own.of > 1)
         source, parameters = (
             ingest.Source.from_recordings(recordings, own, share),
             recordings[0].stokes,
@@ -245,15 +246,18 @@ class Client(Jobs):
 
         return all_predicted(self, run, range(require_visibilities(self, run)))
 
-    def sources(self, run: str, primary_beam: str = "none") -> QTable:
+    def sources(
+        self, run: str, primary_beam: str = "none", pointing: Direction | None = None
+    ) -> QTable:
         """Download the catalogue of sources of a run that has cleaned, brightest first.
 
-        With a `primary_beam`, such as "auto", it has corrected fluxes and indices too.
+        With a `primary_beam`, such as "auto", it has corrected fluxes and indices too. For
+        `pointing`, see `export_beam_corrected`.
         """
         from skyfacet.client.results import fetch_sources
 
         table = fetch_sources(self, run)
-        if corrected := self._beam_corrected(run, primary_beam):
+        if corrected := self._beam_corrected(run, primary_beam, pointing):
             corrected.add_columns(table)
         return table
 
@@ -271,24 +275,34 @@ class Client(Jobs):
         image.write(path, reporting(image.pieces(), len(image.info.tiles), progress), image.label())
 
     def export_beam_corrected(
-        self, run: str, path: str | Path, primary_beam: str = "auto", indices: bool = False
+        self,
+        run: str,
+        path: str | Path,
+        primary_beam: str = "auto",
+        indices: bool = False,
+        pointing: Direction | None = None,
     ) -> None:
         """Write a cleaned run's image, or its spectral indices, corrected for the primary beam.
 
-        The beam may be "meerkat", "airy", "airy:13.5m" or a FITS cube.
+        The beam may be "meerkat", "airy", "airy:13.5m" or a FITS cube. `pointing` is its centre
+        in J2000 radians, in place of what the data record.
         """
-        corrected = self._beam_corrected(run, primary_beam)
+        corrected = self._beam_corrected(run, primary_beam, pointing)
         if corrected is None:
             raise BadInputError("The data do not say what the beam is: give one like airy:13.5m.")
         corrected.image.write(path, corrected.pieces(indices), corrected.label(indices))
 
-    def _beam_corrected(self, run: str, text: str) -> BeamCorrected | None:
+    def _beam_corrected(
+        self, run: str, text: str, pointing: Direction | None
+    ) -> BeamCorrected | None:
         if text == "none":  # so that nothing slow is imported
             return None
-        from skyfacet.client.primary_beam import BeamCorrected, beam_named
+        from skyfacet.client.primary_beam import BeamCorrected, beam_named, stated_aim
 
-        found = beam_named(self, self.status(run).observations, text)
-        return BeamCorrected(self, run, *found) if found else None
+        status = self.status(run)
+        pointing = pointing or stated_aim(status)
+        found = beam_named(self, status.observations, text, pointing)
+        return BeamCorrected(self, run, *found, pointing) if found else None
 
     def export_components(self, run: str, path: str | Path) -> None:
         """Write the model of a run that has cleaned as a source list in WSClean's format."""

@@ -34,7 +34,8 @@ from skyfacet.client.connection import Connection
 from skyfacet.client.parallel import Progress, in_pool, in_threads, prefetched, process_pool
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.merging import FileSetDescription
-from skyfacet.data.sky import Stokes, stokes_name
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.data.sky import Direction, Stokes, stokes_name
 from skyfacet.errors import (
     AlreadyIngestedError,
     BadInputError,
@@ -260,6 +261,11 @@ def open_files(
     stokes: str = "I",
     processes: int | None = None,
     gains: str | Path | None = None,
+    *,
+    weights: str = "WEIGHT",
+    pointing: Direction | None = None,
+    wanted: Selection = EVERYTHING,
+    template: bool = False,
 ) -> list[ChunkedFile]:
     """Check files and decide their chunks, several files at once if they are many.
 
@@ -270,23 +276,46 @@ def open_files(
         stokes: the parameters to make, such as "IQUV".
         processes: at most. By default, as many as suit the machine.
         gains: an H5parm, by which the data are corrected as they are read.
+        weights: WEIGHT, or SIGMA for 1 / sigma^2. Each yields to its own _SPECTRUM.
+        pointing: where the antennas pointed, in J2000 radians, in place of what the files say.
+        wanted: what must be usable. Other windows and files are left out if they are not.
+        template: accept files in which every sample is flagged, as a predict may.
     """
-    from skyfacet.formats.recordings import open_chunked_file
-
     if not sources:
         raise BadInputError("Give at least one Measurement Set.")
     paths = [each for each in sources if isinstance(each, str | Path)]
-    open_one = partial(open_chunked_file, column=column, field=field, stokes=stokes, gains=gains)
+    open_one = partial(_open_if_wanted, column=column, field=field, stokes=stokes, gains=gains)
+    open_one = partial(open_one, weights=weights, pointing=pointing, wanted=wanted)
     if len(paths) < _MIN_FILES_FOR_POOL:
         opened = iter(list(map(open_one, paths)))
     else:
         width = min(len(paths), processes or suitable_processes(sys.maxsize))
         with process_pool(width) as pool:
             opened = iter(list(pool.map(open_one, paths)))
-    recordings = [next(opened) if isinstance(each, str | Path) else each for each in sources]
+    found = [next(opened) if isinstance(each, str | Path) else each for each in sources]
+    recordings = [each for each in found if not isinstance(each, str)]
+    if not recordings:
+        raise BadInputError(str(found[0]))
     if len({each.stokes for each in recordings}) > 1:
         raise BadInputError("Open every file with the same Stokes parameters.")
+    for parameter in recordings[0].stokes if paths and not template else ():
+        if all(parameter in each.weightless for each in recordings):
+            which = f"{recordings[0].path}" + " and the other files" * (len(recordings) > 1)
+            raise BadInputError(
+                f"Every sample of Stokes {parameter} in {column} of {which} is flagged, not "
+                "finite, without weight or an autocorrelation: check its flags and weights."
+            )
     return recordings
+
+
+def _open_if_wanted(path: str | Path, **choices: Any) -> ChunkedFile | str:
+    """Open a file. If it is neither usable nor wanted, return why it is not usable."""
+    from skyfacet.formats.recordings import UnwantedFileError, open_chunked_file
+
+    try:
+        return open_chunked_file(path, **choices)
+    except UnwantedFileError as error:
+        return str(error)
 
 
 def observations_of(

@@ -125,6 +125,7 @@ class Jobs(Api):
         gains: str | None = None,
         cleaning: Cleaning | None = None,
         mask: AnyModel | None = None,
+        pointing: Direction | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that makes the dirty image, and return without waiting for it.
@@ -133,12 +134,19 @@ class Jobs(Api):
         run, to take from the data first; `progress` follows its upload. `gains` is a run whose
         gains correct the data. Several observations are imaged together. `channels_out`, or
         `stokes` such as "IQUV", gives a product for each. With `cleaning`, `image` is the restored
-        image, and there are `dirty`, `psf`, `model` and `residual` too.
+        image, and there are `dirty`, `psf`, `model` and `residual` too. `pointing` is where the
+        antennas pointed, in J2000 radians, if that is not where the data say.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
         with self._model_uploader(
-            [name, *combined], options, progress, image, selection.centre, weighting.max_uv
+            [name, *combined],
+            options,
+            progress,
+            image,
+            selection.centre,
+            weighting.max_uv,
+            may_sum=not cleaning,
         ) as stored:
             new = NewInvert(
                 owner=self.owner,
@@ -155,6 +163,7 @@ class Jobs(Api):
                 selection=selection,
                 channels_out=channels_out,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
+                pointing=pointing,
             )
             return self._queue(new)
 
@@ -173,6 +182,7 @@ class Jobs(Api):
         model: AnyModel | None = None,
         strategy: Strategy | None = None,
         regions: Sequence[SkyCircle] = (),
+        pointing: Direction | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
         """Queue a run that cleans and solves for gains in `cycles`, and ends with `cleaning`.
@@ -201,6 +211,7 @@ class Jobs(Api):
                 model=None if model is None else stored(model),
                 strategy=strategy or Strategy(),
                 regions=list(regions),
+                pointing=pointing,
             )
             return self._queue(new)
 
@@ -234,7 +245,9 @@ class Jobs(Api):
         are always for the observation's own phase centre.
         """
         options = options or RunOptions()
-        with self._model_uploader([name], options, progress, None, centre, flagged=True) as stored:
+        with self._model_uploader(
+            [name], options, progress, None, centre, flagged=True, may_sum=True
+        ) as stored:
             new = NewPredict(
                 owner=self.owner,
                 observation=name,
@@ -266,7 +279,12 @@ class Jobs(Api):
         `outliers` is the threshold for rejecting residuals: 3.6 medians is usual, and 0 keeps all.
         """
         options = options or RunOptions()
-        with self._model_uploader([name], options, progress, None, selection.centre) as stored:
+        needs_pixels = (
+            residual or gains or any(e.directions or e.regions or e.search for e in refinements)
+        )
+        with self._model_uploader(
+            [name], options, progress, None, selection.centre, may_sum=not needs_pixels
+        ) as stored:
             new = NewSolve(
                 owner=self.owner,
                 observation=name,
@@ -341,11 +359,13 @@ class Jobs(Api):
         centre: Direction | None,
         max_uv: float | None = None,
         flagged: bool = False,
+        may_sum: bool = False,
     ) -> Iterator[Callable[[AnyModel], str]]:
         """Yield a function that uploads a model and returns its id.
 
         The model must have the pixels of `image`, if that is given. A source list is drawn
         for the baselines up to `max_uv` wavelengths at least, and for `flagged` samples if asked.
+        If the run `may_sum`, a short list is summed where drawing is dearer or is refused.
 
         What it uploads is deleted again if the run is refused.
         """
@@ -361,9 +381,19 @@ class Jobs(Api):
             if isinstance(model, SourceList) or (model.terms and model.check_pointing):
                 extents = [self.extent(each.name, flagged, band=True) for each in found]
                 pointing = _with_whole_band(pointing, extents)
-            if isinstance(model, SourceList):
-                baselines = _baselines(found, extents, pointing.direction, flagged)
-                model = model.drawn(pointing, image, baselines, max_uv)
+            if not isinstance(model, SourceList):
+                return upload(model, pointing)
+            baselines = _baselines(found, extents, pointing.direction, flagged)
+            if not may_sum:
+                return upload(model.drawn(pointing, image, baselines, max_uv), pointing)
+            count = sum(each.accepted.visibilities for each in found)
+            *better, last = model.models(pointing, image, baselines, max_uv, count)
+            for make in better:
+                with suppress(BadInputError):
+                    return upload(make(), pointing)
+            return upload(last(), pointing)
+
+        def upload(model: Model, pointing: Pointing) -> str:
             if image:
                 image.require_pixels_of(model.geometry)
             sent.append(self._upload(names[0], model, options, progress, pointing))

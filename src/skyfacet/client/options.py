@@ -81,6 +81,7 @@ def _shared_solve_options() -> OptionGroup:
 Running = Annotated[RunOptions, OptionGroup.of(RunOptions)]
 Selecting = Annotated[Selection, OptionGroup.of(wording.selection)]
 Centred = Annotated[Direction | None, OptionGroup.of(wording.direction)]
+Pointed = Annotated[Direction | None, OptionGroup.of(wording.pointing)]
 Weights = Annotated[Weighting, OptionGroup.of(wording.weighting)]
 AnyCleaning = Annotated[Cleaning | None, OptionGroup.of(Cleaning, _cleaning_if_asked, niter=None)]
 FinalCleaning = Annotated[Cleaning, OptionGroup.of(Cleaning, **vars(FINAL_CLEANING))]

@@ -7,11 +7,11 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from skyfacet.api.schemas import RunObservation
+from skyfacet.api.schemas import RunObservation, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.results import RemoteImage
 from skyfacet.data import quantities
-from skyfacet.data.sky import SAME_POINTING, separation
+from skyfacet.data.sky import SAME_POINTING, Direction, separation
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.formats.output import ImageMetadata, Piece
@@ -28,8 +28,14 @@ if TYPE_CHECKING:
     from astropy.table import QTable
 
 
+def stated_aim(run: RunStatus) -> Direction | None:
+    """Return where a run's request said that the antennas pointed, if it did."""
+    stated = run.provenance.settings.get("pointing")
+    return (stated[0], stated[1]) if stated else None
+
+
 def beam_named(
-    api: Api, observations: Sequence[RunObservation], text: str
+    api: Api, observations: Sequence[RunObservation], text: str, aim: Direction | None = None
 ) -> tuple[str, PrimaryBeam] | None:
     """Return the primary beam that a user has asked for, with its full name, or None for none.
 
@@ -39,17 +45,19 @@ def beam_named(
         text: `meerkat`, `meerkat:L`, `meerkat:UHF`, `airy:13.5m`, a FITS cube, or `none`. `airy`
             alone takes the diameter from the data. `auto` is `meerkat` for that telescope, none for
             stations of dipoles, and else `airy`; but none if the data leave the beam in doubt.
+        aim: Where the antennas pointed, if the user has said so.
     """
     kind, _, detail = text.lower().partition(":")
     if kind == "none":
         return None
     first, *others = observations
-    for each in observations:
+    for each in () if aim else observations:
         if each.pointing.mixed_pointings:
             return _in_doubt(
                 kind,
                 f"The antennas of {each.name} did not all point at one place on the sky, or that "
-                "is not recorded, so no one beam corrects its image: give --primary-beam none.",
+                "is not recorded, so no one beam corrects its image: give --primary-beam none, "
+                "or --pointing if you know the place.",
             )
         if separation(first.pointing.aim, each.pointing.aim) > SAME_POINTING:
             return _no_common_beam(kind, first, each)
@@ -119,7 +127,9 @@ def _beam_of(
 class BeamCorrected:
     """The products of one cleaned run with a primary beam divided out, a tile at a time."""
 
-    def __init__(self, api: Api, run: str, name: str, beam: PrimaryBeam) -> None:
+    def __init__(
+        self, api: Api, run: str, name: str, beam: PrimaryBeam, aim: Direction | None = None
+    ) -> None:
         self.image, self._name = RemoteImage(api, run), name
         info, alpha = self.image.info, self.image.further_planes().get("alpha")
         self.indices = RemoteImage(api, run, alpha) if alpha else None
@@ -128,13 +138,14 @@ class BeamCorrected:
         counts = list(map(len, shares))
         terms = RemoteImage(api, run, "model").info.terms if info.sub_bands else None
         observed = api.status(run).observations[0].pointing
+        aim = aim or observed.aim
         if isinstance(beam, SampledBeam):
-            beam = beam.about(observed.aim, [observed.direction, info.pointing.direction])
+            beam = beam.about(aim, [observed.direction, info.pointing.direction])
         self._correction = BeamCorrection(
             beam,
             info.geometry,
             info.pointing.direction,
-            observed.aim,
+            aim,
             np.concatenate(frequencies),
             np.concatenate(shares) * np.repeat(weight_shares(bands), counts),
             terms.reference if terms else info.pointing.frequency,

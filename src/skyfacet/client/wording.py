@@ -86,6 +86,14 @@ def direction(centre: Centre = None) -> Direction | None:
     return None if centre is None else quantities.direction(centre)
 
 
+def pointing(
+    pointing: Annotated[
+        _Ends, Option("Where the antennas pointed, if not where the data say.", metavar="RA DEC")
+    ] = None,
+) -> Direction | None:
+    return direction(pointing)
+
+
 def date_text(seconds: float) -> str:
     """Format a time in seconds since MJD 0 as an ISO 8601 date and time."""
     time = _MJD_ZERO + timedelta(seconds=round(seconds, 3))

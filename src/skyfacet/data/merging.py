@@ -72,14 +72,17 @@ class FileSetDescription:
             (each.pointing.frequency, each.pointing.bandwidth) for each in (self, other)
         )
         first, second = self.pointing, other.pointing
-        apart = separation(first.aim, second.aim) > SAME_POINTING
+        apart = separation(first.aim, second.aim)
         unlike = dishes_differ([ours.dish, theirs.dish])
         pointing = replace(
             first,
             frequency=middle,
             bandwidth=width,
             start=contents.times[0],
-            mixed_pointings=first.mixed_pointings or second.mixed_pointings or apart,
+            mixed_pointings=first.mixed_pointings
+            or second.mixed_pointings
+            or apart > SAME_POINTING,
+            pointing_spread=max(first.pointing_spread, apart + second.pointing_spread),
             mixed_dishes=first.mixed_dishes or second.mixed_dishes or unlike,
             spectral_frame=shared_spectral_frame([first.spectral_frame, second.spectral_frame]),
         )

@@ -146,12 +146,20 @@ class Pointing:
     beam_centre: Direction | None = dataclasses.field(default=None, repr=False)
     """Where the antennas pointed, if that is not the phase centre of the data as they were read."""
     mixed_pointings: bool = dataclasses.field(default=False, repr=False)
+    pointing_spread: float = dataclasses.field(default=0.0, repr=False)
+    """Radians from `aim` to the furthest place at which one of its files is known to point."""
     mixed_dishes: bool = dataclasses.field(default=False, repr=False)
     spectral_frame: str = dataclasses.field(default=TOPOCENTRIC, repr=False)
     """That of the frequencies, as FITS names it, or "" if they differ. No fingerprint has it."""
 
     def __post_init__(self) -> None:
-        figures = self.right_ascension, self.declination, self.frequency, self.bandwidth
+        figures = (
+            self.right_ascension,
+            self.declination,
+            self.frequency,
+            self.bandwidth,
+            self.pointing_spread,
+        )
         if not (all(map(math.isfinite, figures)) and abs(self.start) < _LATEST_START):
             raise BadInputError(
                 "The phase centre, frequency, bandwidth or start time is not a usable number: "

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import STOKES, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
@@ -25,14 +26,15 @@ _PIECE_SAMPLES = 2**17
 class WithGains(VisibilityReader):
     """A reader that divides each correlation of another reader by its two feeds' gains.
 
-    A sample with a flagged gain gets weight 0. Other weights stay as they are, as they do when a
-    run applies gains.
+    A sample that the H5parm does not cover is refused if its channel is `wanted`. Otherwise it
+    gets weight 0, as does one with a flagged gain. Other weights stay as they are, as they do when
+    a run applies gains.
     """
 
-    def __init__(self, file: VisibilityReader, gains: str | Path) -> None:
-        self._file, field = file, file.field()
+    def __init__(self, file: VisibilityReader, gains: str | Path, wanted: Selection) -> None:
+        self._file, self._wanted, field = file, wanted, file.field()
         self.path, self.column, self.probe_runs = file.path, file.column, file.probe_runs
-        self.has_corrected_data = file.has_corrected_data
+        self.has_corrected_data, self.remarks = file.has_corrected_data, file.remarks
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)
@@ -61,6 +63,12 @@ class WithGains(VisibilityReader):
         read = self._file.samples(setup, rows, excluded, wanted, channels)
         given, frequencies = dict(zip(wanted, read, strict=True)), np.array(own.window.frequencies)
         out = [(given[each][0].copy(), given[each][1].copy()) for each in stokes]
+        for _, weights in out:
+            used = np.zeros(len(frequencies), bool)
+            used[channels] = weights.any(axis=0)
+            used &= self._wanted.wanted(own.window.number, 0, own.window.frequencies)
+            antennas = labels["antennas"][weights.any(axis=1, where=used[channels])]
+            self._gains.check_coverage(frequencies, used, antennas)
         step = max(1, _PIECE_SAMPLES // len(frequencies[channels]))
         for piece in (slice(first, first + step) for first in range(0, len(rows), step)):
             for each, partner, (values, weights) in zip(stokes, partners, out, strict=True):

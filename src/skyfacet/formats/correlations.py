@@ -72,8 +72,8 @@ class SpectralSetup:
                 return CorrelationPair(names.index(first), names.index(second), sign, factor)
         pairs = ", ".join(f"{first} and {second}" for first, second, *_ in _SUMS[stokes])
         raise BadInputError(
-            f"The correlations {' '.join(names)} lack the two hands of Stokes {stokes}: "
-            f"give data with {pairs}, or {stokes} itself."
+            f"The correlations {' '.join(names)} lack the two hands of Stokes {stokes}: give data "
+            f"with {pairs}, or {stokes} itself, or omit window {self.window.number} with --spw."
         )
 
 

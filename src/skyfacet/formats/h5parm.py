@@ -6,6 +6,7 @@ and in frequency, and a solution of weight 0 is flagged.
 
 import math
 import os
+import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -41,9 +42,12 @@ _HAS_MARGINS = "skyfacet_has_margins"  # no dump that was solved on is nearly mi
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
 _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solved channels
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
+_WINDOWS = "skyfacet_windows"  # the edges of those of the data, which one solution may span
+_WIDEST_BAND = 2.0  # the factor in frequency over which a lone solution may hold, to each side
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
 _KINDS = {"amplitude", "phase", "tec", "clock"}
+_NO_GAINS = re.compile(r"error|weight|flag|chi_?(2|sq\w*)|snr|rms|noise|\w*resid\w*")
 _FEEDS = {"X": 0, "Y": 1, "R": 0, "L": 1}  # DP3 calls the two XX and YY, whichever they are
 
 Floats = NDArray[np.float64]
@@ -98,6 +102,8 @@ def write_h5parm(
         for name, note in (*notes.items(), (_KNOWN, table.known_channels)):
             if note:
                 solutions[name] = np.array(note)
+        if all(len(each) > 1 for each in windows):
+            solutions[_WINDOWS] = np.array(list(map(_edges, windows)))
         solutions["antenna"], solutions["source"] = antennas, sources
         for kind in ("amplitude", "phase"):
             group = solutions.create_group(f"{kind}000")
@@ -114,6 +120,11 @@ def write_h5parm(
             for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
                 solutions[f"{kind}000/val"][own] = values
                 solutions[f"{kind}000/weight"][own] = good
+
+
+def _edges(window: Floats) -> Span:
+    half = np.ptp(window) / (len(window) - 1) / 2
+    return window.min() - half, window.max() + half
 
 
 def _is_ours(file: h5py.File) -> bool:
@@ -263,6 +274,7 @@ class _Term:
     antennas: NDArray[np.intp]  # the place in the table of each antenna of the data, or -1
     feeds: tuple[int, ...]  # which of the two each place is for; empty if it holds for both
     direction: int
+    band: Floats  # the frequencies near which it holds, ascending; none if it holds at any
 
 
 class H5parm:
@@ -271,7 +283,7 @@ class H5parm:
     Args:
         text: The file's path. It may be followed by a colon and, with commas, the names of a
             solution set, of tables and of a direction, as in `G.h5:sol001,phase000,Patch_3`.
-        antennas: The names of the data's antennas. Those that the file lacks are flagged.
+        antennas: The names of the data's antennas.
         centre: The data's phase centre. Unless a direction is named, the nearest to it is taken, or
             in Skyfacet's own files the first, which holds for the whole field.
         start: Gives the data's first time, if a sample is about midway between solutions.
@@ -292,8 +304,10 @@ class H5parm:
         with _reading(self.path) as file:
             self.stamp = change_stamp(self.path)
             self._has_margins = _HAS_MARGINS in file.attrs or not _is_ours(file)
-            wanted = set(filter(None, names.split(",")))
+            wanted = set(re.findall(r"\[[^\]]*\]|[^,]+", names))  # DP3 joins patches as [A,B]
             solutions = file[self._choose_set(file, wanted)]
+            self._flags_its_gaps = _is_ours(file)
+            self._windows = np.asarray(solutions.get(_WINDOWS, ()))
             tables = self._choose_tables(solutions, wanted)
             direction = self._choose_direction(solutions, tables, wanted, centre)
             if wanted:
@@ -315,6 +329,50 @@ class H5parm:
         for times in (each.times for each in self._terms if len(each.times) > 1):
             if first > times.max() + _DAY or last < times.min() - _DAY:
                 raise self._refusal("was solved on another day", "give gains for these data")
+
+    def check_coverage(
+        self, window: Floats, used: NDArray[np.bool_], antennas: NDArray[np.integer]
+    ) -> None:
+        """Raise unless every table has solutions for some channels and antennas.
+
+        Args:
+            window: [channel], the frequencies of a whole spectral window in Hz.
+            used: [channel], which of them need gains.
+            antennas: The places among the data's antennas of those that need gains.
+        """
+        for term in self._terms:
+            if len(lacking := window[used & ~self._covered(term, window)]):
+                raise self._refusal(
+                    f"has {term.name} for {_megahertz(term.band)}, with no solution near the "
+                    f"data's channels at {_megahertz(lacking)}",
+                    "give gains for this band, or leave those channels out",
+                )
+            if len(absent := np.unique(antennas[term.antennas[antennas] < 0])):
+                names = ", ".join(self._antennas[each] for each in absent[:5])
+                raise self._refusal(
+                    f"lacks {len(absent)} of these data's antennas in {term.name} ({names})",
+                    "give gains for these data, or flag those antennas",
+                )
+
+    def _covered(self, term: _Term, window: Floats) -> NDArray[np.bool_]:
+        """Return which channels of a whole window lie within the band of one of a table's values.
+
+        Other programs give only those bands' middles, so each is taken as wide as their spacing.
+        """
+        if len(self._windows):
+            low, high = self._windows.T[:, :, None]
+            return np.asarray(((low <= window) & (window <= high)).any(axis=0))
+        band = term.band
+        if not len(band) or (len(band) == 1 and window.min() <= band[0] <= window.max()):
+            return np.ones(len(window), bool)
+        if len(band) == 1:
+            return np.abs(np.log(window / band[0])) <= math.log(_WIDEST_BAND)
+        gaps = np.r_[np.inf, np.diff(band), np.inf]
+        widths = np.minimum(gaps[1:], gaps[:-1])
+        widths, nearest = np.maximum(widths, np.median(widths)), _nearest(band, window)
+        between = math.inf if self._flags_its_gaps else 0.75  # since bands may be uneven
+        reaches = np.where((band[0] < window) & (window < band[-1]), between, 0.501)
+        return np.abs(window - band[nearest]) <= reaches * widths[nearest]
 
     def check_unchanged(self) -> None:
         if change_stamp(self.path) != self.stamp:
@@ -338,7 +396,8 @@ class H5parm:
             channels: The part of the window that is wanted.
         """
         is_known = not len(self._known) or np.isin(frequencies, self._known).any()
-        has_gains = np.array(self._limits.allow(frequencies.tolist()))[channels] & is_known
+        covered = np.all([self._covered(term, frequencies) for term in self._terms], axis=0)
+        has_gains = (covered & self._limits.allow(frequencies.tolist()))[channels] & is_known
         first, frequencies = frequencies[0], frequencies[channels]
         total = np.full((len(times), len(frequencies)), has_gains, np.complex128)
         for term in self._terms:
@@ -382,12 +441,13 @@ class H5parm:
         return str(chosen[0])
 
     def _choose_tables(self, solutions: h5py.Group, wanted: set[str]) -> list[h5py.Group]:
-        """Take the tables that are named, or else all, unless some may be fits to the others."""
+        """Take the tables that are named, or else all gains, unless some may be fits to others."""
         tables = [name for name in solutions if isinstance(solutions[name], h5py.Group)]
         if not (chosen := sorted(wanted.intersection(tables))):
-            chosen, kinds = tables, [_kind(solutions[name]) for name in tables]
+            chosen = [name for name in tables if not _NO_GAINS.fullmatch(_kind(solutions[name]))]
+            kinds = [_kind(solutions[name]) for name in chosen]
             rivals = "phase" in kinds and {"tec", "clock"}.intersection(kinds)
-            if rivals or not tables or len(set(kinds)) < len(kinds):
+            if rivals or not chosen or len(set(kinds)) < len(kinds):
                 raise self._ask_for("the tables to multiply together", tables)
         wanted.difference_update(chosen)
         return [solutions[name] for name in chosen]
@@ -423,7 +483,10 @@ class H5parm:
         directions = _texts(table["dir"]) if "dir" in axes else []
         place = directions.index(direction) if direction and directions[1:] else 0
         feeds = tuple(_FEEDS[each[0]] for each in hands) if hands[1:] else ()
-        return _Term(table.name, _kind(table), times, frequencies, antennas, feeds, place)
+        band = np.unique(frequencies)
+        if len(band) == 1 and (_kind(table) in ("tec", "clock") or not band[0] > 0):
+            band = band[:0]
+        return _Term(table.name, _kind(table), times, frequencies, antennas, feeds, place, band)
 
     def _places_of_antennas(self, names: list[str]) -> NDArray[np.intp]:
         """Find each of the data's antennas among a table's, or give -1.
@@ -509,6 +572,11 @@ def _nearest(
         own = (moved - low[close]) - (high[close] - moved)
         excess[close] = np.where(own == 0, firsts, own)
     return np.where(excess > 0, upper, lower)
+
+
+def _megahertz(frequencies: Floats) -> str:
+    ends = dict.fromkeys(f"{end / 1e6:.6g}" for end in (frequencies.min(), frequencies.max()))
+    return " to ".join(ends) + " MHz"
 
 
 def _kind(table: h5py.Group) -> str:

@@ -6,10 +6,16 @@ Each is slow to import.
 from contextlib import suppress
 from pathlib import Path
 
-from skyfacet.errors import require_zarr_extra
+from skyfacet.data.selection import EVERYTHING, Selection
+from skyfacet.data.sky import Direction
+from skyfacet.errors import BadInputError, require_zarr_extra
 from skyfacet.formats.archive import VisibilityReader
 from skyfacet.formats.output import is_uvfits
 from skyfacet.formats.sorting import ChunkedFile
+
+
+class UnwantedFileError(BadInputError):
+    """A file cannot be used, but none of it is selected."""
 
 
 def open_chunked_file(
@@ -18,18 +24,42 @@ def open_chunked_file(
     field: int | str | None = None,
     stokes: str = "I",
     gains: str | Path | None = None,
+    *,
+    weights: str = "WEIGHT",
+    pointing: Direction | None = None,
+    wanted: Selection = EVERYTHING,
 ) -> ChunkedFile:
     """Open a Measurement Set, an MSv4 in Zarr or a UVFITS file, to be read as chunks.
 
-    `field` is a number or a name, and is needed if there are several. `stokes` is such as "IQUV".
-    `gains` is an H5parm by which the data are corrected as they are read.
+    The arguments are those of `skyfacet.client.ingest.open_files`.
+
+    Raises:
+        UnwantedFileError: If the file cannot be read whole, and has no window that is wanted.
     """
-    reader = _reader(Path(path).absolute(), column, field)
-    if gains:
+    reader = _reader(Path(path).absolute(), column, field, weights.upper())
+
+    def chunked() -> ChunkedFile:
+        if not gains:
+            return ChunkedFile(reader, stokes, pointing)
         from skyfacet.formats.applying import WithGains
 
-        reader = WithGains(reader, gains)
-    return ChunkedFile(reader, stokes)
+        return ChunkedFile(WithGains(reader, gains, wanted), stokes, pointing)
+
+    try:
+        return chunked()  # whole if it can be, so that jobs with any selection share one ingest
+    except BadInputError as error:
+        needed = {
+            key: setup
+            for key, setup in reader.setups.items()
+            if any(wanted.wanted(setup.window.number, 0, setup.window.frequencies))
+        }
+        if not needed:
+            raise UnwantedFileError(str(error)) from error
+        if needed == reader.setups:
+            raise
+    reader.setups, reader.row_counts = needed, {key: reader.row_counts[key] for key in needed}
+    reader.remarks += (f"Took only the selected windows of {path}, since others cannot be used.",)
+    return chunked()
 
 
 def holds_visibilities(path: Path) -> bool:
@@ -41,7 +71,11 @@ def _is_zarr(path: Path) -> bool:
     return any((path / name).is_file() for name in ("zarr.json", ".zgroup"))
 
 
-def _reader(path: Path, column: str, field: int | str | None) -> VisibilityReader:
+def _reader(path: Path, column: str, field: int | str | None, weights: str) -> VisibilityReader:
+    if weights not in ("WEIGHT", "SIGMA"):
+        raise BadInputError(f"Take the weights from WEIGHT or SIGMA, and not from {weights}.")
+    if weights == "SIGMA" and (_is_zarr(path) or path.is_file()):
+        raise BadInputError(f"SIGMA is read only from a Measurement Set, which {path} is not.")
     if _is_zarr(path):
         require_zarr_extra()
         from skyfacet.formats.msv4 import ProcessingSet
@@ -53,7 +87,7 @@ def _reader(path: Path, column: str, field: int | str | None) -> VisibilityReade
         return UvFits(path, column, field)
     from skyfacet.formats.ms.reading import MainTable
 
-    return MainTable(path, column, field)
+    return MainTable(path, column, field, weights)
 
 
 def _begins_as_fits(path: Path) -> bool:

@@ -25,7 +25,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import has_coordinates
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
-from skyfacet.data.sky import TOPOCENTRIC, Stokes, stokes_in
+from skyfacet.data.sky import TOPOCENTRIC, Direction, Stokes, stokes_in
 from skyfacet.formats.archive import Rows, VisibilityReader, split
 from skyfacet.formats.coverage import coverage_of
 from skyfacet.formats.staging import (
@@ -88,9 +88,11 @@ class ChunkedFile:
     It holds nothing open, so it can be sent to other processes, each to read its own blocks.
     """
 
-    def __init__(self, archive: VisibilityReader, stokes: str = "I") -> None:
+    def __init__(
+        self, archive: VisibilityReader, stokes: str = "I", aim: Direction | None = None
+    ) -> None:
         self.path, self.stokes = archive.path, stokes_in(stokes)
-        self.has_corrected_data = archive.has_corrected_data
+        self.has_corrected_data, self.remarks = archive.has_corrected_data, archive.remarks
         self._archive = archive
         self._blocks: list[Block] = []
         self._first_heads: NDArray[np.void] | None = None
@@ -101,7 +103,8 @@ class ChunkedFile:
                     heads, lost = _group_file_rows(archive, setup, rows)
                     survey.add(setup, rows, lost)
                     self._add_block(setup, heads)
-        self.pointing, self.contents = survey.finish_checks()
+        self.pointing, self.contents = survey.finish_checks(aim)
+        self.weightless = survey.weightless
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
         if peculiarities := self.pointing.peculiarities:

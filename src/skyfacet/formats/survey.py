@@ -27,6 +27,7 @@ PROBE_SAMPLES = 2**19
 
 _SEARCH_SAMPLES = 2**17
 _WHOLE_STEP = 0.9  # of a dump's stated length: times so far apart are of different dumps
+_ROUNDED_POLE = 1e-5  # radians, which allows for 1.5708
 _LATEST = 1e10  # seconds from MJD 0, which is the year 2175
 
 
@@ -38,7 +39,8 @@ class FileSurvey:
         channels = {key: setup.cell_shape[0] for key, setup in archive.setups.items()}
         self.samples = sum(rows * channels[key] for key, rows in archive.row_counts.items())
         self.digest = xxhash.xxh3_128()
-        self._unseen = list(stokes)
+        self.weightless = list(stokes)
+        """The Stokes parameters of which no usable sample has been seen."""
         self._dumps, self._too_many_dumps = np.empty(0), False
         self._field = archive.field()
         self._diameters = [each if 0 < each < math.inf else 0.0 for each in self._field.diameters]
@@ -57,7 +59,9 @@ class FileSurvey:
                 f"{archive.path} has unflagged rows whose UVW is not finite, or absurd, at or "
                 f"after row {lost[0]}: flag them or recompute their coordinates."
             )
-        self._unseen = [each for each in self._unseen if not self._has_weight(setup, rows, each)]
+        self.weightless = [
+            each for each in self.weightless if not self._has_weight(setup, rows, each)
+        ]
         self._fingerprint_samples(setup, rows)
         if not self._took_part.all():
             labels = archive.labels(setup, rows)
@@ -70,18 +74,13 @@ class FileSurvey:
         if len(self._dumps) > MAX_DUMPS:
             self._dumps, self._too_many_dumps = self._dumps[[0, -1]], True
 
-    def finish_checks(self) -> tuple[Pointing, Contents]:
+    def finish_checks(self, aim: Direction | None = None) -> tuple[Pointing, Contents]:
         """Finish the checks, and return the file's pointing and contents.
 
-        The pointing is that of the first Stokes parameter.
+        The pointing is that of the first Stokes parameter. `aim` is where the antennas pointed,
+        in J2000 radians, if the user knows better than the file.
         """
         archive, field = self._archive, self._field
-        if self._unseen:
-            raise BadInputError(
-                f"Every sample of Stokes {self._unseen[0]} in {archive.column} of {archive.path} "
-                "is flagged, not finite, without weight or an autocorrelation: "
-                "check its flags and weights."
-            )
         if not frames.is_supported(field.frame):
             raise BadInputError(
                 f"The phase centre of {archive.path} is in the {field.frame} frame: "
@@ -106,8 +105,12 @@ class FileSurvey:
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
         )
-        centre = frames.to_j2000(field.direction, field.frame).direction
-        aim = _aim_of(field, centre)
+        east, north = field.direction
+        if abs(north) > math.pi / 2 + _ROUNDED_POLE:
+            raise BadInputError(f"The phase centre of {archive.path} is beyond a pole: repair it.")
+        north = math.copysign(min(abs(north), math.pi / 2), north)
+        centre = frames.to_j2000((east, north), field.frame).direction
+        aim = aim or _aim_of(field, centre)
         pointing = Pointing(
             *(*centre, *spectrum, dumps[0], field.telescope, self._stokes[0], field.name),
             frame="ICRS" if field.frame.upper() == "ICRS" else "FK5",

@@ -164,7 +164,8 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     """Plan an invert without running it, and return the plan's figures and an estimate
     of its time.
     """
-    observation, chunks, _ = InvertInputs(context, request).whole
+    # A predict is checked by this plan too, and its template may be wholly flagged.
+    observation, chunks, _ = InvertInputs(context, request, bool(request.selection)).whole
     image, duties = request.image, duties_of(request)
     plan, resources = _plan(context, request.options, chunks, image, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)

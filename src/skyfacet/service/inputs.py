@@ -1,12 +1,13 @@
 """What an invert reads: its observations, checked against each other and divided up."""
 
-from collections.abc import Collection
+import math
+from collections.abc import Collection, Iterator
 from itertools import compress
 from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import STOKES, Stokes, same_centre
+from skyfacet.data.sky import SAME_POINTING, SPEED_OF_LIGHT, STOKES, Stokes, same_centre, separation
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
@@ -17,6 +18,8 @@ from skyfacet.state.views import View
 
 _FRAMES_APART = 1.55e-7  # radians: the most by which a direction differs between FK5 and ICRS
 _UNNOTICED = 0.1  # pixels
+_SAME_BEAM = 0.02  # of its width: fluxes at half power are then within 3% of their mean
+_LARGE_DISH = 45.0  # metres, taken for data that do not say
 
 LARGEST_OFFSET = 1e-3
 """The largest distance in pixels between two phase centres that need no --centre. The data of
@@ -34,13 +37,15 @@ class ImageData(NamedTuple):
 class InvertInputs:
     """The observations that an invert reads, checked and split by sub-band and Stokes parameter."""
 
-    def __init__(self, context: Context, request: PlanRequest) -> None:
+    def __init__(self, context: Context, request: PlanRequest, needs_weight: bool = True) -> None:
         self._request = request
         self._members = list(map(context.observations.get, request.observations))
         if len(self._members) == 1:
             self._sources = [context.source(self._members[0])]
         else:
             self._sources = [whole_source(context.store, each) for each in self._members]
+        if getattr(request, "cleaning", None) and not request.pointing:
+            self._require_one_pointing()
         if not request.selection.centre:
             self._require_one_centre()
         self._require_one_frame()
@@ -52,11 +57,12 @@ class InvertInputs:
             f"{copy} is {original} at another phase centre, so only {original} is used."
             for copy, original in copies.items()
         ]
+        self.warnings += self._cautions()
         kept = [each.name not in copies for each in self._members]
         self._members = list(compress(self._members, kept))
         self._sources = list(compress(self._sources, kept))
         self.whole = self.data_for_stokes(None, request.selection)
-        if not self.whole.observation.accepted.weight_sum:
+        if needs_weight and not self.whole.observation.accepted.weight_sum:
             raise BadInputError(
                 "Nothing unflagged is selected: `skyfacet describe NAME` shows what there is."
             )
@@ -89,6 +95,21 @@ class InvertInputs:
         thin = view.thinned(bands, most)
         return ImageData(thin.observation, thin, thin.picks)
 
+    def _cautions(self) -> Iterator[str]:
+        request, selection = self._request, self._request.selection
+        if {"Q", "U"}.intersection(self.stokes):
+            yield (
+                "Q and U are in the frame that the data have. That is the feeds', which turns on "
+                "the sky, unless you have corrected for the parallactic angle, as CASA's applycal "
+                "does with parang=True."
+            )
+        is_spectral = request.channels_out > 1 or selection.channels or selection.frequencies
+        if request.subtract and is_spectral:
+            yield (
+                "If the subtracted model was fitted to channels that have a spectral line, it "
+                "takes a part of that line away too: fit it to line-free channels alone."
+            )
+
     def _require_one_centre(self) -> None:
         first, *others = self._members
         for other in others:
@@ -96,7 +117,30 @@ class InvertInputs:
             if not same_centre(*centres, self._request.image, LARGEST_OFFSET):
                 raise BadInputError(
                     f"{first.name} and {other.name} have different phase centres: "
-                    "image them apart, or give both the same one with --centre."
+                    "image them apart, or if they are of one pointing, give them one with --centre."
+                )
+
+    def _require_one_pointing(self) -> None:
+        """Raise unless all the data saw one apparent sky, which is what a clean's model holds."""
+        first = self._members[0]
+        for other, source in zip(self._members, self._sources, strict=True):
+            own = other.pointing
+            apart = separation(first.pointing.aim, own.aim) + own.pointing_spread
+            if apart <= SAME_POINTING:
+                continue
+            dish = source.contents.dish if other.contents or other.streamed else 0.0
+            beams = apart * (dish or _LARGE_DISH) * own.frequency / SPEED_OF_LIGHT
+            if beams > _SAME_BEAM:
+                which = (
+                    f"The files of {other.name}"
+                    if other is first
+                    else f"{first.name} and {other.name}"
+                )
+                raise BadInputError(
+                    f"{which} point {math.degrees(apart) * 60:.3g} arcminutes apart, so a source "
+                    "has another flux in each, and no one model fits them: clean each pointing by "
+                    "itself and join the -pb.fits images as a linear mosaic, or give --pointing "
+                    "if only their phase centres were moved."
                 )
 
     def _require_one_frame(self) -> None:

@@ -481,7 +481,7 @@ def encodings(described: object) -> list[bytes]:
     """
     forms = [encode(described)]
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
-    measured = rb',"middles":[^}]*'
+    measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*'
     for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
         forms.append(re.sub(later, b"", forms[-1]))
     return list(dict.fromkeys(forms))

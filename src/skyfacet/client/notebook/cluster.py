@@ -14,6 +14,7 @@ from skyfacet.client.options import (
     AnyCleaning,
     Centred,
     FinalCleaning,
+    Pointed,
     Running,
     Selecting,
     SelfcalStrategy,
@@ -62,13 +63,28 @@ class Cluster:
         field: str | None = None,
         stokes: str = "I",
         gains: str | Path | None = None,
+        weights_from: str = "WEIGHT",
+        pointing: wording.Centre = None,
+        spw: str | None = None,
+        template: bool = False,
     ) -> ObservationInfo:
         """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again.
 
-        `gains` is an H5parm, by which the data are corrected first.
+        `gains` is an H5parm, by which the data are corrected first. The other options are those
+        of `skyfacet ingest`.
         """
         paths = [path] if isinstance(path, str | Path) else path
-        files = open_files(paths, column, field, stokes, gains=gains)
+        files = open_files(
+            paths,
+            column,
+            field,
+            stokes,
+            gains=gains,
+            weights=weights_from,
+            pointing=wording.direction(pointing),
+            wanted=wording.selection(spw),
+            template=template,
+        )
         with display.progress_bar("Ingesting") as update:
             return self.client.ingest(files, name, progress=update)
 
@@ -98,6 +114,7 @@ class Cluster:
         selection: Selecting,
         weighting: Weights,
         cleaning: AnyCleaning,
+        aim: Pointed,
         options: Running,
     ) -> Run:
         """Image one or more observations, and with `niter` clean the image.
@@ -118,6 +135,7 @@ class Cluster:
                 subtract=None if subtract is None else _model(subtract),
                 gains=gains.id if isinstance(gains, Run) else gains,
                 cleaning=cleaning,
+                pointing=aim,
                 mask=None if mask is None else _model(mask, "mask"),
                 progress=update,
             )
@@ -159,6 +177,7 @@ class Cluster:
         solving: SolvingInCycles,
         strategy: SelfcalStrategy,
         final: FinalCleaning,
+        aim: Pointed,
         options: Running,
     ) -> Run:
         """Clean, solve for the antennas' gains and correct the data, in cycles, as one run.
@@ -186,6 +205,7 @@ class Cluster:
                 parent=start,
                 model=None if model is None else _model(model),
                 strategy=strategy,
+                pointing=aim,
                 progress=update,
             )
         return Run(self.client, status.id)

@@ -12,7 +12,8 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.frames import J2000, spectral_frame, to_j2000, uvw_axes
-from skyfacet.formats.ms.pointings import recorded_aims
+from skyfacet.formats.ms.feeds import askap_centre, beam_offset
+from skyfacet.formats.ms.pointings import UNKNOWN_AIMS, recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
 
 CORRELATIONS = dict(
@@ -70,9 +71,12 @@ def read_field(main: Table, number: int) -> Field:
     aims = tuple(each for each in given if separation(each[0], direction) > SAME_POINTING)[:1]
     aims = aims or recorded_aims(main, number, to_j2000(direction, frame).direction)
     antennas = antenna_names(main), _dish_diameters(main)
-    return Field(
-        name, direction, frame, _telescope(main, number), *antennas, aims, _interval(main, number)
-    )
+    telescope, offset = _telescope(main, number), beam_offset(main, number)
+    if offset and "askap" in telescope.lower():
+        direction, aims = askap_centre(main, direction, offset), ()
+    elif offset:  # which others give in the frame of the mount, and do not phase to
+        aims = UNKNOWN_AIMS
+    return Field(name, direction, frame, telescope, *antennas, aims, _interval(main, number))
 
 
 def uvw_frame(main: Table, number: int) -> J2000:

@@ -16,7 +16,7 @@ from skyfacet.formats.pointings import USED_DIRECTIONS, aims_away_from, is_zenit
 
 _READ_ROWS = 2**12
 _SHIFTING_TASK = re.compile(r"taskname\s*=\s*phaseshift")
-_UNKNOWN: tuple[Aim, ...] = (((1.0, 1.0), "unknown"),)
+UNKNOWN_AIMS: tuple[Aim, ...] = (((1.0, 1.0), "unknown"),)
 
 
 def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]:
@@ -30,7 +30,7 @@ def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]
         times, aims = np.empty(0), ()
     found = aims_away_from(centre, times, aims, _positions(main)) if aims else None
     if found is None:
-        return _UNKNOWN if _was_shifted(main) else ()
+        return UNKNOWN_AIMS if _was_shifted(main) else ()
     return found
 
 

@@ -39,7 +39,7 @@ from skyfacet.formats.sorting import ChunkedFile
 _SEARCH_ROWS = 2**14
 _REQUIRED_COLUMNS = [
     *("ANTENNA1", "ANTENNA2", "DATA_DESC_ID", "FIELD_ID"),
-    *("FLAG", "FLAG_ROW", "TIME", "UVW", "WEIGHT"),
+    *("FLAG", "FLAG_ROW", "TIME", "UVW"),
 ]
 
 
@@ -61,11 +61,13 @@ class MainTable(VisibilityReader):
 
     probe_runs = 64
 
-    def __init__(self, path: Path, column: str, wanted_field: int | str | None) -> None:
-        self.path, self.column = path, column
+    def __init__(
+        self, path: Path, column: str, wanted_field: int | str | None, weights: str = "WEIGHT"
+    ) -> None:
+        self.path, self.column, self._weights_from = path, column, weights
         with open_main(path) as main:
             self._stamps, self._segments = file_stamps(main), segments(main)
-            _check_columns(main, column)
+            _check_columns(main, column, weights)
             self.has_corrected_data = "CORRECTED_DATA" in main.colnames()
             counts = _count_rows(main)
             names = field_names(main, {field for field, _ in counts})
@@ -73,7 +75,10 @@ class MainTable(VisibilityReader):
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
             self._identity, self._frame = identity(main), uvw_frame(main, field)
-            self._weights = spectrum, unflag, late, rewritten = weight_columns(main, column, field)
+            self._weights = weight_columns(main, column, field)
+            if weights == "SIGMA":
+                self._weights = self._weights._replace(spectrum="SIGMA_SPECTRUM", rewritten=())
+            spectrum, unflag, late, rewritten = self._weights
             self._needed = [column, "FLAG", *filter(None, [unflag, late])]
             self._needed += [WEIGHTS] if rewritten else []
             if spectrum in main.colnames() and not is_empty(main, spectrum):
@@ -86,7 +91,7 @@ class MainTable(VisibilityReader):
 
     def stamps(self) -> Sequence[object] | None:
         with self._open() as main:
-            return column_stamps(main, [*self._needed, *_REQUIRED_COLUMNS])
+            return column_stamps(main, [*self._needed, *_REQUIRED_COLUMNS, self._weights_from])
 
     def scattered_reads(self, setup: int) -> ScatteredReads | None:
         columns = self._quick_columns(setup)
@@ -156,7 +161,9 @@ class MainTable(VisibilityReader):
     ) -> list[Samples]:
         with self._open() as main:
             cells = CellReader(main, rows, self.setups[setup], channels, self._quick_columns(setup))
-            return read_stokes(cells, self.column, self._weights, stokes, excluded)
+            return read_stokes(
+                cells, self.column, self._weights, stokes, excluded, self._weights_from
+            )
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
         for start in range(0, len(rows), _SEARCH_ROWS):
@@ -168,9 +175,9 @@ class MainTable(VisibilityReader):
         with self._open() as main:
             ends = select(main, rows[[0, -1]])
             spectrum = self._weights.spectrum
-            weights = spectrum if filled(ends, spectrum).all() else "WEIGHT"
+            weights = spectrum if filled(ends, spectrum).all() else self._weights_from
             for name in (self.column, "FLAG", weights):
-                wanted = shape[1:] if name == "WEIGHT" else shape
+                wanted = shape[1:] if name == self._weights_from else shape
                 if not filled(ends, name).all() or ends.getcol(name).shape[1:] != wanted:
                     raise BadInputError(
                         f"{name} in {main.name()} is empty, or does not have its window's "
@@ -185,12 +192,12 @@ class MainTable(VisibilityReader):
             yield main
 
 
-def _check_columns(main: Table, column: str) -> None:
+def _check_columns(main: Table, column: str, weights: str) -> None:
     present, data = main.colnames(), data_columns(main)
     if column not in data:
         remedy = f"choose one of {', '.join(data)} with --column" if data else "add one"
         raise BadInputError(f"{main.name()} has no data column {column}: {remedy}.")
-    if missing := [name for name in _REQUIRED_COLUMNS if name not in present]:
+    if missing := [name for name in (*_REQUIRED_COLUMNS, weights) if name not in present]:
         raise BadInputError(
             f"{main.name()} lacks the columns {', '.join(missing)}: give a whole Measurement Set."
         )

@@ -80,10 +80,11 @@ def read_stokes(
     weight_columns: WeightColumns,
     stokes: Sequence[Stokes],
     excluded: NDArray[np.bool_],
+    weights_from: str = "WEIGHT",
 ) -> list[Samples]:
     """Read a data column, and form the visibilities and weights of each Stokes parameter.
 
-    The `excluded` rows get no weight.
+    The `excluded` rows get no weight. If `weights_from` is SIGMA, a weight is 1 / sigma^2.
     """
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
@@ -97,7 +98,10 @@ def read_stokes(
         elif has_spectrum[piece.start]:
             given = cells.read(weight_columns.spectrum, piece, np.float32)
         else:
-            given = cells.view.getcol("WEIGHT", piece.start, len(data))[:, None]
+            given = cells.view.getcol(weights_from, piece.start, len(data))[:, None]
+        if weights_from == "SIGMA":
+            with np.errstate(divide="ignore", over="ignore"):  # what is not finite gets no weight
+                given = np.where(given > 0, given**-2.0, 0)
         flags = cells.read("FLAG", piece, np.bool_)
         if weight_columns.unflag:
             flags = flags & ~cells.read(weight_columns.unflag, piece, np.bool_)

@@ -140,7 +140,8 @@ class Sealing:
         if observation.senders:
             observation = self._senders.completed(observation, chunk_count)
         accepted = _tally_exactly(name, self._rows.pages(observation, version), chunk_count)
-        if not accepted.weight_sum > 0:
+        # Senders of files have judged their flags, and may mean them as a template for a predict.
+        if not (accepted.weight_sum > 0 or observation.senders):
             raise BadInputError(
                 f"Every visibility of {name} is flagged or has no weight: check the flags and "
                 f"weights, and run `skyfacet abandon {name}` before you ingest it again."

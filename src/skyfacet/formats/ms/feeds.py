@@ -1,0 +1,69 @@
+"""Where a Measurement Set's feeds looked, if that was not along their dishes' axes."""
+
+import math
+
+import numpy as np
+
+from skyfacet.data.directions import direction_at
+from skyfacet.data.sky import SAME_POINTING, Direction
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms.tables import Table, filled, open_subtable, read_column, segments
+
+Offset = tuple[float, float]
+
+_ONE_BEAM = 1e-4  # radians, by which the antennas' own measured offsets may differ
+
+
+def beam_offset(main: Table, field: int) -> Offset | None:
+    """Return the BEAM_OFFSET in radians of the feeds that observed a field, if they have one.
+
+    A squint between a feed's two receptors is averaged out.
+    """
+    try:
+        with open_subtable(main, "FEED") as table:
+            rows = np.flatnonzero(filled(table, "BEAM_OFFSET")).tolist() if table.nrows() else []
+            offsets = np.array([table.getcell("BEAM_OFFSET", row).mean(axis=0) for row in rows])
+            if not (np.abs(offsets) > SAME_POINTING).any():
+                return None
+            feeds, times, lengths = (table.getcol(n)[rows] for n in ("FEED_ID", "TIME", "INTERVAL"))
+    except RuntimeError:  # some writers leave the table out
+        return None
+    used = np.zeros(len(rows), bool)
+    for feed, dumps in _dumps_by_feed(main, field).items():
+        own = feeds == feed
+        holds = dumps.searchsorted(times - lengths / 2) < dumps.searchsorted(times + lengths / 2)
+        used |= own & holds if (own & holds).any() else own
+    if not used.any():
+        return None
+    if np.ptp(offsets[used], axis=0).max() > _ONE_BEAM:
+        raise BadInputError(
+            f"Field {field} of {main.name()} was observed by feeds with different offsets: "
+            "split it into one set for each beam."
+        )
+    x, y = np.median(offsets[used], axis=0).tolist()
+    return (x, y) if math.hypot(x, y) > SAME_POINTING else None
+
+
+def askap_centre(main: Table, footprint: Direction, offset: Offset) -> Direction:
+    """Return the phase centre of one of ASKAP's beams, whose FIELD gives only the footprint's.
+
+    The offset is north along the meridian, and then west along a great circle, as FixMS takes it.
+    """
+    with open_subtable(main, "ANTENNA") as antennas:
+        mounts = antennas.getcol("MOUNT") if antennas.nrows() else []
+    if any(each.lower() not in ("", "equatorial") for each in mounts):
+        raise BadInputError(
+            f"The feeds of {main.name()} are offset, and turn on the sky with their mounts: "
+            "put the beam's own phase centre in FIELD, and set BEAM_OFFSET to 0."
+        )
+    return direction_at(-math.sin(offset[0]), 0.0, (footprint[0], footprint[1] + offset[1]))
+
+
+def _dumps_by_feed(main: Table, field: int) -> dict[int, np.ndarray]:
+    dumps: dict[int, np.ndarray] = {}
+    for span in segments(main):
+        own = read_column(main, "FIELD_ID", span) == field
+        feeds, times = (read_column(main, name, span)[own] for name in ("FEED1", "TIME"))
+        for feed in np.unique(feeds).tolist():
+            dumps[feed] = np.union1d(dumps.get(feed, ()), times[feeds == feed])
+    return dumps

@@ -1,0 +1,75 @@
+"""Another program's H5parm is applied only to the data that it covers."""
+
+import h5py
+import numpy as np
+import pytest
+
+from skyfacet.data.selection import Selection
+from skyfacet.errors import BadInputError
+from skyfacet.formats.recordings import open_chunked_file
+from tests.support.measurement_sets import PLAIN, all_chunks, build, edit
+
+BAND = PLAIN.frequencies
+
+
+@pytest.fixture
+def path(tmp_path):
+    return build(tmp_path / "a.ms", rows=40, blemished=False)
+
+
+def write_gains(path, band=BAND, antennas=9, directions=("[A]",), **kinds):
+    """Write tables beside a set, by default of amplitudes of 2."""
+    names = np.array(open_chunked_file(path).contents.antennas[:antennas], "S")
+    axes = {"time": [5e9], "freq": band, "ant": names, "dir": np.array(directions, "S")}
+    shape = tuple(map(len, axes.values()))
+    with h5py.File(path.with_name("g.h5"), "w") as file:
+        for kind, values in ({"amplitude": 2} | kinds).items():
+            table = file.create_group(f"sol000/{kind}000")
+            table.attrs["TITLE"] = np.bytes_(kind)
+            table.update(axes, val=np.zeros(shape) + values, weight=np.ones(shape))
+            table["val"].attrs["AXES"] = np.bytes_(",".join(axes))
+    return str(path.with_name("g.h5"))
+
+
+def factors(path, gains, **choices):
+    """By how much the gains have multiplied each channel."""
+    sources = open_chunked_file(path, gains=gains, **choices), open_chunked_file(path)
+    new, old = (sum(abs(c.visibilities).sum(axis=0) for c in all_chunks(each)) for each in sources)
+    return new / old
+
+
+@pytest.mark.parametrize("band", [BAND, BAND[[1, 4]], [BAND.mean()], np.linspace(9e8, 12e8, 4)])
+def test_solutions_hold_across_their_own_bands(path, band):
+    assert factors(path, write_gains(path, band)) == pytest.approx(0.25)
+
+
+@pytest.mark.parametrize("band", [BAND / 10, BAND[:3], [1e8], BAND[[0, 1, 4, 5]]])
+def test_gains_of_another_band_or_a_part_of_it_are_refused(path, band):
+    with pytest.raises(BadInputError, match=r"g\.h5 has .*amplitude000 .* no solution near"):
+        factors(path, write_gains(path, band))
+
+
+def test_gains_need_cover_only_the_channels_that_are_selected(path):
+    found = factors(path, write_gains(path, BAND[:3]), wanted=Selection(channels=(0, 3)))
+    assert found == pytest.approx([0.25] * 3 + [0] * 3)
+
+
+def test_a_missing_antenna_is_refused_by_name_unless_it_is_flagged(path):
+    gains, name = write_gains(path, antennas=8), open_chunked_file(path).contents.antennas[8]
+    with pytest.raises(BadInputError, match=rf"lacks 1 of these data's antennas .*\({name}\)"):
+        factors(path, gains)
+    with edit(path) as main:
+        main.putcol("FLAG_ROW", main.getcol("ANTENNA2") == 8)
+    assert factors(path, gains) == pytest.approx(0.25)
+
+
+def test_tables_that_are_not_gains_are_passed_over_but_unknown_gains_are_not(path):
+    assert factors(path, write_gains(path, error=7)) == pytest.approx(0.25)
+    with pytest.raises(BadInputError, match="rotation000"):
+        factors(path, write_gains(path, rotation=1))
+
+
+@pytest.mark.parametrize("names", ["[A,B]", "amplitude000,[A,B],sol000"])
+def test_a_direction_of_two_patches_can_be_named(path, names):
+    gains = write_gains(path, directions=("[A]", "[A,B]"), amplitude=[2, 4])
+    assert factors(path, f"{gains}:{names}") == pytest.approx(1 / 16)
