@@ -1,6 +1,6 @@
 # The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped
 
-Scripts: `science/catalogue-merges-sources`. State: partly fixed.
+Scripts: `science/catalogue-merges-sources`. State: fixed, but for a limit that has no fix.
 
 Found by: the independent review of commit 30df955.
 
@@ -38,8 +38,11 @@ In any other island, each peak that stands 5 sigma above its surroundings, and f
 
 **Cost.** A fit takes 0.01 to 0.07 s for each group, and took 0.7 s for M87's jet, which it does not explain.
 
-**Why it stays open.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape, groups of over 12 peaks and islands over 512 pixels wide are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
+**Large islands.** The fit was dense, and so was given up beyond 12 peaks. The first try fitted groups of four peaks with their neighbours, each on
+its own Voronoi cells. It left 7 of 16 islands unfitted, because wings from outside a group were missing, and took 0.2 s a source. Now each profile is cut off at 12
+half widths, which makes one fit of the whole island sparse. On 16 drawn islands of 16 to 49 sources, the worst flux of a Gaussian was 0.2% wrong, and that of a disc 10.4%
+(1 of 496 was over 10%). At 111f88ec most were wrong, by up to 114 times. An island takes 0.06 to 1.1 s. Every row now says whether it is `blended`, and gives its `island_flux`.
+
+**The limit.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
 
 **Review.** An independent review drew 180 groups of three points or Gaussians under beams up to four times as long as they were wide. None had a spurious row and one had a flux over 10% wrong, where 45 and 42 had before. A box of 768 pixels with 600 resolved sources took 3.3 s in place of 0.4 s, and one with 1,500 points took 0.5 s. The test of two overlapping sources is stricter than it was, since it checks both fluxes.
-
-**Further expected failures.** `test_each_source_of_a_large_group_has_its_own_flux` passes with 12 sources, and finds a spurious row among 13.

@@ -110,15 +110,38 @@ NOT_FITTED = pytest.mark.xfail(
 )
 
 
+def shapeless_blend():
+    """The first source has a tail, which reaches beneath the second."""
+    tailed = gaussian(96, 80, 6, 10000) + sum(gaussian(96, x, 6, 800) for x in range(84, 112, 4))
+    return tailed + gaussian(96, 102, 6, 3000)
+
+
 @NOT_FITTED
 def test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes():
-    """The first has a tail, which reaches beneath the second."""
-    tailed = gaussian(96, 80, 6, 10000) + sum(gaussian(96, x, 6, 800) for x in range(84, 112, 4))
-    found = np.sort(listed(tailed + gaussian(96, 102, 6, 3000)), order="x")
+    found = np.sort(listed(shapeless_blend()), order="x")
     assert found["flux"] == pytest.approx([15600, 3000], rel=0.1)
 
 
-@pytest.mark.parametrize("count", [12, pytest.param(13, marks=NOT_FITTED)])
+def test_a_blend_is_marked_and_has_its_islands_flux():
+    found = np.sort(listed(shapeless_blend() + gaussian(30, 160, 6, 500)), order="x")
+    assert (found["island_sources"][:-1] > 1).all() and found["island_sources"][-1] == 1
+    assert found["island_flux"][:-1] == pytest.approx(18600, rel=0.002)
+    assert found["island_flux"][-1] == found["flux"][-1]
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_each_source_of_a_crowded_island_has_its_own_flux(seed):
+    random = np.random.default_rng(seed)
+    places = 50 + 17 * np.indices((6, 6)).reshape(2, -1).T + random.normal(size=(36, 2))
+    widths, fluxes = random.uniform(3, 9, 36), 10 ** random.uniform(3, 4, 36)
+    found = listed(sum(map(gaussian, *places.T, widths, fluxes)))
+    assert list(found["island_sources"]) == [36] * 36
+    for (y, x), flux in zip(places, fluxes, strict=True):
+        [own] = found[np.hypot(found["y"] - y, found["x"] - x) < 0.5]
+        assert own["flux"] == pytest.approx(flux, rel=0.03)
+
+
+@pytest.mark.parametrize("count", [12, 13])
 def test_each_source_of_a_large_group_has_its_own_flux(count):
     fluxes = np.resize([8000, 2000], count)
     places = 30 + 11 * np.arange(count)

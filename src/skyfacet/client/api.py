@@ -285,8 +285,9 @@ class Api:
         path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
-    def source_rows(self, run: str, facet: int) -> bytes:
-        return self._request("GET", f"{_run_path(run)}/sources/{facet}", BULK).content
+    def source_rows(self, run: str, facet: int, columns: int = 6) -> bytes:
+        path = f"{_run_path(run)}/sources/{facet}?columns={columns}"
+        return self._request("GET", path, BULK).content
 
     def patch(self, run: str, row: int, column: int, product: str = "image") -> bytes | None:
         """Fetch a small tile of an image at full resolution, or None if it is still

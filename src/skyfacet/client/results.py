@@ -237,7 +237,8 @@ def fetch_sources(api: Api, run: str) -> "QTable":
     from skyfacet.formats.sources import source_table
 
     info = RemoteImage(api, run).info
-    rows = in_threads(partial(api.source_rows, run), range(len(info.tiles)), _TRANSFERS_AT_ONCE)
+    fetch = partial(api.source_rows, run, columns=len(SOURCE))
+    rows = in_threads(fetch, range(len(info.tiles)), _TRANSFERS_AT_ONCE)
     sources = np.frombuffer(b"".join(rows), SOURCE)
     assert info.beam
     return source_table(sources, info.geometry, info.pointing, info.beam)

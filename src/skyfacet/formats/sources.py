@@ -29,7 +29,8 @@ def source_table(
 ) -> QTable:
     """Build an astropy table of the sources, brightest first.
 
-    A source is resolved if its components spread over more than the beam.
+    A source is resolved if its components spread over more than the beam. It is blended if it
+    shares its island with others, in which case only the flux of the island is sure.
     """
     sources = sources[np.argsort(-np.abs(sources["flux"]), kind="stable")]
     ra, dec = _celestial_wcs(geometry, pointing).pixel_to_world_values(sources["x"], sources["y"])
@@ -44,6 +45,9 @@ def source_table(
         "x": sources["x"] - geometry.window[1].start,
         "y": sources["y"] - geometry.window[0].start,
     }
+    if not np.isnan(sources["island_flux"]).any():
+        columns["blended"] = sources["island_sources"] > 1
+        columns["island_flux"] = sources["island_flux"] * units.Jy
     return QTable(columns, meta={"frequency": pointing.frequency})
 
 

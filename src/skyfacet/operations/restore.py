@@ -123,7 +123,8 @@ class Restore(ResidualOperation):
         if self.given_model:
             peaks = (peak for each in gathered.reports for peak in each.model_peaks)
             statistics |= ModelPeak.figures(peaks, statistics["rms"])
-        return Result(replace(manifest, sources=sources, sources_have_indices=True), statistics)
+        manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
+        return Result(replace(manifest, sources=sources), statistics)
 
 
 def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:

@@ -156,10 +156,15 @@ class Manifest:
     gains: StoredGains | None = None
     sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
     scattered: tuple[Ref, ...] = ()  # for each block of a regrouping, where its loads are
-    sources_have_indices: bool = False  # those of an earlier version lack that last column
+    sources_have_indices: bool = False  # a sixth column
+    sources_have_islands: bool = False  # a seventh and an eighth
     accuracy: float | None = None
     """The relative error that the step is within, if it has bounded that. It is the accuracy that
     was asked for, unless the result cancels so nearly that no kernel could reach it."""
+
+    @property
+    def source_columns(self) -> int:
+        return 5 + self.sources_have_indices + 2 * self.sources_have_islands
 
 
 def refs_in(value: object, is_described: bool = False) -> Iterator[Ref]:

@@ -2,24 +2,28 @@
 
 A profile is A exp(-((1 + c r^2)^p - 1) / (c p)), where r is an elliptical distance from its middle.
 Its core is rounded, as the beam makes it. Its wings are a Gaussian's if p = 1, and those of an
-exponential disc if p = 1/2.
+exponential disc if p = 1/2. Each profile is cut off at a window around its peak, so the fit is
+sparse, and its cost grows only in proportion to the number of peaks.
 """
 
 import math
-from itertools import islice
+from itertools import zip_longest
 from typing import NamedTuple
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.science.deconvolution.minor_cycles import Region
+
 Floats = NDArray[np.float64]
 
-MAX_PEAKS = 12
-"""The most in a group that is fitted."""
-
 _MAX_SAMPLES = 2000  # pixels that are fitted, besides those around each peak
+_MAX_PIXELS = 2**21  # in all windows: only the many wide lumps of diffuse emission have more
+_MAX_DENSE = 2**22  # slopes: so few are multiplied faster as a dense matrix
 _MAX_STEPS = 50
+_SETTLED = 1e-3  # a fit ends when a step lowers its squared misfits by less than this share
+_WINDOW = 12.0  # half widths from a peak, where an exponential disc has fallen to about 1e-4
 _NOISE = 0.01  # of the square of the least peak: a mean squared misfit that does not matter
 _MISFIT = 0.15  # of a pixel's height: the most by which the fit may miss it, besides the noise
 _FLOOR = 2e-3  # of the highest peak: the same, for ripples and faint wings
@@ -33,7 +37,20 @@ class Member(NamedTuple):
     """One source of a group."""
 
     middle: Floats  # (y, x) in pixels
-    image: Floats  # [y, x], its share of the convolved model, in Jy/beam
+    window: Region
+    image: Floats  # [y, x] in the window, its share of the convolved model, in Jy/beam
+
+
+class _Profile(NamedTuple):
+    """A profile that is being fitted."""
+
+    shape: Floats  # its parameters
+    sign: float
+    window: Region
+
+    def drawn(self) -> Floats:
+        """Return its heights in its window, without their sign."""
+        return _heights(self.shape, np.mgrid[self.window])
 
 
 def fit_group(
@@ -56,40 +73,66 @@ def fit_group(
     """
     heights = np.abs(image) * own
     allowed = least + _MISFIT * heights + _FLOOR * heights.max() + doubt
-    places, signs = _sample(own, peaks, beam), np.sign(image[*peaks.T])
+    places = _sample(own, peaks, beam)
     samples = places, image[*places], allowed[*places]
-    start = [
-        _gaussian(max(heights[*each], least), each, _half_width(heights, each)) for each in peaks
-    ]
-    shapes, cost = _fit(start, signs, *samples)
+    start = [_first_guess(image, heights, each, beam, least) for each in peaks]
+    if sum(own[each.window].size for each in start) > _MAX_PIXELS:
+        return []
+    profiles, cost = _fit(start, *samples)
     if cost > _NOISE * np.square(least / samples[2]).sum():
         # Diffuse emission need have no peak of its own, and must not pass for the others' wings.
         middle, radius = np.argwhere(own).mean(axis=0), math.sqrt(own.sum() / math.pi)
-        wide = _gaussian(np.median(heights[own]) + least / 5, middle, radius / 2)
-        more = np.append(signs, np.sign(np.median(image[own])))
-        if (other := _fit([*start, wide], more, *samples))[1] < cost / _BETTER:
-            shapes, signs = other[0], more
+        shape = _gaussian(np.median(heights[own]) + least / 5, middle, radius / 2)
+        wide = _Profile(shape, np.sign(np.median(image[own])), _around(middle, own.size, own.shape))
+        with_background, its_cost = _fit([*start, wide], *samples)
+        if its_cost < cost / _BETTER:
+            profiles = with_background
+    misfit, total = image.copy(), np.zeros(own.shape)
     with np.errstate(all="ignore"):
-        profiles = np.array([_profile(each, np.indices(own.shape)) for each in shapes])
-        misfit = (image - np.tensordot(signs, profiles, 1)) * own
-        inside = ((shapes[:, 1:3] + 0.5 >= 0) & (shapes[:, 1:3] + 0.5 <= own.shape)).all()
-        if not (
-            inside and _are_in_place(profiles, own, peaks) and (np.abs(misfit) <= allowed).all()
-        ):
-            return []
-    profiles *= signs[:, None, None] + misfit / profiles.sum(axis=0).clip(1e-3 * least)
-    members = list(map(Member, shapes[:, 1:3], profiles))
+        drawn = [each.drawn() for each in profiles]
+        for profile, pixels, peak in zip_longest(profiles, drawn, peaks):
+            if not _is_in_place(profile, pixels, own, peak):
+                return []
+            misfit[profile.window] -= profile.sign * pixels
+            total[profile.window] += pixels
+    if not (np.abs(misfit) <= allowed)[own].all():
+        return []
+    mending = misfit * own / total.clip(1e-3 * least)
+    members = [
+        Member(shape[1:3], window, pixels * (sign + mending[window]))
+        for (shape, sign, window), pixels in zip(profiles, drawn, strict=True)
+    ]
     return members if len(members) == len(peaks) else _without_envelope(members)
 
 
-def _are_in_place(profiles: Floats, own: NDArray[np.bool_], peaks: NDArray[np.intp]) -> bool:
-    """Return whether [profile, y, x] lie on the island, and have not left their peaks."""
-    tops, inside = profiles.max(axis=(1, 2)), profiles[:, own]
-    at_peaks = profiles[np.arange(len(peaks)), *peaks.T]
+def _first_guess(
+    image: Floats, heights: Floats, peak: NDArray[np.intp], beam: float, least: float
+) -> _Profile:
+    width = _half_width(heights, peak, 2 * beam)
+    shape = _gaussian(max(heights[*peak], least), peak, width)
+    return _Profile(shape, np.sign(image[*peak]), _around(peak, _WINDOW * width, image.shape))
+
+
+def _around(middle: NDArray, reach: float, shape: tuple[int, ...]) -> Region:
+    """Return the square within `reach` pixels of a place, as far as an image of this shape goes."""
+    y, x = (
+        slice(max(math.floor(at - reach), 0), min(math.ceil(at + reach) + 1, side))
+        for at, side in zip(middle, shape, strict=True)
+    )
+    return y, x
+
+
+def _is_in_place(
+    profile: _Profile, pixels: Floats, own: NDArray[np.bool_], peak: NDArray[np.intp] | None
+) -> bool:
+    """Return whether a profile, drawn as `pixels`, lies on the island and has not left its peak."""
+    middle, inside = profile.shape[1:3] + 0.5, pixels[own[profile.window]]
+    corner = [side.start for side in profile.window]
     return bool(
-        (at_peaks > _ON_PEAK * tops[: len(peaks)]).all()
-        and (inside.max(axis=1) == tops).all()
-        and (inside.sum(axis=1) > _ON_ISLAND * profiles.sum(axis=(1, 2))).all()
+        ((middle >= 0) & (middle <= own.shape)).all()
+        and (peak is None or pixels[*(peak - corner)] > _ON_PEAK * pixels.max())
+        and inside.max() == pixels.max()
+        and inside.sum() > _ON_ISLAND * pixels.sum()
     )
 
 
@@ -105,32 +148,65 @@ def _without_envelope(members: list[Member]) -> list[Member]:
     if wide > _DIFFUSE * narrow or math.dist(pair[0].middle, extra.middle) > wide / 2:
         return members
     middle = np.average([each.middle for each in pair], axis=0, weights=sums)
-    peaked[place] = Member(middle, pair[0].image + extra.image)
+    extra.image[pair[0].window] += pair[0].image
+    peaked[place] = extra._replace(middle=middle)
     return peaked
 
 
 def _fit(
-    start: list[Floats], signs: Floats, places: NDArray[np.intp], values: Floats, allowed: Floats
-) -> tuple[Floats, float]:
-    """Return the best [profile, parameter], and the sum of the squares of misfit / `allowed`."""
+    start: list[_Profile], places: NDArray[np.intp], values: Floats, allowed: Floats
+) -> tuple[list[_Profile], float]:
+    """Return the best profiles, and the sum of the squares of misfit / `allowed`.
 
-    def misfits(flat: Floats) -> Floats:
-        shapes = flat.reshape(-1, _PARAMETERS)
-        found = (signs @ [_profile(each, places) for each in shapes] - values) / allowed
-        return np.nan_to_num(found, nan=1e9).clip(-1e9, 1e9)
+    It is Levenberg and Marquardt's method. SciPy's cannot use the sparseness of the slopes.
+    """
+    seen = [_within(each.window, places) for each in start]
+    rows = np.concatenate([np.tile(each, _PARAMETERS) for each in seen])
+    ends = np.r_[0, np.repeat(list(map(len, seen)), _PARAMETERS).cumsum()]
 
-    def slopes(flat: Floats) -> Floats:
-        shapes = zip(signs, flat.reshape(-1, _PARAMETERS), strict=True)
-        found = np.vstack([sign * _slopes(each, places) for sign, each in shapes]) / allowed
-        return np.nan_to_num(found.T, posinf=0, neginf=0)
+    def misfits(shapes: Floats) -> Floats:
+        found = -values
+        for profile, shape, own in zip(start, shapes, seen, strict=True):
+            found[own] += profile.sign * _heights(shape, places[:, own])
+        return np.nan_to_num(found / allowed, nan=1e9).clip(-1e9, 1e9)
+
+    def slopes(shapes: Floats) -> "scipy.sparse.csr_array":
+        parts = zip(start, shapes, seen, strict=True)
+        found = [p.sign * _slopes(s, places[:, own]) / allowed[own] for p, s, own in parts]
+        flat = np.nan_to_num(np.concatenate(found, axis=None), posinf=0, neginf=0)
+        return scipy.sparse.csr_array((flat, rows, ends), (shapes.size, len(values)))
 
     if len(values) < 2 * _PARAMETERS * len(start):
-        return np.array(start), math.inf
+        return start, math.inf
+    shapes, damping, has_moved = np.array([each.shape for each in start]), 1.0, True
     with np.errstate(all="ignore"):
-        found = scipy.optimize.least_squares(
-            misfits, np.ravel(start), slopes, method="lm", x_scale=1, ftol=1e-3, max_nfev=_MAX_STEPS
-        )
-    return found.x.reshape(-1, _PARAMETERS), 2 * found.cost
+        left = misfits(shapes)
+        for _ in range(_MAX_STEPS):
+            if has_moved:
+                jacobian = slopes(shapes)
+                if math.prod(jacobian.shape) <= _MAX_DENSE:
+                    jacobian = jacobian.toarray()
+                curvature, gradient = scipy.sparse.csr_array(jacobian @ jacobian.T), jacobian @ left
+            damped = curvature + damping * scipy.sparse.eye_array(shapes.size)
+            step = scipy.sparse.linalg.spsolve(damped, gradient).reshape(shapes.shape)
+            trial = misfits(shapes - step)
+            gained = 1 - (trial @ trial) / (left @ left)
+            has_moved = gained > 0
+            damping *= 0.2 if has_moved else 10
+            if has_moved:
+                shapes, left = shapes - step, trial
+            if abs(gained) < _SETTLED:
+                break
+    fitted = [each._replace(shape=shape) for each, shape in zip(start, shapes, strict=True)]
+    return fitted, float(left @ left)
+
+
+def _within(window: Region, places: NDArray[np.intp]) -> NDArray[np.intp]:
+    """Return the numbers of those [(y, x), pixel], in the order of rows, that lie in a window."""
+    y, x = window
+    first, stop = np.searchsorted(places[0], [y.start, y.stop])
+    columns = places[1, first:stop]
+    return first + np.flatnonzero((x.start <= columns) & (columns < x.stop))
 
 
 def prominent_peaks(
@@ -138,25 +214,26 @@ def prominent_peaks(
 ) -> NDArray[np.intp]:
     """Return [peak, (y, x)] for those from which every path to a higher one dips by `least`.
 
-    It stops after `MAX_PEAKS` and one more. `reach` is that of a first, quick look.
+    `reach` is that of a first, quick look.
     """
 
     def is_highest(peak: NDArray[np.intp], reach: int) -> bool:
         corner = np.maximum(peak - reach, 0)
         near = heights[*map(slice, corner, peak + reach + 1)]
         hills, _ = scipy.ndimage.label(near > heights[*peak] - least, np.ones((3, 3)))
-        first = np.argmax(near * (hills == hills[*(peak - corner)]))  # of any that are as high
-        return bool(first == np.ravel_multi_index(tuple(peak - corner), near.shape))
+        hill = hills == hills[*(peak - corner)]
+        first = np.argmax(near * hill)  # of any that are as high
+        if first != np.ravel_multi_index(tuple(peak - corner), near.shape):
+            return False
+        is_whole = near.shape == heights.shape or hill.sum() == hill[1:-1, 1:-1].sum()
+        return is_whole or is_highest(peak, 4 * reach)
 
     tops = np.argwhere(
         (heights == scipy.ndimage.maximum_filter(heights, 3)) & own & (heights > least)
     )
     if len(tops) < 2:
         return tops
-    peaks = (
-        each for each in tops if is_highest(each, reach) and is_highest(each, max(heights.shape))
-    )
-    return np.array(list(islice(peaks, MAX_PEAKS + 1)))
+    return np.array([each for each in tops if is_highest(each, reach)])
 
 
 def _sample(own: NDArray[np.bool_], peaks: NDArray[np.intp], beam: float) -> NDArray[np.intp]:
@@ -170,10 +247,12 @@ def _sample(own: NDArray[np.bool_], peaks: NDArray[np.intp], beam: float) -> NDA
     return np.array(np.nonzero(chosen & own))
 
 
-def _half_width(heights: Floats, peak: NDArray[np.intp]) -> float:
-    """Return the least distance at which a peak has fallen to half."""
-    low = np.argwhere(heights < heights[*peak] / 2)
-    return float(np.hypot(*(low - peak).T).min(initial=len(heights)))
+def _half_width(heights: Floats, peak: NDArray[np.intp], reach: float) -> float:
+    """Return the least distance at which a peak has fallen to half. `reach` is a first guess."""
+    window = _around(peak, reach, heights.shape)
+    low = np.argwhere(heights[window] < heights[*peak] / 2) + np.array([s.start for s in window])
+    width = float(np.hypot(*(low - peak).T).min(initial=len(heights)))
+    return width if width <= reach else _half_width(heights, peak, 4 * reach)
 
 
 def _gaussian(height: float, middle: NDArray, half_width: float) -> Floats:
@@ -182,7 +261,7 @@ def _gaussian(height: float, middle: NDArray, half_width: float) -> Floats:
     return np.array([math.log(height), *middle, scale, scale, 0, 0, 0])
 
 
-def _profile(shape: Floats, places: NDArray[np.intp]) -> Floats:
+def _heights(shape: Floats, places: NDArray[np.intp]) -> Floats:
     """Return the heights at [(y, x), ...] of the profile with these parameters."""
     height, y, x, y_scale, x_scale, shear = shape[:6]
     power, core = np.exp(shape[6:].clip(-3, 3))
@@ -193,7 +272,6 @@ def _profile(shape: Floats, places: NDArray[np.intp]) -> Floats:
 
 def _slopes(shape: Floats, places: NDArray[np.intp]) -> Floats:
     """Return a profile's derivatives by its parameters, as [parameter, pixel]."""
-    steps = 1e-6 * np.eye(_PARAMETERS)
-    return (
-        np.array([_profile(shape + each, places) for each in steps]) - _profile(shape, places)
-    ) / 1e-6
+    steps = 1e-6 * np.eye(_PARAMETERS, _PARAMETERS + 1)
+    found = _heights((shape[:, None] + steps)[..., None], places)
+    return (found[:-1] - found[-1]) / 1e-6

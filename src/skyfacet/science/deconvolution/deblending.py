@@ -9,7 +9,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
-from skyfacet.science.deconvolution.blends import MAX_PEAKS, fit_group, prominent_peaks
+from skyfacet.science.deconvolution.blends import fit_group, prominent_peaks
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
@@ -24,7 +24,6 @@ _RADII = 1, 1.5, 2, 3, 4  # beams, within which a source may fall to its backgro
 _LEVELLED = 0.2  # of a source's height: the most that it may fall from its radius to twice that
 _RIDGE = 0.3  # of its height: a peak whose surroundings stay so high is a part of something else
 _TAPER = 3  # pixels, over which the ripples of a point between pixels cancel
-_MAX_FITTED = 2**18  # pixels in and around an island, of which a fit holds dozens of images
 _ANGLES = np.linspace(0, math.pi, 16, endpoint=False)
 
 
@@ -37,8 +36,14 @@ class SourcePixels(NamedTuple):
     has_background: bool = False  # whose unevenness is then among its components
     middle: Floats | None = None  # (y, x), if it has been fitted
 
+    def moved(self, offset: NDArray[np.intp]) -> "SourcePixels":
+        middle = None if self.middle is None else self.middle + offset
+        return self._replace(places=self.places + offset, middle=middle)
 
-def separate_sources(scene: BoxImages, restored: Pixels, noise: float) -> Iterator[SourcePixels]:
+
+def separate_sources(
+    scene: BoxImages, restored: Pixels, noise: float
+) -> Iterator[list[SourcePixels]]:
     """Yield the sources of each island of components that are within about a beam of each other.
 
     An island that is the sum of its peaks' profiles is shared among them. Otherwise it may hold
@@ -54,12 +59,8 @@ def separate_sources(scene: BoxImages, restored: Pixels, noise: float) -> Iterat
         island = _Island(islands[y, x] == label, scene.model[y, x], restored[y, x], noise)
         group = list(island.share_among_peaks(scene.beam, islands[y, x] > 0, scene.residual[y, x]))
         corner = np.array([y.start, x.start])
-        for each in group or (
-            *island.take_compact_sources(scene.beam),
-            *island.share_among_cores(),
-        ):
-            middle = None if each.middle is None else each.middle + corner
-            yield each._replace(places=each.places + corner, middle=middle)
+        sources = group or (*island.take_compact_sources(scene.beam), *island.share_among_cores())
+        yield [each.moved(corner) for each in sources]
 
 
 class _Island:
@@ -77,29 +78,31 @@ class _Island:
     ) -> Iterator[SourcePixels]:
         """Yield a source for each peak, if their profiles explain the whole island."""
         least, own, area = FAINTEST_SOURCE * self._noise, self._own, math.pi / HALF_POWER * beam**2
-        if own.size > _MAX_FITTED or not least:
+        if not least:
             return
         restored = self._restored.astype(np.float64)
         peaks = prominent_peaks(np.abs(restored), own, least, math.ceil(2 * beam))
-        if not (1 if self._is_large(beam) else 2) <= len(peaks) <= MAX_PEAKS:
+        if len(peaks) < (1 if self._is_large(beam) else 2):
             return
+        if len(peaks) > 1 and np.abs(restored[own]).max() < FAINTEST * self._noise:
+            return  # the shape of so faint a model is too noisy to share its flux by
         sigma = beam / math.sqrt(2 * HALF_POWER)  # as though the beam were round
         others = area * scipy.ndimage.gaussian_filter(self._model * (islands & ~own), sigma)
         members = fit_group(restored - residual - others, np.abs(others), own, peaks, beam, least)
         if len(members) < 2:
             yield from self.share_among_cores() if members else ()
             return
-        if np.abs(restored[own]).max() < FAINTEST * self._noise:
-            return  # the shape of so faint a model is too noisy to share its flux by
         fluxes = np.array([each.image.sum() for each in members]) / area
         fluxes += (self._flux - fluxes.sum()) * fluxes**2 / np.square(fluxes).sum()
-        places, total = np.argwhere(own), sum(np.abs(each.image[own]) for each in members)
-        for (middle, image), flux in zip(members, fluxes, strict=True):
-            heights = image[own] + residual[own] * np.abs(image[own]) / np.maximum(
-                total, self._noise
-            )
-            components = image[own] * (flux / image[own].sum())
-            yield SourcePixels(places, components, heights.astype(np.float32), True, middle)
+        total = np.zeros(own.shape)
+        for each in members:
+            total[each.window] += np.abs(each.image)
+        per_height = residual / np.maximum(total, self._noise)
+        for (middle, window, image), flux in zip(members, fluxes, strict=True):
+            mine, corner = own[window], np.array([side.start for side in window])
+            heights = (image + np.abs(image) * per_height[window])[mine].astype(np.float32)
+            components = image[mine] * (flux / image[mine].sum())
+            yield SourcePixels(np.argwhere(mine) + corner, components, heights, True, middle)
 
     def _is_large(self, beam: float) -> bool:
         """Return whether it could hold diffuse emission as well as a compact source."""

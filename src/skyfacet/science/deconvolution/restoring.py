@@ -9,7 +9,11 @@ from numpy.typing import NDArray
 
 from skyfacet.data import linear
 from skyfacet.data.sky import HALF_POWER, Beam, ImageGeometry
-from skyfacet.science.deconvolution.deblending import FAINTEST_SOURCE, separate_sources
+from skyfacet.science.deconvolution.deblending import (
+    FAINTEST_SOURCE,
+    SourcePixels,
+    separate_sources,
+)
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     MARGIN,
@@ -225,29 +229,44 @@ def find_sources(
     """
     inner, corner = scene.box.inner, [side.start for side in scene.box.whole]
     found = []
-    for source in separate_sources(scene, restored, noise):
-        places, components, heights, has_background, fitted = source
-        top = np.abs(heights).argmax()
-        ours = all(
-            side.start <= at < side.stop for side, at in zip(inner, places[top], strict=True)
-        )
-        flux = components.sum() + scene.residual[tuple(places[top])]
-        if ours and min(abs(heights[top]), abs(flux)) > FAINTEST_SOURCE * noise:
-            weights = _centroid_weights(components * np.sign(heights[top]), noise)
-            weights[top] += 1e-30
-            middle = np.average(places, axis=0, weights=weights)
-            variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
-            width = math.sqrt(2 * HALF_POWER * max(variance, 0))
-            # A bright point between pixels is spread widely, and its centroid is poor. So is
-            # that of a source on a slope.
-            excess = max(flux / heights[top] - 1, 0)
-            if has_background or (abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS):
-                middle = _peak_between_pixels(restored, places[top], middle)
-                width = min(width, scene.beam * math.sqrt(excess))
-            middle = middle if fitted is None else fitted
-            index = np.nan if indices is None else indices[tuple(places[top])]
-            found.append((*(middle + corner), flux, heights[top], width, index))
+    for island in separate_sources(scene, restored, noise):
+        listed, island_flux = [], 0.0
+        for source in island:
+            top = np.abs(source.heights).argmax()
+            flux = source.components.sum() + scene.residual[*source.places[top]]
+            is_listed = min(abs(source.heights[top]), abs(flux)) > FAINTEST_SOURCE * noise
+            listed += [(source, top, flux)] if is_listed else []
+            island_flux += flux if is_listed else source.components.sum()
+        for source, top, flux in listed:
+            place, peak = source.places[top], source.heights[top]
+            if all(side.start <= at < side.stop for side, at in zip(inner, place, strict=True)):
+                middle, width = _middle_and_width(
+                    source, int(top), flux, restored, noise, scene.beam
+                )
+                index = np.nan if indices is None else indices[*place]
+                found.append(
+                    (*(middle + corner), flux, peak, width, index, island_flux, len(listed))
+                )
     return np.array(found, SOURCE)
+
+
+def _middle_and_width(
+    source: SourcePixels, top: int, flux: float, restored: Pixels, noise: float, beam: float
+) -> tuple[NDArray[np.float64], float]:
+    """Measure a source in pixels. `top` is the number of its highest pixel."""
+    places, components, heights, has_background, fitted = source
+    weights = _centroid_weights(components * np.sign(heights[top]), noise)
+    weights[top] += 1e-30
+    middle = np.average(places, axis=0, weights=weights)
+    variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
+    width = math.sqrt(2 * HALF_POWER * max(variance, 0))
+    # A bright point between pixels is spread widely, and its centroid is poor. So is that of a
+    # source on a slope.
+    excess = max(flux / heights[top] - 1, 0)
+    if has_background or (abs(heights[top]) > FAINTEST * noise and excess < _POINT_EXCESS):
+        middle = _peak_between_pixels(restored, places[top], middle)
+        width = min(width, beam * math.sqrt(excess))
+    return middle if fitted is None else fitted, width
 
 
 def _peak_between_pixels(

@@ -10,11 +10,16 @@ SOURCE = np.dtype(
         ("peak", "<f4"),  # in the restored image, Jy/beam
         ("width", "<f4"),  # of a round Gaussian with its components' spread: FWHM, in pixels
         ("spectral_index", "<f4"),  # at its peak; NaN if it is too faint, or the model is flat
+        ("island_flux", "<f4"),  # Jy, of all the components that touch its own
+        ("island_sources", "<f4"),  # how many listed sources share that flux
     ]
 )
 
 
-def with_blank_indices(rows: bytes | memoryview) -> bytes:
-    """Turn rows that lack the spectral index into rows of `SOURCE`."""
-    old = np.frombuffer(rows, SOURCE.descr[:-1])
-    return np.array([(*row, np.nan) for row in old.tolist()], SOURCE).tobytes()
+def with_columns(rows: bytes | memoryview, stored: int, wanted: int) -> bytes:
+    """Turn rows of the first `stored` columns into rows of the first `wanted`, filling with NaN."""
+    given = np.frombuffer(rows, SOURCE.descr[:stored])
+    out = np.full(len(given), np.nan, SOURCE.descr[:wanted])
+    for name, *_ in SOURCE.descr[: min(stored, wanted)]:
+        out[name] = given[name]
+    return out.tobytes()

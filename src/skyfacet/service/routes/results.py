@@ -28,7 +28,7 @@ from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
-from skyfacet.science.deconvolution.sources import with_blank_indices
+from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.limits import REQUESTER
@@ -216,11 +216,17 @@ def get_tile(context: Shared, id: Identifier, index: Index, product: Product = "
 
 
 @router.get("/sources/{facet}", response_class=Response, responses=BINARY_RESPONSE)
-def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
+def get_sources(
+    context: Shared,
+    id: Identifier,
+    facet: Index,
+    columns: Annotated[int, Query(ge=1, le=len(SOURCE))] = 6,
+) -> Response:
     """Download the sources that were found on one tile of the restored image.
 
     Each is packed little-endian: float64 y and x in pixels, then float32 flux in Jy, peak in
-    Jy/beam, width in pixels and spectral index.
+    Jy/beam, width in pixels and spectral index. With `columns=8` there follow the flux of its
+    island in Jy, and the number of sources in that. What a run did not measure is NaN.
     """
     manifest = context.runs.manifest(context.runs.get(id))
     if facet >= len(manifest.sources):
@@ -229,7 +235,7 @@ def get_sources(context: Shared, id: Identifier, facet: Index) -> Response:
 
     def fetch() -> list[Bytes]:
         rows = read(context.store, ref)
-        return [rows if manifest.sources_have_indices else with_blank_indices(rows)]
+        return [with_columns(rows, manifest.source_columns, columns)]
 
     return Download(context.downloads, ref.size, fetch)
 
