@@ -145,6 +145,5 @@ def test_a_source_that_noise_hides_does_not_alias_into_the_image():
     assert error_beside_a_source_in_noise() <= 1e-6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Such a source is not noticed.")
-def test_nor_does_it_if_there_is_room_only_for_the_coarse_kernel():
+def test_nor_does_it_if_the_first_pass_has_only_the_coarse_kernel():
     assert error_beside_a_source_in_noise(options=PlanOptions(supports=(10, 9))) <= 1e-6

@@ -1,6 +1,6 @@
 # A result that is much smaller than its input missed 1e-6
 
-Scripts: `accuracy/source-outside-the-image`, `accuracy/smooth-model-cancels`, `audit/cancelling-result-misses-1e-6`. State: partly fixed.
+Scripts: `accuracy/source-outside-the-image`, `accuracy/smooth-model-cancels`, `audit/cancelling-result-misses-1e-6`. State: fixed, but for a limit that has no fix.
 
 Found by: the independent review of commit 30df955.
 
@@ -26,7 +26,7 @@ err by 1e-8. The planner puts the finest at 4 to 8 times the usual cost on the l
 The library's `invert` and `predict` do the same. The manifest's `accuracy` is the one that was asked for, or else an estimate of the error, of which the run
 then warns. The three scripts now give 4.6e-8, 9.7e-8 and 5.0e-8.
 
-**Test.** `tests/test_cancelling.py` and `tests/coordinator/test_cancelling.py`. Two cases of the first are expected to fail, and show what is left.
+**Test.** `tests/test_cancelling.py` and `tests/coordinator/test_cancelling.py`. One case of the first is expected to fail, and shows the limit.
 
 **Cost.** By the planner's estimates, an invert takes 10% longer on `standin`, 3% on `karoo`, and about 20% on `cored` and `wide`. Submitting an
 invert plans twice, which added 0.1 s on `standin`. Submitting a predict reads its model, and the sums took 0.4 s for 8,192 pixels. A predict that needs a fine kernel is refused
@@ -36,16 +36,22 @@ Plans, manifests, tallies and workflows have new fields, with defaults under whi
 **Tried and undone.** 1217e6b refused a predict, and failed an invert after its passes, if the estimate said that it would miss. But that estimate is no proof: of the four images that warned in 310 random cases, three were right.
 An accepted run of many hours would have been thrown away on its word, and the right answer was no nearer. An independent tester saw it fail an image of uncalibrated data that was right to 3.7e-8 (`right-image-of-raw-data-is-failed`). So such a run completes, and its manifest gives the accuracy that it reached.
 
-**Why it stays open.** Three gaps remain.
+**A source that noise hides.** The sums that look for a source also bound one that they do not find: its share of the amplitude is at most
+that which would have scored three standard deviations higher. An image's estimated error now counts that bound, times the worst aliasing of the kernel
+that was really used. If the estimate misses, the image is repeated with the finer kernel, like any other. Noise alone, of 100 to 3.8e6 samples, was never
+repeated, with estimates of 8e-8 to 6e-7. By calculation an image of pure noise is repeated from about 7e7 samples on, since the bound falls only as the
+eighth root of the samples that are measured. A wide survey would bound it more tightly, but would cost every run a pass.
+
+**A residual whose model no baseline in it sees.** Its error was judged against the model's samples on all baselines, so it could miss with no warning. If the finest
+kernel is too coarse for the long baselines alone, the run now carries that kernel's error in Jy, and holds it against the image's measured peak.
+
+**The limit.**
 
 1. The finest kernel errs by about 1e-11 of the input, so a result under about 1e-5 of it may miss. More oversampling gained nothing, and a wider window for
    the facets made it worse, since the window magnifies the rounding of doubles: at 1e-4 of the flux, 19 bins gave 3.8e-8 and 21 gave 1.5e-7. More digits would only move the
    limit, because a Gaussian that is a little wider cancels by any factor that one likes. The manifest and a warning give the estimate. They do so too if an invert had no room for the
    finest kernel, or if its image is below the rounding of its imaging weights, gains or phase shift in single precision.
-2. A source that noise hides can still alias by more than 1e-6, with no warning, if the image holds nothing above its noise. By the kernel's error, that needs some hundred million
-   samples, or workers with no room for the finer grid. Only an image of the sky around the field could tell such data from pure noise, and every run would have to make it.
-   This was not shown to be impossible, only to cost several times each run. Comparing a few pixels with direct sums would not do instead, since an alias is a peak at an unknown place.
-3. Both decisions are estimates from samples, and not proofs. In 500 random predicts and 150 random inverts beside sources, none missed 1e-6 without saying so. A solve for gains is
+2. Both decisions are estimates from samples, and not proofs. In 500 random predicts and 150 random inverts beside sources, none missed 1e-6 without saying so. A solve for gains is
    not judged by itself.
 
 **Review.** An independent review found and fixed three more wrong answers. A branch of a run that had repeated went back to the coarse kernel. A mean of sub-bands was not

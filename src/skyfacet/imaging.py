@@ -62,14 +62,16 @@ def invert(
     pieces, footprints = _cut(whole, image, data)
     options = replace(options, duties=replace(options.duties, antialiasing=bounded))
     kernel = accuracy_on_offer(options.kernel_accuracy)
-    out, weight = _invert(data, whole, pieces, _plan(footprints, image, options, memory, kernel))
+    plan = _plan(footprints, image, options, memory, kernel)
+    out, weight = _invert(data, whole, pieces, plan)
     if not bounded:
         return out
     found = (
         amplitudes_of(each.chunk(data), image.pixel, data.visibilities.size) for each in pieces
     )
     amplitudes, seen = sum(filter(None, found), Amplitudes()), out[image.window]
-    error = image_error(amplitudes, weight, kernel).relative_to(float(max(seen.max(), -seen.min())))
+    peak = float(max(seen.max(), -seen.min()))
+    error = image_error(amplitudes, weight, plan.layout.kernel, kernel).relative_to(peak)
     if error <= options.accuracy:
         return out
     del out, seen

@@ -286,9 +286,6 @@ def test_a_residual_is_right_though_the_baselines_that_see_its_model_are_flagged
     assert error <= 1e-6 and not warnings
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/source-outside-the-image.md"
-)
 def test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged(client):
     error, warnings = residual_of_an_unseen_model(client, 7)
     assert error <= 1e-6 or warnings

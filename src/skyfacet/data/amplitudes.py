@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 _SIGNIFICANT = 6.0  # standard deviations
+_EXCLUDED = 3.0  # the same, above the scores that were found
 
 
 class ImageError(NamedTuple):
@@ -43,6 +44,14 @@ class Evidence:
             return 0.0
         return float(min(self.scores / self.sizes, 1) ** 0.25)
 
+    @property
+    def largest_share(self) -> float:
+        """The share of the amplitude that a source could have, and still score no higher."""
+        if not self.sizes:
+            return 1.0
+        highest = max(self.scores, 0) + _EXCLUDED * math.sqrt(self.squares)
+        return float(min(highest / self.sizes, 1) ** 0.25)
+
 
 @dataclass(frozen=True)
 class Amplitudes:
@@ -72,6 +81,12 @@ class Amplitudes:
         """About the peak, in Jy/beam, of an image that was centred on the brightest source."""
         pooled = self.rest * max(self.fringes.share, self.pairs.share)
         return (self.source + pooled) / (self.weight or 1)
+
+    @property
+    def hidden(self) -> float:
+        """A bound on that peak, in Jy/beam, for a source that the samples' noise hides."""
+        share = max(self.fringes.largest_share, self.pairs.largest_share)
+        return self.rest * share / (self.weight or 1)
 
     def scatter(self, gridded_weight: float) -> float:
         """Return the rms, in Jy/beam, of the image of the same samples with random phases."""

@@ -167,7 +167,8 @@ class Invert(Reduce):
         is_shifted = gathered.job.observation.selection.centre is not None
         rounded = self.weighting != NATURAL or bool(self.gains) or is_shifted
         weight, kernel = float(tally.gridded_weight), self.precision.kernel
-        error = image_error(tally.amplitudes, weight, kernel, rounded)
+        error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, rounded)
+        error = error._replace(steady=error.steady + self.precision.model_floor)
         accuracy = max(error.relative_to(peak), self.precision.wanted, self.precision.of_model)
         steady, random = with_own_error(error, peak, kernel)
         return {"accuracy": accuracy, "steady_error": steady, "random_error": random}

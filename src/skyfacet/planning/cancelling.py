@@ -36,6 +36,7 @@ class KernelChoice:
 
     planned: float
     reached: float | None  # if it is known
+    floor: float = 0.0  # Jy: a sample's error, if the kernel is too coarse for some of the samples
 
     @classmethod
     def of(cls, accuracy: float, excess: float) -> Self:
@@ -178,6 +179,11 @@ class Probes:
         turns = np.outer(cosines, self.points[:, axis])
         turns += np.outer(np.sqrt(1 - cosines**2) - 1, self.points[:, 2])
         return np.exp(2j * np.pi * turns)
+
+
+def largest_error(block_sums: NDArray[Any], kernel_accuracy: float) -> float:
+    """Return the most by which any predicted sample of this model errs, in Jy."""
+    return _ERROR_SHARE * kernel_accuracy * float(np.abs(block_sums).sum(axis=(0, 1)).max())
 
 
 def _own_and_nearby(block_sums: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

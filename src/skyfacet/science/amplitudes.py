@@ -3,7 +3,8 @@
 A kernel lets a small share of every source into the image, even of one far outside it. The size of
 the visibilities cannot stand for the brightest source, since they are mostly noise, which averages
 away. But a source makes a steady fringe along a row's channels, and has the same amplitude in
-neighbouring samples. Noise does neither, whatever its size and its weights.
+neighbouring samples. Noise does neither, whatever its size and its weights. Where no source shows,
+the same sums bound the flux of one that the noise hides.
 """
 
 import math
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 from skyfacet.data.amplitudes import Amplitudes, Evidence, ImageError
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.transform.kernel import Kernel
 
 _CHUNKS = 128  # that a pass measures, however many it has
 _SAMPLES = 4096  # for each of them
@@ -60,19 +62,25 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
 
 
 def image_error(
-    amplitudes: Amplitudes, weight: float, kernel_accuracy: float, rounded: bool = False
+    amplitudes: Amplitudes,
+    weight: float,
+    kernel: Kernel,
+    kernel_accuracy: float,
+    rounded: bool = False,
 ) -> ImageError:
     """Estimate the error that an image gets from the size of its input.
 
     Args:
         amplitudes: Of all that was gridded.
         weight: The sum of its imaging weights.
+        kernel: That with which it was gridded along u and v.
         kernel_accuracy: That for which the pass was planned.
         rounded: Whether the values or the weights were worked out in single precision.
     """
     noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
     aliased = _ALIASED * kernel_accuracy
-    return ImageError(aliased * amplitudes.brightest, (aliased + rounded * _ROUNDED) * noise)
+    steady = max(aliased * amplitudes.brightest, kernel.worst_relative_error * amplitudes.hidden)
+    return ImageError(steady, (aliased + rounded * _ROUNDED) * noise)
 
 
 def with_own_error(error: ImageError, peak: float, kernel_accuracy: float) -> ImageError:
