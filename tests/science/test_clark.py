@@ -7,7 +7,7 @@ import pytest
 import scipy
 
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, choose_band_edges
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, choose_band_edges
 from skyfacet.science.deconvolution.joined import BandModel, JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import CleaningBox
 from skyfacet.science.deconvolution.spectral_index import spectral_indices
@@ -56,9 +56,10 @@ def test_each_point_gets_its_own_spectrum(multiscale: bool) -> None:
     sky = two_points()
     orders, found = replace(ORDERS, mask_level=5e-4), 0 * sky
     for _ in range(4 if multiscale else 1):  # a round stops early if a Gaussian stands out
-        change, _, reached = clean(box_with(sky, found), Cleaning(multiscale=multiscale), orders)
+        change, _, ending = clean(box_with(sky, found), Cleaning(multiscale=multiscale), orders)
         found = found + change
-    assert reached and np.abs(np.tensordot(SPECTRA.in_bands, found - sky, 1)).max() < 2e-3
+    assert ending is Ending.REACHED
+    assert np.abs(np.tensordot(SPECTRA.in_bands, found - sky, 1)).max() < 2e-3
 
 
 def test_a_wrong_slope_is_mended_though_the_whole_band_shows_nothing_there() -> None:
@@ -75,8 +76,8 @@ def test_the_mask_the_sign_and_the_iterations_are_respected(multiscale: bool) ->
     sky, mask = two_points(), np.zeros((SIDE, SIDE), bool)
     sky[0, 50, 50], mask[10:60, 40:80] = -2, True
     scene, cleaning = box_with(sky, 0 * sky, mask), Cleaning(multiscale=multiscale, negative=False)
-    found, iterations, reached = clean(scene, cleaning, replace(ORDERS, iterations=40))
-    assert (iterations, reached) == (40, False)
+    found, iterations, ending = clean(scene, cleaning, replace(ORDERS, iterations=40))
+    assert (iterations, ending) == (40, Ending.OUT_OF_ITERATIONS)
     assert not found[:, ~mask].any() and mix(SPECTRA.in_whole_band, found).min() >= 0
 
 

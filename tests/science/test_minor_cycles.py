@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 
 SIDE = 64
@@ -30,5 +30,5 @@ def test_cleaning_afresh_takes_a_wrong_component_out_of_the_model():
 
 
 def test_the_old_model_stays_if_the_iterations_run_out():
-    change, _, reached = blurred().clean(PSF, AFRESH, replace(ORDERS, iterations=5))
-    assert not (reached or change.any())
+    change, _, ending = blurred().clean(PSF, AFRESH, replace(ORDERS, iterations=5))
+    assert ending is Ending.OUT_OF_ITERATIONS and not change.any()

@@ -46,7 +46,7 @@ def cleaned(y, x, boxes=(WHOLE,), mask=None, cleaning=FINAL_CLEANING):
     scene = BoxImages(WHOLE, dirty(y, x) + noise, np.zeros_like(PSF), mask, BEAM.major)
     for _ in range(6):
         orders = choose_minor_cycle_limits(
-            cleaning, [scene.survey(cleaning.negative)], 0, 0, math.inf
+            cleaning, [scene.survey(cleaning.negative)], 0, cleaning.iteration_limit(0), math.inf
         )
         found = [replace(scene, box=box).clean(PSF, cleaning, orders)[0] for box in boxes]
         model = scene.model + np.hstack(found)
@@ -102,7 +102,7 @@ def test_refits_in_boxes_below_the_threshold_do_not_overspend_the_iterations(nit
     for _ in range(8):
         scenes, model = [replace(scene, box=box) for box in boxes], scene.model.copy()
         orders = choose_minor_cycle_limits(
-            cleaning, [each.survey(True) for each in scenes], 0, spent, math.inf
+            cleaning, [each.survey(True) for each in scenes], 0, niter - spent, math.inf
         )
         for each in scenes:
             found, iterations, _ = each.clean(PSF, cleaning, orders)
@@ -119,7 +119,7 @@ def test_a_box_that_was_not_given_iterations_spends_none_on_a_neighbours_mask():
     scenes = [BoxImages(box, residual, np.zeros_like(PSF), None, BEAM.major) for box in HALVES]
     cleaning = Cleaning(niter=400, mgain=0.95, auto_mask=10, negative=False)
     orders = choose_minor_cycle_limits(
-        cleaning, [each.survey(True) for each in scenes], 0, 0, math.inf
+        cleaning, [each.survey(True) for each in scenes], 0, cleaning.iteration_limit(0), math.inf
     )
     assert orders.iterations == 400
     assert scenes[1].clean(PSF, cleaning, orders)[1] == 0
@@ -136,4 +136,4 @@ def test_a_refit_that_raises_the_residual_earns_its_box_no_more_iterations(monke
 
 def test_iterations_that_are_already_overspent_give_no_negative_orders():
     surveys = [ResidualStatistics(NOISE, 1, 1, 1)] * 2
-    assert choose_minor_cycle_limits(Cleaning(niter=10), surveys, 0, 12, math.inf).iterations == 0
+    assert choose_minor_cycle_limits(Cleaning(niter=10), surveys, 0, -2, math.inf).iterations == 0

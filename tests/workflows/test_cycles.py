@@ -50,7 +50,8 @@ def test_a_run_whose_first_major_cycle_diverges_still_has_a_model(is_last):
     state = after({"converged": 1}).end().end(peak=2.5) if is_last else after({}, {"peak": 2.5})
     state = state.end(peak=1.0)
     assert state.to_come == ["model-0", "image"]
-    assert state.run.step.operation["iterations_done"] == state.workflow.cleaning.niter
+    limit = state.workflow.cleaning.iteration_limit(WHOLE.pixels)
+    assert state.run.step.operation["iterations_done"] >= limit
     state = state.end(iterations=0).end(peak=1.0)
     assert state.over and len(state.run.warnings) == 1
     products = map(state.run.resolve_product, ("model", "residual"))

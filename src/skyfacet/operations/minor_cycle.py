@@ -21,13 +21,14 @@ from skyfacet.operations.survey import (
     is_seen,
     residual_statistics,
 )
-from skyfacet.science.deconvolution import MinorCycleLimits, choose_minor_cycle_limits
+from skyfacet.science.deconvolution import Ending, MinorCycleLimits, choose_minor_cycle_limits
 from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
     Pixels,
+    drop_last_digits,
     far_sidelobe,
     highest_sidelobe,
     psf_spike_height,
@@ -47,6 +48,9 @@ from skyfacet.system.killable import (
 MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before its facet is tried elsewhere."""
 
+_RESIDUAL_STEP = 2**-6  # of the noise or the threshold: minor cycles see no finer differences
+_PSF_STEP = 2**-18
+
 MINOR_CYCLE_PROCESSES = ForkServer(
     "skyfacet.science.deconvolution.minor_cycles",
     "radler",
@@ -60,7 +64,7 @@ MINOR_CYCLE_PROCESSES = ForkServer(
 class _CleanedFacet(NamedTuple):
     tiles: list[Ref | None]  # of each plane
     iterations: int
-    reached: bool  # the threshold, in every box
+    ending: Ending
     spills: bool  # the model has flux outside the rectangle that the user sees
 
 
@@ -72,7 +76,7 @@ class MinorCycle(ResidualOperation):
     CACHED_AS = "model"
     OCCUPIES_CORES = True
 
-    iterations_done: int = 0  # by earlier rounds, out of `cleaning.niter`
+    iterations_done: int = 0  # by earlier rounds, out of `cleaning.iteration_limit`
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
 
@@ -102,8 +106,9 @@ class MinorCycle(ResidualOperation):
     ) -> MinorCycleLimits:
         before = math.inf if self.noise_before is None else self.noise_before
         surveys, sidelobe = box_statistics(reports), materials.sidelobe
+        left = self.cleaning.iteration_limit(job.layout.image.size**2) - self.iterations_done
         orders = choose_minor_cycle_limits(
-            self.cleaning, surveys, sidelobe, self.iterations_done, before, bool(materials.joined)
+            self.cleaning, surveys, sidelobe, left, before, bool(materials.joined)
         )
         return replace(orders, iterations=0) if self._nothing_to_gain(job, reports) else orders
 
@@ -116,31 +121,34 @@ class MinorCycle(ResidualOperation):
         psf = psf.copy() if joined else psf[0].copy()
         if self.cleaning.negative:
             psf[..., side // 2, side // 2] += psf_spike_height(layout.image)
-        terms, total, all_reached = state.terms.copy(), 0, True
+        state.round_residuals(_RESIDUAL_STEP * min(orders.noise, orders.threshold))
+        terms, total, worst = state.terms.copy(), 0, Ending.REACHED
         clean = partial(self._clean_box, facet, psf, orders)
         if spectra and joined:
             multiscale = bool(self.cleaning.multiscale)
             prepared = spectra.prepare(psf, state.widest_box, state.beam, multiscale)
             clean = partial(self._clean_joined_box, facet, psf, prepared, orders)
         results = state.map_boxes(clean)
-        for place, (components, iterations, reached) in results:
+        for place, (components, iterations, ending) in results:
             (terms if joined else terms[0])[..., *place] += components
-            total, all_reached = total + iterations, all_reached and reached
+            total, worst = total + iterations, max(worst, ending)
         planes = (
             [mix(spectra.in_whole_band, terms), *terms] if spectra and terms[1:].size else terms
         )
         tiles = [facet.write_tile(x, plane) if x.any() else None for plane, x in enumerate(planes)]
         hidden = ~is_seen(layout.image, layout.facet_region(facet.index))
-        return _CleanedFacet(tiles, total, all_reached, bool(terms[:, hidden].any()))
+        return _CleanedFacet(tiles, total, worst, bool(terms[:, hidden].any()))
 
     def result(self, gathered: PassResults) -> Result:
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
         orders = self.decide(job, gathered.materials, reports)
+        ending = max(each.ending for each in parts)
         statistics = residual_statistics(job, reports) | {
             "threshold": orders.threshold,
             "sidelobe": gathered.materials.highest_sidelobe,
             "iterations": sum(each.iterations for each in parts),
-            "converged": float(orders.last and all(each.reached for each in parts)),
+            "converged": float(orders.last and ending is Ending.REACHED),
+            "out_of_iterations": float(orders.is_starved or ending is Ending.OUT_OF_ITERATIONS),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
         }
         model = gathered.materials.model
@@ -167,7 +175,7 @@ class MinorCycle(ResidualOperation):
 
     def _clean_box(
         self, facet: Facet, psf: Pixels, orders: MinorCycleLimits, scene: BoxImages
-    ) -> tuple[Pixels, int, bool]:
+    ) -> tuple[Pixels, int, Ending]:
         clean = partial(scene.clean, psf, self.cleaning, orders)
         if not orders.iterations:
             return clean()
@@ -187,7 +195,7 @@ class MinorCycle(ResidualOperation):
         prepared: JoinedPsf,
         orders: MinorCycleLimits,
         scene: BoxImages,
-    ) -> tuple[Pixels, int, bool]:
+    ) -> tuple[Pixels, int, Ending]:
         assert isinstance(scene, JoinedBoxImages)
         deadline = time.monotonic() + MAX_BOX_SECONDS
 
@@ -219,5 +227,6 @@ def _store_psf_centre(
     image = psf.image(store)
     middle = slice((image.geometry.size - side) // 2, (image.geometry.size + side) // 2)
     pixels = np.array([read_region(store, image.plane(x), middle, middle) for x in planes], "<f4")
+    drop_last_digits(pixels, _PSF_STEP)
     stored = write_document(store, run, "psf", pixels.tobytes())
     return stored, far_sidelobe(pixels[0]), highest_sidelobe(pixels[0])

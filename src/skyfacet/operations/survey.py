@@ -22,6 +22,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     Pixels,
     Region,
     boxes,
+    drop_last_digits,
     relative_slices,
 )
 from skyfacet.science.deconvolution.restoring import add_far_wings, restore
@@ -85,6 +86,7 @@ class FacetBoxes:
         residuals = np.empty((len(materials.joined), *residual.shape), np.float32)
         for own, plane in zip(residuals, materials.joined, strict=True):
             own[...] = self._read(materials.residual, "residual", plane)
+        self._residuals = residual, residuals
         terms = self._read_terms(lambda plane: self._read(materials.model, "model", plane))
         model = mix(spectra.in_whole_band, terms) if spectra else terms[0]
         self.model, self.terms = model[whole.inner], terms[:, *whole.inner]
@@ -108,6 +110,11 @@ class FacetBoxes:
         """Apply `work` to every box. Yield each result with the box's place in the facet."""
         places = (relative_slices(scene.box.core, self._box.core) for scene in self._scenes)
         return zip(places, self._facet.map(work, self._scenes), strict=True)
+
+    def round_residuals(self, step: float) -> None:
+        """Make every box's residuals the same in any run: see `drop_last_digits`."""
+        for pixels in self._residuals:
+            drop_last_digits(pixels, step)
 
     def restored(self, scene: BoxImages) -> Pixels:
         """Return a box's residual plus its model convolved with the beam, in Jy/beam."""

@@ -5,7 +5,7 @@ from typing import Any, Generic, TypeVar
 
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
@@ -253,7 +253,7 @@ class Cleaner(Generic[C]):
     def idle_round(self, candidate: C, name: str, series: str) -> C:
         """Add a round that cleans nothing, and only writes the model again."""
         cleaning, images = self.settings.cleaning, self._images(candidate)
-        idle = MinorCycle(**images, cleaning=cleaning, iterations_done=cleaning.niter)
+        idle = MinorCycle(**images, cleaning=cleaning, iterations_done=MAX_ITERATIONS)
         return self.run(candidate, name, idle, self._cleaning_dataset(candidate), series)
 
     @property

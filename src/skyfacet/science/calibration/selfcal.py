@@ -33,7 +33,7 @@ MAX_BASELINE_SOLVE = 512
 """The most antennas whose first gains come from sums for each baseline, which grow as the square.
 The errors of more average out so well that refinement can start from nothing."""
 
-FINAL_CLEANING = Cleaning(niter=1_000_000, mgain=0.95, auto_threshold=1, auto_mask=5)
+FINAL_CLEANING = Cleaning(mgain=0.95, auto_threshold=1, auto_mask=5)
 """The settings of the final clean, which data that need no gains get alone."""
 
 SMALL_OBSERVATION = 10**11

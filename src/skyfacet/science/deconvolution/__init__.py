@@ -4,6 +4,7 @@ import math
 from bisect import bisect
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from enum import IntEnum
 from statistics import median
 from typing import Annotated
 
@@ -21,6 +22,15 @@ _WIDTHS_FOR_MORE_TERMS = (0.04, 0.15, 0.35, 0.7)
 SIDELOBE_MARGIN = 1.5
 """A box cleans no deeper than this many times the sidelobes of sources that it cannot see."""
 
+MAX_ITERATIONS = 2**53
+
+ITERATIONS_PER_PIXEL = 1.0
+"""The default limit of a clean that has a threshold. A crowded field needs about a hundredth."""
+
+BLIND_ITERATIONS_PER_PIXEL = 0.1
+"""The default without a threshold, when only this limit ends the clean."""
+
+_FEWEST_PIXELS = 10**6  # a smaller image has the default limit of this one
 _SHALLOWEST = 0.7  # of the peak, however high the sidelobes
 _SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this much of it
 
@@ -29,7 +39,10 @@ _SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this muc
 class Cleaning:
     """The settings of CLEAN, under WSClean's names. `niter` counts all facets and cycles."""
 
-    niter: Annotated[int, Option("Clean, with at most this many minor iterations.")] = 100_000
+    niter: Annotated[
+        int | None,
+        Option("Clean, with at most this many minor iterations. For selfcal: one a pixel."),
+    ] = None
     nmiter: Annotated[int, Option("The most major cycles.")] = 12
     gain: Annotated[float, Option("How much of a peak a minor iteration takes away.")] = 0.1
     mgain: Annotated[float, Option("How much of the peak a major cycle takes away.")] = 0.8
@@ -67,7 +80,7 @@ class Cleaning:
 
     def __post_init__(self) -> None:
         levels = self.threshold, self.auto_threshold or 0, self.auto_mask or 0
-        if not 1 <= self.niter < 2**53:
+        if self.niter is not None and not 1 <= self.niter < MAX_ITERATIONS:
             raise BadInputError("Ask for at least one iteration with --niter.")
         if not 1 <= self.nmiter <= MAX_MAJOR_CYCLES:
             raise BadInputError(f"Ask for 1 to {MAX_MAJOR_CYCLES} major cycles with --nmiter.")
@@ -80,6 +93,15 @@ class Cleaning:
         least = self.spectral_terms or 1
         if self.sub_bands is not None and not least <= self.sub_bands <= MAX_SUB_BANDS:
             raise BadInputError(f"Ask for {least} to {MAX_SUB_BANDS} sub-bands with --sub-bands.")
+
+    @property
+    def has_threshold(self) -> bool:
+        return bool(self.threshold or self.auto_threshold)
+
+    def iteration_limit(self, pixels: int) -> int:
+        """Return the most minor iterations for an image that has so many pixels in all."""
+        each = ITERATIONS_PER_PIXEL if self.has_threshold else BLIND_ITERATIONS_PER_PIXEL
+        return self.niter or round(each * max(pixels, _FEWEST_PIXELS))
 
     def terms_for(self, frequencies: Sequence[float]) -> int:
         """Return how many terms to fit in the band between the ends of these ascending frequencies.
@@ -141,6 +163,15 @@ class MinorCycleLimits:
     last: bool  # whether reaching the threshold ends the cleaning
     refits: bool = False  # bright points may be moved between pixels, for an iteration a box
     every_box: bool = False  # has iterations, since a Gaussian may stand above pixels that do not
+    is_starved: bool = False  # too few iterations are left for all the boxes that need some
+
+
+class Ending(IntEnum):
+    """Why the minor cycles of a round stopped. That of several boxes is the greatest of theirs."""
+
+    REACHED = 0  # the round's threshold
+    UNFINISHED = 1  # they can go deeper only after a major cycle
+    OUT_OF_ITERATIONS = 2
 
 
 def median_noise(surveys: Sequence[ResidualStatistics]) -> float:
@@ -151,7 +182,7 @@ def choose_minor_cycle_limits(
     cleaning: Cleaning,
     surveys: Sequence[ResidualStatistics],
     sidelobe: float,
-    iterations_done: int,
+    iterations_left: int,
     noise_before: float,
     joined: bool = False,
 ) -> MinorCycleLimits:
@@ -161,7 +192,7 @@ def choose_minor_cycle_limits(
         cleaning: The user's settings.
         surveys: The statistics of the residual in every box of the image.
         sidelobe: The PSF's highest sidelobe beyond a box's margin.
-        iterations_done: The minor iterations of earlier rounds.
+        iterations_left: The minor iterations that earlier rounds have not spent.
         noise_before: The previous major cycle's noise, in Jy/beam.
         joined: Whether sub-bands are joined. Gaussians are then sought in every box.
     """
@@ -175,15 +206,18 @@ def choose_minor_cycle_limits(
     # Early on, the noise is mostly sidelobes, and an automatic threshold will fall with it.
     settled = noise > _SETTLED * noise_before
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
-    left, boxes = max(cleaning.niter - iterations_done, 0), sum(each > threshold for each in peaks)
+    left, boxes = max(iterations_left, 0), sum(each > threshold for each in peaks)
     if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):
         boxes = len(peaks)
     deep = bool(mask_level) and cleaning.negative and not cleaning.afresh
     deep &= joined or not cleaning.multiscale
     if refits := deep and left >= 3 * len(peaks):
         left -= len(peaks) - boxes  # boxes below the threshold refit too
-    if left < 2 * boxes:  # so the brightest box alone goes on
+    is_starved = left < 2 * boxes
+    if is_starved:  # so the brightest box alone goes on
         threshold = max(threshold, sorted([0.0, *peaks])[-2])
         boxes, last = 1, True
     iterations = left // max(boxes, 1)
-    return MinorCycleLimits(noise, peak, threshold, mask_level, iterations, last, refits, every_box)
+    return MinorCycleLimits(
+        noise, peak, threshold, mask_level, iterations, last, refits, every_box, is_starved
+    )

@@ -10,7 +10,7 @@ goes down in sweeps. In each sweep, for each scale in turn:
    scaled down first, so the misfit to the data never grows.
 
 A peak's height is its matched filter's, in Jy/beam. So the scale with the highest peak at some
-place is the one that would lower the misfit most there. See docs/cleaning.md.
+place is the one that would lower the misfit most there. See journal/cleaning.md.
 """
 
 import math
@@ -23,7 +23,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.minor_cycles import MARGIN, Pixels, dilate, robust_deviation
 from skyfacet.transform import _native
 
@@ -275,12 +275,12 @@ class ClarkCleaner:
         self._spectrum += self._psf.convolve(scipy.fft.rfft2(model, self._grid), in_bands)
         self._pixels = None
 
-    def run(self, check: Callable[[], None]) -> tuple[Pixels, int, bool]:
+    def run(self, check: Callable[[], None]) -> tuple[Pixels, int, Ending]:
         """Clean down to the round's threshold. `check` is called often, and may raise.
 
         Returns:
-            The components as [term, y, x] in Jy/pixel, the number of iterations, and whether the
-            threshold was reached.
+            The components as [term, y, x] in Jy/pixel, the number of iterations, and why they
+            ended.
         """
         most, done, lowest, stalled = self._orders.iterations, 0, math.inf, 0
         floors, failed, brightest = list[float](), False, 0.0
@@ -305,14 +305,18 @@ class ClarkCleaner:
                 lowest = math.inf
             elif level <= floors[0]:
                 break
-        reached = not failed and done < most and max(floors) <= self._deepest_gaussian
+        ending = Ending.REACHED
+        if done >= most:
+            ending = Ending.OUT_OF_ITERATIONS
+        elif failed or max(floors) > self._deepest_gaussian:
+            ending = Ending.UNFINISHED
         found = np.zeros((len(self._spectrum), *self._shape), np.float32)
         for state in self._states:
             if state.fluxes.any():
                 found += state.scale.draw(state.fluxes, self._shape)
         if self._masks.user is not None:
             found *= self._masks.user
-        return found, done, reached
+        return found, done, ending
 
     @property
     def _deepest_gaussian(self) -> float:

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data import linear
 from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
 from skyfacet.science.deconvolution.minor_cycles import (
     BoxImages,
@@ -131,7 +131,7 @@ class JoinedBoxImages(BoxImages):
         cleaning: Cleaning,
         orders: MinorCycleLimits,
         check: Callable[[], None],
-    ) -> tuple[Pixels, int, bool]:
+    ) -> tuple[Pixels, int, Ending]:
         """Run minor cycles in this box, as `clean` does for one band.
 
         `prepared` is the same PSF as `spectra.prepare` gives it. `check` is called about every
@@ -145,23 +145,23 @@ class JoinedBoxImages(BoxImages):
         )
         if not (orders.iterations and (is_above or orders.every_box)):
             if change is None:
-                return nothing, 0, True
-            return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), True
+                return nothing, 0, Ending.REACHED
+            return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), Ending.REACHED
         residual = np.tensordot(np.float32(spectra.basis.T * spectra.shares), self.residuals, 1)
         cleaner = ClarkCleaner(residual, prepared, self._masks(cleaning), cleaning, orders)
         if cleaning.afresh:
             cleaner.add(self.terms, spectra.in_bands)
         elif change is not None:
             cleaner.add(-change, spectra.in_bands)
-        found, iterations, reached = cleaner.run(check)
+        found, iterations, ending = cleaner.run(check)
         found = np.tensordot(np.float32(spectra.from_bands @ spectra.basis), found, 1)
-        found, own, _ = self._own_part(found, iterations, reached, cleaning)
+        found, own, _ = self._own_part(found, iterations, ending, cleaning)
         if change is not None:
             found = found + change[:, *self.box.inner]
         own = max(own, int(found.any()))
         if own and cleaning.multiscale:
             self._trim_wings(found, orders.noise)
-        return found, own, reached
+        return found, own, ending
 
     def _trim_wings(self, found: Pixels, noise: float) -> None:
         """Change `found` so that the model is 0 wherever it would be far fainter than the noise.

@@ -19,7 +19,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.science.deconvolution import Cleaning, MinorCycleLimits, ResidualStatistics
+from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits, ResidualStatistics
 from skyfacet.science.deconvolution.subpixel import SubBands, refit_bright_points
 
 Pixels = NDArray[np.float32]
@@ -142,11 +142,10 @@ class BoxImages:
 
     def clean(
         self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
-    ) -> tuple[Pixels, int, bool]:
+    ) -> tuple[Pixels, int, Ending]:
         """Run minor cycles in this box.
 
-        Returns the new components in its core, the number of iterations, and whether the threshold
-        was reached.
+        Returns the new components in its core, the number of iterations, and why they ended.
 
         `psf` is square, no smaller than the box, and peaks at len(psf) // 2.
         """
@@ -159,8 +158,8 @@ class BoxImages:
             return self._run_minor_cycles(psf, cleaning, orders)
         model, residual = self.model + change, self.residual - convolve_with_psf(change, psf)
         scene, own = replace(self, model=model, residual=residual), change[self.box.inner]
-        found, iterations, reached = scene._run_minor_cycles(psf, cleaning, orders)
-        return found + own, max(iterations, int(own.any())), reached
+        found, iterations, ending = scene._run_minor_cycles(psf, cleaning, orders)
+        return found + own, max(iterations, int(own.any())), ending
 
     def _subpixel_correction(self, psf: Pixels, orders: MinorCycleLimits) -> Pixels | None:
         """Return the change that moves the model's bright points to positions between pixels.
@@ -176,7 +175,7 @@ class BoxImages:
 
     def _run_minor_cycles(
         self, psf: Pixels, cleaning: Cleaning, orders: MinorCycleLimits
-    ) -> tuple[Pixels, int, bool]:
+    ) -> tuple[Pixels, int, Ending]:
         inner, heights = self.box.inner, self._masked_heights(cleaning.negative)
         allowed = self.mask
         if orders.mask_level:
@@ -184,22 +183,23 @@ class BoxImages:
             allowed &= True if self.mask is None else self.mask
             heights = heights * allowed
         if not orders.iterations or heights[inner].max() <= orders.threshold:
-            return np.zeros_like(self.model[inner]), 0, True
+            return np.zeros_like(self.model[inner]), 0, Ending.REACHED
         image = self.residual
         if cleaning.afresh:
             image = image + convolve_with_psf(self.model, psf)
         found, iterations = _deconvolve(image, allowed, psf, self.beam, cleaning, orders)
-        return self._own_part(found, iterations, iterations < orders.iterations, cleaning)
+        ending = Ending.REACHED if iterations < orders.iterations else Ending.OUT_OF_ITERATIONS
+        return self._own_part(found, iterations, ending, cleaning)
 
     def _own_part(
-        self, found: Pixels, iterations: int, reached: bool, cleaning: Cleaning
-    ) -> tuple[Pixels, int, bool]:
+        self, found: Pixels, iterations: int, ending: Ending, cleaning: Cleaning
+    ) -> tuple[Pixels, int, Ending]:
         """Return the change to the model in the box's core, and its share of the iterations."""
         inner = self.box.inner
         own = float(np.abs(found[..., *inner]).sum()) / (float(np.abs(found).sum()) or 1.0)
         if cleaning.afresh:  # half a new model would be worse than the old one
-            found = found - self.components if reached else np.zeros_like(found)
-        return found[..., *inner], math.ceil(own * iterations), reached
+            found = found - self.components if ending is Ending.REACHED else np.zeros_like(found)
+        return found[..., *inner], math.ceil(own * iterations), ending
 
     def _masked_heights(self, negative: bool) -> Pixels:
         heights = np.abs(self.residual) if negative else self.residual
@@ -213,6 +213,20 @@ class BoxImages:
     def _sub_bands(self, psf: Pixels) -> SubBands:
         one = np.ones((1, 1))
         return SubBands(self.residual[None], psf[None], self.model[None], one[0], one, one)
+
+
+def drop_last_digits(pixels: Pixels, step: float) -> None:
+    """Round pixels towards 0, in place, to multiples of the power of two at or below `step`.
+
+    A pass adds its units in whatever order they come, so two passes over the same data differ in
+    the last digit of a few pixels. Choosing the highest peak, again and again, would make that grow
+    to the size of a component. See journal/repeatable-cleaning.md.
+    """
+    if step > np.finfo(np.float32).tiny:
+        unit = np.float32(2.0 ** math.floor(math.log2(step)))
+        pixels /= unit
+        np.trunc(pixels, out=pixels)
+        pixels *= unit
 
 
 def robust_deviation(pixels: Pixels) -> float:

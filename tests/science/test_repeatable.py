@@ -1,0 +1,34 @@
+"""Cleaning gives one answer whatever the order of a pass's sums, and enough iterations for it."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.workers.facet import WorkerFacet
+from tests.support.random_skies import Case, Source
+
+
+def test_the_last_digits_of_a_few_pixels_do_not_change_a_self_calibration(monkeypatch):
+    sources = Source(10.3, 5.5, 200), Source(-20, 30.2, 20), Source(-22.6, 27, 12)
+    case = Case(3, sources, antennas=12, dumps=8, degrees=20, amplitude=0.1)
+    calm = case.service.selfcal(**case.request)
+    random, write_tile = np.random.default_rng(1), WorkerFacet.write_tile
+
+    def with_other_roundings(facet, pixels, *arguments, **keywords):
+        pixels = np.array(pixels, np.float32)
+        if pixels.all():  # so it is the result of a pass, and not a model
+            some = random.choice(pixels.size, 3)
+            pixels.flat[some] = np.nextafter(pixels.flat[some], 0)
+        return write_tile(facet, pixels, *arguments, **keywords)
+
+    monkeypatch.setattr(WorkerFacet, "write_tile", with_other_roundings)
+    np.testing.assert_array_equal(replace(case).service.selfcal(**case.request).model, calm.model)
+
+
+@pytest.mark.parametrize("size", [256, 8192, 65536])
+def test_the_default_iterations_suffice_for_a_crowded_field_of_any_size(size):
+    needed = 11_000 * size**2 / 1e6
+    assert FINAL_CLEANING.iteration_limit(size**2) >= max(10 * needed, 10**6)
+    assert replace(FINAL_CLEANING, niter=7).iteration_limit(size**2) == 7
