@@ -4,7 +4,7 @@ import pytest
 import scipy.linalg  # noqa: F401 (it brings a BLAS of its own, which must be loaded to be limited)
 from threadpoolctl import threadpool_limits
 
-pytest_plugins = ["tests.support.backend_fixtures"]
+pytest_plugins = ["tests.support.backend_fixtures", "tests.support.schedule"]
 
 
 @pytest.fixture(autouse=True, scope="session")
