@@ -1,4 +1,4 @@
-"""The transform's errors against the reference, as the table in docs/transform.md.
+"""The transform's errors against the reference, which docs/transform.md sums up.
 
     python -m benchmarks.accuracy [--processes 4] [--seed S] [--taps 10 9]
 

@@ -79,3 +79,30 @@ column takes away one more cause, so the last is the kernels and the rounding.
 | 1e-2 | 1.5 | 10 | 4.1e-04 | 3.8e-04 | 9.0e-06 |
 
 From 1e-4 on the kernel is at its least oversampling, and asking for less accuracy buys little.
+
+## Every case, at 111f88ec
+
+| case | samples | invert noise | invert corner | predict dense | predict corner | worst by points | worst by rays | worst by lattices |
+|---|---|---|---|---|---|---|---|---|
+| 8,192 pixels | 8e+03 | 8.4e-08 |  |  | 6.5e-08 | 8.4e-08 | 9.6e-08 | 8.4e-08 |
+| 8,192 pixels, 64 facets x 1,024 subgrids | 3e+03 | 9.2e-08 |  |  | 7.1e-08 | 9.2e-08 | 9.2e-08 | 9.2e-08 |
+| 8,192 pixels, a patch at the rim | 8e+04 | 6.3e-08 |  |  | 1.6e-07 | 1.6e-07 | 1.7e-07 | 1.3e-07 |
+| 1,500 pixels | 8e+04 | 8.5e-08 | 6.5e-08 | 7.8e-08 | 2.2e-07 | 2.2e-07 | 2.2e-07 | 2.4e-07 |
+| 32 pixels | 2e+05 | 8.1e-08 | 1.1e-08 | 8.0e-08 | 2.1e-07 | 2.1e-07 | 2.2e-07 | 2.4e-07 |
+| 0.01 degrees | 2e+05 | 8.7e-08 | 2.5e-08 | 9.3e-08 | 2.2e-07 | 2.2e-07 | 2.2e-07 | 2.6e-07 |
+| 30 degrees, w depth 30 | 2e+05 | 9.2e-08 | 2.3e-08 | 6.9e-08 | 2.3e-07 | 2.3e-07 | 2.5e-07 | 2.5e-07 |
+| 60 degrees, w depth 30 | 2e+05 | 1.1e-07 | 2.4e-08 | 6.9e-08 | 2.2e-07 | 2.2e-07 | 2.3e-07 | 2.5e-07 |
+| 1 facet | 2e+05 | 8.7e-08 | 2.6e-08 | 9.4e-08 | 2.3e-07 | 2.3e-07 | 2.3e-07 | 2.6e-07 |
+| 64 facets | 2e+05 | 8.7e-08 | 2.6e-08 | 9.4e-08 | 2.2e-07 | 2.2e-07 | 2.3e-07 | 2.6e-07 |
+| 1e7 samples in a few cells | 1e+07 | 1.5e-07 | 1.3e-07 | 1.5e-07 | 1.9e-07 | 1.9e-07 | 1.9e-07 | 1.9e-07 |
+| rows that leave the grid | 3e+05 | 9.5e-08 | 2.9e-08 | 7.8e-08 | 2.3e-07 | 2.2e-07 | 2.3e-07 | 2.6e-07 |
+| 1 channel | 5e+05 | 9.2e-08 | 1.5e-08 | 7.7e-08 | 2.6e-07 | 2.6e-07 | 2.4e-07 | 2.8e-07 |
+| short baselines | 5e+06 | 1.2e-07 | 1.2e-07 | 1.5e-07 | 2.1e-07 | 2.0e-07 | 2.0e-07 | 2.1e-07 |
+| 256 channels | 5e+06 | 1.0e-07 | 2.5e-08 | 1.0e-07 | 2.3e-07 | 2.3e-07 | 2.3e-07 | 2.8e-07 |
+| 16,000 channels | 5e+06 | 8.3e-08 | 5.1e-08 | 8.0e-08 | 2.6e-07 | 2.6e-07 | 2.6e-07 | 2.8e-07 |
+
+The first four columns are as planned. The last three give the worst of those four errors when every row that
+can be is forced to go one way.
+
+"Corner" is one source in the image's corner, the worst place. At 8,192 pixels the check is by direct
+sum, with pixels or sources on the four corners of every facet.

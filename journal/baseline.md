@@ -3,7 +3,7 @@
 **Commit `a0e91b4`** is the first that does the main job with `python -m benchmarks.main_job`.
 Later versions are measured against it. The comparisons below ran its `src/` with the
 `benchmarks/` of `77e33be`; [docs/benchmarks.md](../docs/benchmarks.md) has the commands.
-[The performance page](../docs/performance.md#the-main-job) compares the latest code with it.
+[The performance page](figures-at-111f88ec.md#the-main-job) compares the latest code with it.
 
 The machine was an otherwise idle VM: 32 AMD EPYC cores with AVX2, 125 GB, one disk. The cluster
 was 5 nodes of 4 gridders, with all its processes confined to 20 cores, and every worker capped at

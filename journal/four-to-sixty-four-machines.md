@@ -1,6 +1,6 @@
 # From 4 to 64 machines
 
-[The guide](../docs/scaling.md#from-4-to-64-machines) has the results. Both aims were missed: a node keeps about half of its rate from 4 machines to 64, against 85%,
+[The guide](figures-at-111f88ec.md#from-4-to-64-machines) has the results. Both aims were missed: a node keeps about half of its rate from 4 machines to 64, against 85%,
 and 64% of its ingest from 4 to 32, against 80%. These measurements came last, so we have not tried to mend either.
 
 ## How it was run

@@ -121,3 +121,53 @@ it is about 15 ns a visibility, and the towers are the rest. No limit was worked
 - A row that points nearly along w used to be condensed, and now has every channel gridded. That takes w of four times u or more in a field
   of 60 degrees, and more in a narrower one.
 - Facets keep 32 cells and the smear of 24 slabs more of their spectra, for the ends of rays.
+
+## The whole method, at 111f88ec
+
+**From channels to steps.** Say that a row runs more nearly along u than along v. (Otherwise the two
+axes are exchanged, in towers of their own.) At any pixel its phase is then linear in u, at a rate that
+the field bounds. So its channels can be replaced by values g[j] at evenly spaced **steps** u = j / K:
+
+    sum over steps of g[j] exp(2 pi i x j / K) = sum over channels of W V exp(2 pi i x u)     for |x| <= X
+
+    X = (1 + |dv/du|) / (2 oversampling) + |dw/du| / (w oversampling)
+
+Positions are in cells and slabs. K is at least 1.5 times the 2 X that sampling demands, rounded up to a
+quarter, so that the steps fall alike in every 16 cells. Each channel is spread over 8 half steps. A filter
+of 63 taps then undoes that kernel's taper and drops every second value. Together they err by 1e-8, and
+add 18 steps to each end of the ray. Weights, flags and gains are applied in the same sweep.
+
+This is not averaging. It is as accurate at the corner of the image as at the centre, and works for
+uneven channels and any flags. Neighbouring sub-bands of the same rows share one ray.
+
+**From steps to cells.** Step j of every ray lies in the same plane of constant u. So a step is spread
+only along v and w, with 80 or 90 taps. Eight planes at a time are then spread along u by one banded matrix,
+only where rays touched them, and once for all those rays.
+
+**Lattices.** At step j a ray's phase is also linear in its two slopes. So a ray can be replaced by its
+8 x 8 nearest neighbours in a **lattice** of rays at evenly spaced slopes, with weights that are the same
+at every step. That is a matrix product, and costs a quarter of gridding the step. When the unit's rows
+have all been added, a filter of 21 taps along each slope undoes the taper of those weights, and the
+lattice's own rays are gridded like any others. A lattice pays from about two steps for each of its
+points, and takes the same memory however many rows stream into it.
+
+**Which way a row goes.** A unit reads all its coordinates first, and chooses from them alone:
+
+| the row | is gridded |
+|---|---|
+| has more than 3 steps for each channel, as any with fewer than 12 channels has; or points nearly along w | channel by channel, with the kernel in three dimensions |
+| lies among enough others, and their lattice fits in memory | through that lattice |
+| is any other | along its own ray |
+
+The planner prices all three when it chooses the kernel and cuts the units.
+
+**Memory.** Chunks stream past the unit, and are not kept. Their steps wait in one array whose size the
+plan sets. When that is full the unit merges them into its lattices, or runs its towers and adds to its
+subgrids' images, and goes on. So a wrong estimate costs time, and never memory or accuracy. A residual
+pass degrids a chunk, subtracts, and grids it again in the same place, with the same geometry.
+
+**The edge of the grid.** The rule that leaves out samples beyond the grid applies to channels only.
+Steps and lattices may reach 32 cells and 24 slabs beyond the samples, and past the grid's edge, where
+the facets' spectra wrap round.
+
+The sky is real, so (-u, -v, -w, conj V) says the same as (u, v, w, V). Rows are mirrored to one side.

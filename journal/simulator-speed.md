@@ -58,3 +58,31 @@ a few chunks of many bands, where FFTs dominate. Invert pays for that in small c
 seven bands at 2,048 pixels went from 23 s and 3.4 GB to 32 s and 0.85 GB (four threads, single runs).
 
 The closed form takes 57 µs a row for 8 sources and 256 pixels: half a core-hour for 16 dumps of `karoo`.
+
+## The presets in detail, at 111f88ec
+
+- `demo` shows a radio galaxy, a supernova shell and a spiral over a field of points.
+- The others have points on all four corners and on the seams of 2 x 2 to 8 x 8 facets, and one
+  Gaussian. `karoo` and `wedge` have one more point in place of the Gaussian, and no noise.
+- `cored` has 70% of its antennas in a core, a weight for every sample, and 10% flagged: whole rows,
+  whole channels and scattered samples. Flagged samples hold 1,000 Jy of interference.
+- `karoo` and `wedge` have such weights and flags too, with two flagged bands in place of single channels.
+  Outside those bands a row's weights repeat every eight channels, which gives their images a closed form.
+- `wedge` is a slice of the true run that can be stored: the rows within about two degrees of one
+  direction, 29° from the u axis. Its channels are as many cells apart as `karoo`'s, and it would have
+  11,600 visibilities a pixel if it filled the plane, give or take 20% with the seed. Setting `size` alone
+  scales its channels and dumps to keep both.
+- `wide` is seen at 150 MHz, below 25° of elevation, and max|w| exceeds max|u|.
+
+**Density ratio** is samples per unit of uv area within R/32 of the origin, over the same between
+R/2 and R, where R is the longest baseline in wavelengths. It is measured on up to 131,072 rows.
+**w depth** is max|w| x max|n - 1|. The array's concentration and the pixel scale are solved for
+these figures, so they hold for any seed.
+
+The chunks are exactly those that [ingest would cut](../docs/planning.md) from `dumps()`,
+and a chunk's `rows` are its row numbers there. Nothing is sorted across blocks of dumps.
+
+To number its chunks, a process sorts each dump once, in about 0.06 s for a dump of `karoo`. After that it
+looks up a chunk's rows among the few baselines near its cell, and generates a visibility of `karoo`, with its
+weight, in about 6 ns. Finding the footprints for a plan takes about 0.25 s a dump, so for hundreds of
+dumps use `benchmarks.true_plan`, which shares that work among the cores.

@@ -84,3 +84,21 @@ OpenSeadragon are whole applications, so its one minified file is kept in the tr
 The coordinator adds one number for each unit and facet (67 ns), and once a second looks up 4,096
 sampled chunks (0.4 ms for a million units). The bits take 512 bytes of the live record, where one
 for each unit would have taken 125 KB a second. Nodes' memory goes with the reports that they already made.
+
+## The viewer at 111f88ec
+
+`python -m benchmarks.viewer FOLDER` measures it on a stored image of 65,536 pixels (17 GB, in a
+folder, out of the page cache). Three runs, with one API process, on a machine that was busy with
+other work, in a 1,600 by 1,000 window with no GPU:
+
+| | |
+|---|---|
+| first viewing | 19, 19 and 22 s; the pyramid takes 1.4 GB |
+| later viewings | 0.4 to 0.9 s |
+| zooming from the whole image to its pixels, then dragging | 56, 49 and 51 frames/s; the slowest frame 117 ms |
+| a tile of the two finest levels | median 25 to 45 ms, worst 78 |
+| a coarser tile | median 7 to 14 ms, worst 24 |
+| status calls meanwhile | 99% within 26 ms, worst 218 |
+| the API process | grows from 95 MB to at most 407 |
+
+That is over loopback. A tile is 256 KB and a screenful about 30 of them, so a slow link sharpens slowly.

@@ -99,5 +99,5 @@ The benchmark now reads in three processes, and makes 640 to 730 MB/s by its slo
 
 ## What is left
 
-[The guide](../docs/scaling.md#the-main-job-on-five-machines) has the final runs, on two more sets of machines. Predicts took from 12.8 to 27.0 s. In the slowest, one machine was losing 1.5 cores to its host,
+[The guide](figures-at-111f88ec.md#the-main-job-on-five-machines) has the final runs, on two more sets of machines. Predicts took from 12.8 to 27.0 s. In the slowest, one machine was losing 1.5 cores to its host,
 and for the last 15 s the links were less than half used. We did not find what that tail waited for. Writes avoid a crowded disk, but not yet a link that is merely slow.

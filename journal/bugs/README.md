@@ -4,7 +4,7 @@ Each page says how a bug showed, what caused it, how it was fixed, which test sh
 review of commit 30df955 or from later testers, and are not in this repository.
 
 Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
-[The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../../docs/performance.md#what-the-last-rounds-fixes-cost) has the cost in speed.
+[The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../figures-at-111f88ec.md#what-the-last-rounds-fixes-cost) has the cost in speed.
 
 ## Lost data
 
