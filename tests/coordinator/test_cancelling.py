@@ -286,8 +286,11 @@ def test_a_residual_is_right_though_the_baselines_that_see_its_model_are_flagged
     assert error <= 1e-6 and not warnings
 
 
-def test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged(client):
-    error, warnings = residual_of_an_unseen_model(client, 7)
+@pytest.mark.parametrize("width", [4.4, 4.8, 7])
+def test_a_residual_that_misses_warns_though_the_baselines_that_see_its_model_are_flagged(
+    client, width
+):
+    error, warnings = residual_of_an_unseen_model(client, width)
     assert error <= 1e-6 or warnings
 
 

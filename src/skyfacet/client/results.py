@@ -237,7 +237,7 @@ def fetch_sources(api: Api, run: str) -> "QTable":
     from skyfacet.formats.sources import source_table
 
     info = RemoteImage(api, run).info
-    fetch = partial(api.source_rows, run, columns=len(SOURCE))
+    fetch = partial(api.source_rows, run, columns=len(SOURCE.descr))
     rows = in_threads(fetch, range(len(info.tiles)), _TRANSFERS_AT_ONCE)
     sources = np.frombuffer(b"".join(rows), SOURCE)
     assert info.beam

@@ -63,7 +63,7 @@ class Precision:
     kernel: float
     spare: Ref | None = None  # the plan of a repeat, named here so that it is checked and deleted
     of_model: float = 0.0  # the error of the prediction that is subtracted, if it misses
-    model_floor: float = 0.0  # Jy: the same, for an image that lacks the baselines that see a model
+    model_floor: float = 0.0  # Jy/beam: the same, if the baselines that see the model are left out
 
 
 @dataclass(frozen=True)

@@ -18,6 +18,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.planning.faceting import accuracy_on_offer
 
 _ERROR_SHARE = 0.2  # of a kernel's accuracy times the nearby spectrum
+_LEAKED_SHARE = 2e-3  # of the same times a model's flux: four times what was seen
 _TYPICAL_SAMPLES = 48
 _INNER_CHUNKS = 32
 _RANKED_CHUNKS = _INNER_CHUNKS + _TYPICAL_SAMPLES + 1  # so that one of them goes unread
@@ -36,7 +37,7 @@ class KernelChoice:
 
     planned: float
     reached: float | None  # if it is known
-    floor: float = 0.0  # Jy: a sample's error, if the kernel is too coarse for some of the samples
+    floor: float = 0.0  # Jy/beam: an image's error, if the kernel is too coarse for long baselines
 
     @classmethod
     def of(cls, accuracy: float, excess: float) -> Self:
@@ -181,9 +182,9 @@ class Probes:
         return np.exp(2j * np.pi * turns)
 
 
-def largest_error(block_sums: NDArray[Any], kernel_accuracy: float) -> float:
-    """Return the most by which any predicted sample of this model errs, in Jy."""
-    return _ERROR_SHARE * kernel_accuracy * float(np.abs(block_sums).sum(axis=(0, 1)).max())
+def leaked_flux(block_sums: NDArray[Any], kernel_accuracy: float) -> float:
+    """Return a model's error in an image of the baselines that do not see it, in Jy/beam."""
+    return _LEAKED_SHARE * kernel_accuracy * float(np.abs(block_sums).sum(axis=(0, 1)).max())
 
 
 def _own_and_nearby(block_sums: NDArray[Any]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

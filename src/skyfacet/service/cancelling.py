@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.errors import DamagedError
-from skyfacet.planning.cancelling import KernelChoice, Probes, largest_error
+from skyfacet.planning.cancelling import KernelChoice, Probes, leaked_flux
 from skyfacet.planning.faceting import FINE_KERNELS
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.artifacts import StoredImage
@@ -36,7 +36,7 @@ def kernel_for(
     excess = probes.excess(sums)
     at_worst = probes.excess_without_the_shortest(sums) if is_imaged else 0.0
     planned = KernelChoice.of(accuracy, max(excess, at_worst)).planned
-    floor = largest_error(sums, planned) if planned * at_worst > accuracy else 0.0
+    floor = leaked_flux(sums, planned) if planned * at_worst > accuracy else 0.0
     return KernelChoice(planned, KernelChoice.of(accuracy, excess).reached, floor)
 
 

@@ -191,7 +191,7 @@ def _fit(
             step = scipy.sparse.linalg.spsolve(damped, gradient).reshape(shapes.shape)
             trial = misfits(shapes - step)
             gained = 1 - (trial @ trial) / (left @ left)
-            has_moved = gained > 0
+            has_moved = bool(gained > 0)
             damping *= 0.2 if has_moved else 10
             if has_moved:
                 shapes, left = shapes - step, trial

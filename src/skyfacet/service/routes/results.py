@@ -220,7 +220,7 @@ def get_sources(
     context: Shared,
     id: Identifier,
     facet: Index,
-    columns: Annotated[int, Query(ge=1, le=len(SOURCE))] = 6,
+    columns: Annotated[int, Query(ge=1, le=len(SOURCE.descr))] = 6,
 ) -> Response:
     """Download the sources that were found on one tile of the restored image.
 
