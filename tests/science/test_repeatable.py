@@ -27,6 +27,14 @@ def test_the_last_digits_of_a_few_pixels_do_not_change_a_self_calibration(monkey
     np.testing.assert_array_equal(replace(case).service.selfcal(**case.request).model, calm.model)
 
 
+@pytest.mark.parametrize("terms", [1, 2])
+def test_a_clean_that_its_iterations_cut_short_says_so(terms):
+    case = Case(3, (Source(10.3, 5.5, 200), Source(-20, 30.2, 20)), antennas=12, dumps=8)
+    cleaning = replace(FINAL_CLEANING, niter=30, spectral_terms=terms)
+    run = case.service.clean(**case.request | {"cleaning": cleaning})
+    assert [each.split()[-1] for each in run.history.warnings] == ["--niter."]
+
+
 @pytest.mark.parametrize("size", [256, 8192, 65536])
 def test_the_default_iterations_suffice_for_a_crowded_field_of_any_size(size):
     needed = 11_000 * size**2 / 1e6

@@ -36,6 +36,27 @@ def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
     assert bool(run.warnings) == (model == "model-1")
 
 
+@pytest.mark.parametrize(
+    ("cleaning", "found", "advice"),
+    [
+        (
+            Cleaning(niter=5, threshold=0.1),
+            {"out_of_iterations": 1, "iterations": 0},
+            ["--niter."],
+        ),
+        (Cleaning(niter=5), {"out_of_iterations": 1, "iterations": 0}, []),
+        (Cleaning(nmiter=1, threshold=0.01), {"threshold": 0.2}, ["--nmiter."]),
+        (Cleaning(nmiter=1, threshold=0.01), {"threshold": 0.01, "converged": 1}, []),
+    ],
+)
+def test_a_limit_that_ends_a_clean_above_its_threshold_is_reported(cleaning, found, advice):
+    state = Stepped(Clean(data=WHOLE, cleaning_plan=REF, cleaning=cleaning))
+    state = state.until("model-1").end(**found)
+    while not state.over:
+        state = state.end()
+    assert [each.split()[-1] for each in state.run.warnings] == advice
+
+
 def test_a_last_major_cycle_that_diverges_is_restored_again_without_it():
     state = after({}, {"converged": 1}).end().end(peak=2.5)
     assert state.to_come == ["image"]

@@ -21,7 +21,12 @@ from skyfacet.operations.survey import (
     is_seen,
     residual_statistics,
 )
-from skyfacet.science.deconvolution import Ending, MinorCycleLimits, choose_minor_cycle_limits
+from skyfacet.science.deconvolution import (
+    MAX_ITERATIONS,
+    Ending,
+    MinorCycleLimits,
+    choose_minor_cycle_limits,
+)
 from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.science.deconvolution.joined import JoinedBoxImages, mix
@@ -76,7 +81,7 @@ class MinorCycle(ResidualOperation):
     CACHED_AS = "model"
     OCCUPIES_CORES = True
 
-    iterations_done: int = 0  # by earlier rounds, out of `cleaning.iteration_limit`
+    iterations_done: int = 0  # by earlier rounds; `MAX_ITERATIONS` makes this one idle
     noise_before: float | None = None  # Jy/beam, which tells whether the noise is still falling
     floor: NoiseFloor | None = None  # if the residual has reached it, nothing is cleaned
 
@@ -143,12 +148,13 @@ class MinorCycle(ResidualOperation):
         job, parts, reports = gathered.job, gathered.parts, gathered.reports
         orders = self.decide(job, gathered.materials, reports)
         ending = max(each.ending for each in parts)
+        ran_out = orders.is_starved or ending is Ending.OUT_OF_ITERATIONS
         statistics = residual_statistics(job, reports) | {
             "threshold": orders.threshold,
             "sidelobe": gathered.materials.highest_sidelobe,
             "iterations": sum(each.iterations for each in parts),
             "converged": float(orders.last and ending is Ending.REACHED),
-            "out_of_iterations": float(orders.is_starved or ending is Ending.OUT_OF_ITERATIONS),
+            "out_of_iterations": float(ran_out and self.iterations_done < MAX_ITERATIONS),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
         }
         model = gathered.materials.model

@@ -51,7 +51,7 @@ class Clean(Workflow):
 
     def steps(self, history: StepHistory) -> None:
         try:
-            candidate = self.recipe(history)
+            candidate = _with_any_shortfall(self.recipe(history))
         except _UnfinishedError as stop:
             candidate = stop.candidate
             self.forecast(Forecaster(history, self.band_edges, candidate.gains), candidate)
@@ -273,6 +273,20 @@ class Cleaner(Generic[C]):
 
     def _cleaning_dataset(self, candidate: C) -> Dataset:
         return replace(candidate.residual.data, plan=self.settings.cleaning_plan)
+
+
+def _with_any_shortfall(finished: C) -> C:
+    """Warn if a limit on iterations or major cycles ended the last clean above its threshold."""
+    last = finished.rounds[-1]
+    cleaning, found = cleaning_of(last), last.statistics
+    if not cleaning.has_threshold or found.get("nothing_to_gain"):
+        return finished
+    if found.get("out_of_iterations"):
+        return finished.warn("The iterations ran out above the threshold: raise --niter.")
+    is_above = found.get("threshold", 0) > cleaning.final_threshold(found["noise"])
+    if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
+        return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
+    return finished
 
 
 def _without_diverged(candidate: C, round: StepOutcome) -> C:
