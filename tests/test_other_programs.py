@@ -81,14 +81,18 @@ def solved(shell):
 
 def test_dp3_applies_our_h5parm_as_we_do(shell, solved):
     ms = shutil.copytree(shell.folder / "failing.ms", shell.folder / "applied.ms")
-    shell.run(f"export {solved} --gains ours.h5 --to-ms applied.ms")
+    shell.run(f"export {solved} --gains ours.h5 --to-ms applied.ms --write-flags")
+    shell.run(f"export {solved} --to-ms failing.ms --copy-to new.ms")
     table = ["apply.parmdb=ours.h5", "apply.updateweights=true"]
     dp3(shell.folder, "msin=failing.ms", "msout=dp3.ms", *APPLY, *table, *BOTH)
     theirs, flags = shell.folder / "dp3.ms", column(ms, "FLAG")
     np.testing.assert_array_equal(flags, column(theirs, "FLAG"))
-    assert column(ms, "SKYFACET_GAIN_FLAG").any()
-    for here, there in (("CORRECTED_DATA", "DATA"), ("WEIGHT_SPECTRUM", "WEIGHT_SPECTRUM")):
-        assert reference.error(column(ms, here)[~flags], column(theirs, there)[~flags]) < 1e-6
+    assert (flags & ~column(shell.folder / "failing.ms", "FLAG")).any()
+    for here, there in (("CORRECTED_DATA", "DATA"), ("FLAG", "FLAG")):
+        np.testing.assert_array_equal(column(ms, here), column(shell.folder / "new.ms", there))
+    for name in ("DATA", "WEIGHT_SPECTRUM"):
+        both = (column(each, name)[~flags] for each in (shell.folder / "new.ms", theirs))
+        assert reference.error(*both) < 1e-6
     assert reference.error(column(ms, "CORRECTED_DATA"), column(ms, "DATA")) > 0.1
 
     shell.run(f"invert failing {IMAGE} --gains {solved} -o by-run.fits")
@@ -105,7 +109,7 @@ def test_our_h5parm_flags_the_dumps_that_were_not_solved_on(shell, solved, is_de
     shell.run(f"ingest {ms} --name {name}")
     shell.run(f"solve {name} --model first-model.fits --interval 2 5 --seconds 1e5s")
     run = last_run(shell)
-    shell.run(f"export {run} --to-ms {ms}")
+    shell.run(f"export {run} --to-ms {ms} --write-flags")
     if is_deleted:
         with Client(home=shell.folder / "home") as client:
             client.delete_observation(client.observation(name))
@@ -125,14 +129,35 @@ def test_our_h5parm_flags_the_dumps_that_were_not_solved_on(shell, solved, is_de
 
 def test_wscleans_image_of_our_corrected_data_is_our_own(shell, solved):
     shutil.copytree(shell.folder / "failing.ms", shell.folder / "corrected.ms")
-    shell.run(f"export {solved} --to-ms corrected.ms")
-    shell.run(f"invert corrected.ms --column CORRECTED_DATA {IMAGE} -o scaled.fits")
-    assert wscleans_error(shell, "corrected.ms", "scaled.fits") < WSCLEAN_ERROR
+    shell.run(f"export {solved} --to-ms corrected.ms --copy-to scaled.ms")
+    shell.run(f"invert scaled.ms {IMAGE} -o scaled.fits")
+    assert wscleans_error(shell, "scaled.ms", "scaled.fits") < WSCLEAN_ERROR
 
-    # A run that applies gains leaves the weights as they were.
-    shell.run(f"export {solved} --to-ms corrected.ms --no-scale-weights")
+    # A run that applies gains leaves the weights as they were, and so does an export in place.
+    said = shell.run(f"export {solved} --to-ms corrected.ms")
+    ms = shell.folder / "corrected.ms"
+    blanked = np.isnan(column(ms, "CORRECTED_DATA")) & ~column(ms, "FLAG")
+    assert blanked.any() and f"\n{blanked.sum():,} of " in said
+    settings = "msin=corrected.ms", "msin.datacolumn=CORRECTED_DATA", "msout=by-dp3.ms", "steps=[]"
+    dp3(shell.folder, *settings)
+    assert column(shell.folder / "by-dp3.ms", "FLAG")[blanked].all()
     shell.run(f"invert failing {IMAGE} --gains {solved} -o plain.fits")
     assert wscleans_error(shell, "corrected.ms", "plain.fits") < WSCLEAN_ERROR
+
+
+@pytest.mark.parametrize(
+    ("options", "advice"),
+    [
+        ("--copy-to never.ms", "add --to-ms"),
+        ("--to-ms failing.ms --copy-to sky.ms", "already exists"),
+        ("--to-ms failing.ms --copy-to never.ms --write-flags", "leave out --write-flags"),
+        ("--to-ms failing.ms --to-ms sky.ms --copy-to never.ms", "each by itself"),
+        ("--to-ms failing.ms --scale-weights", "add --copy-to"),
+    ],
+)
+def test_choices_of_an_export_that_do_not_go_together_are_refused(shell, solved, options, advice):
+    assert advice in shell.refusal(f"export {solved} {options}")
+    assert not list(shell.folder.glob("never*"))
 
 
 def test_an_export_checks_the_whole_set_and_spares_the_ingested_column(shell, solved):
@@ -171,6 +196,7 @@ def test_a_run_that_keeps_no_gains_flags_nothing(shell):
     flags = column(ms, "FLAG")
     shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms")
     assert not (shell.folder / "blank-gains.h5").exists()
+    np.testing.assert_array_equal(column(ms, "CORRECTED_DATA"), column(ms, "DATA"))
     np.testing.assert_array_equal(column(ms, "FLAG"), flags)
     shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --to-column LEFT")
     left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
@@ -203,13 +229,13 @@ def test_outliers_are_flagged_and_so_are_channels_that_were_not_solved_for(shell
         run = client.solve("noisy", model, residual=True, outliers=3.6, **choices).id
         client.wait(run)
     shell.run(f"export {run} --to-ms noisy.ms")
-    added = column(ms, "SKYFACET_GAIN_FLAG")
+    added = np.isnan(column(ms, "CORRECTED_DATA")) & ~flags
     assert (added | flags)[hit].all() and (added | flags)[:, 36:].all()
     assert added[:, :36][~hit[:, :36]].mean() < 0.002
-    shell.run(f"export {run} --to-ms noisy.ms --residual --to-column LEFT")
+    shell.run(f"export {run} --to-ms noisy.ms --residual --to-column LEFT --write-flags")
     assert np.abs(column(ms, "LEFT")[~column(ms, "FLAG")]).max() < 1
     shell.run(f"export {run} --to-ms noisy.ms --no-flag-outliers")
-    assert not column(ms, "SKYFACET_GAIN_FLAG")[:, :36].any()
+    assert not (np.isnan(column(ms, "CORRECTED_DATA")) & ~flags)[:, :36].any()
 
 
 def add_source(ms, simulation, l, m, radians):

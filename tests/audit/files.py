@@ -96,21 +96,17 @@ class SpoiltSet:
 
         The error of a residual is relative to the corrected data.
         """
-        (data, weights, flags), (p, q) = self._original, self._antennas
+        (data, *_), (p, q) = self._original, self._antennas
         now = columns(self.path, "DATA", "WEIGHT_SPECTRUM", "FLAG")
         corrected = columns(self.path, "CORRECTED_DATA")
-        if not (np.array_equal(now[0], data, True) and np.array_equal(now[2], flags)):
+        pairs = zip(now, self._original, strict=True)
+        if not all(np.array_equal(*pair, equal_nan=True) for pair in pairs):
             return np.inf
         if gains is None or not corrected:
-            same = gains is None and not corrected and np.array_equal(now[1], weights)
-            return 0.0 if same else np.inf
+            return 0.0 if gains is None and not corrected else np.inf
         gains, good = gains.astype(complex).reshape(4, -1), np.isfinite(data)
         own = (gains[self._dump, p] * gains[self._dump, q].conj())[good]
-        pairs = (
-            (corrected[0] + residual * self._model, data[good] / own),
-            (now[1], weights[good] * abs(own) ** 2),
-        )
-        return max(sky.error(out[good], right) for out, right in pairs)
+        return sky.error((corrected[0] + residual * self._model)[good], data[good] / own)
 
 
 def columns(path: Path, *names: str) -> list[np.ndarray] | None:

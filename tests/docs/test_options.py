@@ -52,5 +52,5 @@ def test_the_table_from_wsclean_s_options_to_ours():
 )
 def test_every_command_that_a_page_shows(page):
     text = page.read_text().replace("\\\n", " ")
-    for name, rest in re.findall(r"(?:^ *|`)skyfacet ([a-z]+)([^`#|&$\n]*)", text, re.M):
+    for name, rest in re.findall(r"(?:^ *|`)skyfacet ([a-z][a-z-]*)([^`#|&$\n]*)", text, re.M):
         assert flags_in(rest) <= options_of(COMMANDS[name]) | {"--help"}, f"{name}{rest}"

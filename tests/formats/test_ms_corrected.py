@@ -1,9 +1,8 @@
-"""Corrected data, weights and flags, checked one sample at a time."""
+"""A column of corrected data, checked one sample at a time, beside which nothing else changes."""
 
-import json
 import multiprocessing
 import signal
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from dataclasses import replace
 from pathlib import Path
 
@@ -16,12 +15,13 @@ from skyfacet.formats.ms import (
     Correction,
     MeasurementSet,
     model,
-    superseded,
     write_corrected_column,
 )
 from skyfacet.formats.ms import corrected as module
 from tests.support.dying import die_after
+from tests.support.export_trial import contents
 from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
+from tests.support.wsclean import column as read
 
 MIXED = [
     Setup(np.geomspace(1.7e9, 0.9e9, 70), "YY XY XX YX", spectrum=0.5),
@@ -57,64 +57,86 @@ def cells(path, column="DATA"):
         return found
 
 
-def assert_corrected(path, setups, originals, levels):
-    """`levels` gives the gains of each field, or 0 if it has none."""
+def expected(path, setups, originals, levels):
+    """Each row's corrected data, their factors, and whether it has no gain.
+
+    `levels` gives the gains of each field, or 0 if it has none.
+    """
     with table(str(path), ack=False) as main:
         names = "FIELD_ID", "DATA_DESC_ID", "TIME", "ANTENNA2"
         labels = zip(*map(main.getcol, names), strict=True)
-    found = cells(path, "CORRECTED_DATA")
-    for (field, key, time, antenna), old, new in zip(labels, originals, found, strict=True):
+    for (field, key, time, antenna), (data, *_) in zip(labels, originals, strict=True):
         frequencies, lacking = setups[key].frequencies[:, None], 0 < levels[field] == antenna
         scale = factor(levels[field], time, frequencies, antenna)
         scale = 1 if lacking or not levels[field] else scale
-        finite = np.isfinite(old[0])
         with np.errstate(invalid="ignore"):
-            np.testing.assert_allclose(new[0][finite], (old[0] * scale)[finite], rtol=1e-6)
+            corrected = data * (np.nan if lacking else scale)
+        yield corrected, scale, lacking
+
+
+def assert_corrected(path, setups, originals, levels, flagged=()):
+    """The weights and flags are the originals, but that the `flagged` second antennas are."""
+    wanted, found = expected(path, setups, originals, levels), cells(path, "CORRECTED_DATA")
+    added = np.isin(read(path, "ANTENNA2"), flagged)
+    for (data, *_), old, new, is_added in zip(wanted, originals, found, added, strict=True):
+        finite = np.isfinite(data)
+        np.testing.assert_allclose(new[0][finite], data[finite], rtol=1e-6)
         assert not np.isfinite(new[0][~finite]).any()
-        np.testing.assert_allclose(new[1], old[1] / np.abs(scale) ** 2, rtol=1e-6)
-        np.testing.assert_array_equal(new[2], old[2] | lacking)
+        np.testing.assert_array_equal(new[1], old[1])
+        np.testing.assert_array_equal(new[2], old[2] | is_added)
 
 
 @pytest.mark.parametrize(
     ("setups", "manager"),
     [([PLAIN], "StandardStMan"), (MIXED, "TiledShapeStMan"), ([WIDE], "TiledColumnStMan")],
 )
-def test_every_export_starts_from_the_originals(tmp_path, monkeypatch, setups, manager):
+def test_an_export_changes_nothing_but_its_column(tmp_path, monkeypatch, setups, manager):
     monkeypatch.setattr(model, "SLAB_SAMPLES", 4000)
     path = build(tmp_path / "a.ms", setups, fields=2, manager=manager)
-    originals, fingerprint = cells(path), MeasurementSet(path, field=0).fingerprint
+    originals, before, file = cells(path), contents(path), MeasurementSet(path, field=0)
+    fingerprint, version = file.fingerprint, file.version()
     for field, level, levels in [(0, 2, [2, 0]), (0, 2, [2, 0]), (1, 3, [2, 3]), (0, 5, [5, 3])]:
         report = write_corrected_column(path, correction(path, level, field))
-        assert report.source == "DATA" and 0 < report.flagged < report.usable / 4
+        lacking = (read(path, "ANTENNA2") == level) & (read(path, "FIELD_ID") == field)
+        rows = np.flatnonzero(lacking & ~read(path, "FLAG_ROW"))
+        assert report.blanked == sum(np.count_nonzero(~originals[row][2]) for row in rows)
+        assert report.source == "DATA" and 0 < report.blanked < report.usable / 4
         assert_corrected(path, setups, originals, levels)
-        assert MeasurementSet(path, field=0).fingerprint == fingerprint
+        assert contents(path, "^CORRECTED_DATA") == before and list(tmp_path.iterdir()) == [path]
+        file = MeasurementSet(path, field=0)
+        assert (file.fingerprint, file.version()) == (fingerprint, version)
 
 
-def test_a_set_with_no_spectrum_of_weights_is_given_one_and_can_be_put_back(tmp_path):
-    path = build(tmp_path / "a.ms")
-    with edit(path) as main:
-        main.removecols("WEIGHT_SPECTRUM")
-    originals, fingerprint = cells(path), MeasurementSet(path).fingerprint
-    for level in (2, 3):
-        write_corrected_column(path, correction(path, level))
-        assert_corrected(path, [PLAIN], originals, [level])
-        assert MeasurementSet(path).fingerprint == fingerprint
-    with table(str(path), ack=False) as main:
-        kept = main.getcol("SKYFACET_ORIGINAL_FLAG")
-    np.testing.assert_array_equal(kept, [flags for *_, flags in originals])
+def flag_versions(path):
+    """The flags of each row, in each version that CASA's flagmanager would list."""
+    listed, found = Path(f"{path}.flagversions", "FLAG_VERSION_LIST"), {}
+    for line in listed.read_text().splitlines() if listed.exists() else ():
+        name = line.split(" : ")[0]
+        with table(str(listed.with_name(f"flags.{name}")), ack=False) as saved:
+            np.testing.assert_array_equal(saved.getcol("FLAG_ROW"), read(path, "FLAG_ROW"))
+            found[name] = [saved.getcell("FLAG", row) for row in range(saved.nrows())]
+    return found
 
 
-def test_flags_that_another_program_adds_later_are_kept(tmp_path):
-    path = build(tmp_path / "a.ms")
-    originals = cells(path)
-    write_corrected_column(path, correction(path, 2))
-    taql(f"update {path} set FLAG = True where ANTENNA2 == 7").close()
-    with table(str(path), ack=False) as main:
-        # The export's own flags can no longer be told from the other program's, so they stay too.
-        for row in np.flatnonzero(np.isin(main.getcol("ANTENNA2"), [2, 7])):
-            originals[row][2][:] = True
-    write_corrected_column(path, correction(path, 3))
-    assert_corrected(path, [PLAIN], originals, [3])
+@pytest.mark.parametrize("setups", [[PLAIN], MIXED])
+def test_flags_are_only_ever_added_and_a_version_is_saved_first(tmp_path, setups):
+    path = build(tmp_path / "a.ms", setups)
+    originals, saved = cells(path), {}
+    for number, level in enumerate((2, 3), start=1):
+        saved[f"skyfacet_{number}"] = [flags for *_, flags in cells(path)]
+        report = write_corrected_column(path, correction(path, level), write_flags=True)
+        assert report.flag_version == f"skyfacet_{number}"
+        np.testing.assert_equal(flag_versions(path), saved)
+        taql(f"update {path} set FLAG = True where ANTENNA2 == 7").close()
+    assert_corrected(path, setups, originals, [3], flagged=[2, 3, 7])
+
+
+def test_no_flag_is_added_unless_a_version_can_be_saved(tmp_path):
+    before = contents(path := build(tmp_path / "a.ms"))
+    Path(f"{path}.flagversions").touch()
+    with pytest.raises(BadInputError, match="cannot be saved"):
+        write_corrected_column(path, correction(path, 2), write_flags=True)
+    assert contents(path) == before
 
 
 def test_a_residual_loses_the_model_in_the_parallel_hands_alone(tmp_path):
@@ -134,79 +156,29 @@ def test_a_residual_loses_the_model_in_the_parallel_hands_alone(tmp_path):
         write_corrected_column(path, correction(path, 3), predicted[1:])
 
 
-@pytest.mark.parametrize("column", ["CORRECTED_DATA", "RESIDUAL_DATA"])
-def test_an_export_without_gains_takes_back_the_weights_and_flags_of_one_with(tmp_path, column):
-    path = build(tmp_path / "a.ms", MIXED, blemished=False)
-    originals = cells(path)
-    write_corrected_column(path, correction(path, 2))
-    report = write_corrected_column(path, correction(path, 0, column=column))
-    np.testing.assert_equal(cells(path, column), originals)
-    assert report.outdated == (() if column == "CORRECTED_DATA" else ("CORRECTED_DATA",))
-    write_corrected_column(path, correction(path, 3))
-    assert_corrected(path, MIXED, originals, [3])
-
-
-@pytest.mark.parametrize("level", [0, 3])
-def test_a_column_is_refused_while_another_export_has_taken_its_flags_back(tmp_path, level):
-    path = build(tmp_path / "a.ms", fields=2, blemished=False)
-    write_corrected_column(path, [correction(path, 2, field) for field in (0, 1)])
-    for _ in range(2):
-        write_corrected_column(path, correction(path, level, 0, "OTHER"))
-        with pytest.raises(BadInputError, match="took back flags that CORRECTED_DATA needs"):
-            MeasurementSet(path, "CORRECTED_DATA", 0)
-    MeasurementSet(path, "CORRECTED_DATA", 1)
-    MeasurementSet(path, "OTHER", 0)
-    write_corrected_column(path, correction(path, 2, 0))
-    MeasurementSet(path, "CORRECTED_DATA", 0)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/second-column-unflags-the-first.md"
-)
-@pytest.mark.parametrize("case", ["a copy of some rows", "an earlier version"])
-def test_samples_that_were_left_uncorrected_are_never_read_as_corrected(tmp_path, case):
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_samples_that_were_left_uncorrected_are_never_read_as_corrected(tmp_path, is_copied):
     path = build(tmp_path / "a.ms", blemished=False)
     write_corrected_column(path, correction(path, 2))
     write_corrected_column(path, correction(path, 3, column="OTHER"))
-    with edit(path) as main:
-        if case == "an earlier version":
-            record = json.loads(main.getcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT"))
-            del record["sources"]["0"]["outdated"]
-            main.putcolkeyword("SKYFACET_GAIN_FLAG", "SKYFACET_EXPORT", json.dumps(record))
-        else:
-            with main.query("ANTENNA2 != 4") as some:
-                some.copy(str(path := tmp_path / "b.ms"), deep=True).close()
-    with suppress(BadInputError):
-        for chunk in all_chunks(MeasurementSet(path, "CORRECTED_DATA")):
-            assert not chunk.weights[chunk.sampling.antennas[:, 1] == 2].any()
+    if is_copied:
+        with edit(path) as main, main.query("ANTENNA2 != 4") as some:
+            some.copy(str(path := tmp_path / "b.ms"), deep=True).close()
+    for name, lacking in {"CORRECTED_DATA": 2, "OTHER": 3, "DATA": -1}.items():
+        for chunk in all_chunks(MeasurementSet(path, name)):
+            has_gains = chunk.sampling.antennas[:, 1] != lacking
+            np.testing.assert_array_equal(chunk.weights.any(axis=1), has_gains)
 
 
-@pytest.mark.parametrize(("first", "outdated"), [(2, ()), (20, ("CORRECTED_DATA",))])
-def test_a_column_that_keeps_its_flags_is_read_and_named_if_its_weights_change(
-    tmp_path, first, outdated
-):
+def test_a_residual_keeps_its_weights_and_its_outliers_through_the_next_export(tmp_path):
     path = build(tmp_path / "a.ms", blemished=False)
-    write_corrected_column(path, correction(path, first))
-    assert write_corrected_column(path, correction(path, 2, column="OTHER")).outdated == outdated
-    MeasurementSet(path, "CORRECTED_DATA")
-
-
-def test_a_column_whose_export_added_no_flags_loses_none(tmp_path):
-    path = build(tmp_path / "a.ms", blemished=False)
-    write_corrected_column(path, correction(path, 20))
-    for level in (2, 20):
-        write_corrected_column(path, correction(path, level, column="OTHER"))
-    MeasurementSet(path, "CORRECTED_DATA")
-
-
-def test_the_guides_commands_restore_weights_that_had_no_spectrum(tmp_path, monkeypatch):
-    originals = cells(path := build(tmp_path / "obs.ms", MIXED, blemished=False))
+    [chunk] = all_chunks(MeasurementSet(path))
+    is_outlier = np.broadcast_to(chunk.sampling.rows[:, None] % 5 == 0, chunk.sampling.shape)
+    predicted = [(chunk.sampling, np.where(is_outlier, np.nan, 1).astype(np.complex64))]
+    write_corrected_column(path, correction(path, 0, column="LEFT"), predicted)
     write_corrected_column(path, correction(path, 2))
-    guide = (Path(__file__).parents[2] / "docs/exports.md").read_text()
-    [commands] = [each for each in guide.split("```") if "!SKYFACET_GAIN_FLAG" in each]
-    monkeypatch.chdir(tmp_path)
-    exec(commands.removeprefix("python"), {})
-    np.testing.assert_equal(cells(path), originals)
+    [left] = all_chunks(MeasurementSet(path, "LEFT"))
+    np.testing.assert_array_equal(*np.broadcast_arrays(left.weights, chunk.weights * ~is_outlier))
 
 
 def test_a_residual_of_corrected_data_keeps_their_weights_and_flags(tmp_path):
@@ -217,7 +189,7 @@ def test_a_residual_of_corrected_data_keeps_their_weights_and_flags(tmp_path):
     np.testing.assert_equal(cells(path, "RESIDUAL_DATA"), corrected)
 
 
-def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
+def test_what_would_lose_data_is_refused(tmp_path):
     path = build(tmp_path / "a.ms")
     originals, stale = cells(path), correction(path, 2)
     write_corrected_column(path, stale)
@@ -226,8 +198,6 @@ def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
             write_corrected_column(path, correction(path, 3, column=column))
     with pytest.raises(BadInputError, match="would be lost"):
         write_corrected_column(path, correction(path, 3, source="CORRECTED_DATA"))
-    with pytest.raises(BadInputError, match="scaled twice: calibrate DATA"):
-        write_corrected_column(path, correction(path, 3, column="AGAIN", source="CORRECTED_DATA"))
     assert_corrected(path, [PLAIN], originals, [2])
     taql(f"update {path} set DATA = 2 * DATA").close()
     with pytest.raises(BadInputError, match="No column"):
@@ -235,36 +205,35 @@ def test_what_would_lose_data_or_scale_twice_is_refused(tmp_path):
 
 
 def export_and_die(path, owner, method, calls):
-    """Export with the gains of level 3, and be killed just after so many calls of a method."""
-    owner = {"writer": module._Writer, "table": table, "path": Path}[owner]
+    """Export with flags and the gains of level 3, and be killed after so many calls of a method."""
+    owner = {"writer": module, "table": table, "path": Path}[owner]
     wanted = correction(path, 3)
-    if method == "replace" and not (path / superseded.LIST).exists():
-        calls += 3  # a first export also adds the files of SKYFACET_PREVIOUS_FLAG
     model.SLAB_SAMPLES = 1000
     die_after(owner, method, calls)
-    write_corrected_column(path, wanted)
+    write_corrected_column(path, wanted, write_flags=True)
 
 
-@pytest.mark.parametrize("earlier", [False, True])
+@pytest.mark.parametrize("earlier", [0, 2])  # after two, it replaces spare files
 @pytest.mark.parametrize(
     ("moment", "finished"),
     [
-        (("writer", "fill", 3), False),
+        (("writer", "_put", 3), False),
         (("table", "flush", 1), False),
         (("table", "renamecol", 2), False),
-        (("table", "renamecol", 5), False),
-        (("path", "replace", 13), False),
-        (("path", "replace", 15), False),  # the columns' files, and table.dat as it was
-        (("path", "replace", 16), True),
+        (("table", "renamecol", 4), False),
+        (("path", "replace", 5), False),
+        (("path", "replace", 7), False),  # the columns' files, and table.dat as it was
+        (("path", "replace", 8), True),
     ],
 )
-def test_a_killed_export_changes_data_weights_and_flags_together_or_not_at_all(
+def test_a_killed_export_changes_data_and_flags_together_or_not_at_all(
     tmp_path, earlier, moment, finished
 ):
     path = build(tmp_path / "a.ms", MIXED)
-    originals, fingerprint = cells(path), MeasurementSet(path).fingerprint
-    if earlier:
-        write_corrected_column(path, correction(path, 2))
+    originals, flagged = cells(path), [2] * bool(earlier) + [3] * finished
+    for _ in range(earlier):
+        write_corrected_column(path, correction(path, 2), write_flags=True)
+    flags, names = [flags for *_, flags in cells(path)], sorted(path.iterdir())
     child = multiprocessing.get_context("spawn").Process(
         target=export_and_die, args=(path, *moment)
     )
@@ -272,16 +241,18 @@ def test_a_killed_export_changes_data_weights_and_flags_together_or_not_at_all(
     child.join()
     assert child.exitcode == -signal.SIGKILL
 
-    if finished or earlier:
-        assert_corrected(path, MIXED, originals, [3 if finished else 2])
+    if flagged:
+        assert_corrected(path, MIXED, originals, flagged[-1:], flagged)
     else:
         np.testing.assert_equal(cells(path), originals)
-    assert MeasurementSet(path).fingerprint == fingerprint
-    write_corrected_column(path, correction(path, 5))
-    assert_corrected(path, MIXED, originals, [5])
+    saved = [*flag_versions(path).values()][earlier:]
+    np.testing.assert_equal(saved, [flags] if saved or finished else [])
+    write_corrected_column(path, correction(path, 5), write_flags=True)
+    assert_corrected(path, MIXED, originals, [5], [*flagged, 5])
+    assert not earlier or sorted(path.iterdir()) == names
 
 
-@pytest.mark.parametrize("calls", range(1, 7))
+@pytest.mark.parametrize("calls", range(1, 5))
 def test_ctrl_c_among_the_renames_changes_nothing(tmp_path, monkeypatch, calls):
     path = build(tmp_path / "a.ms")
     originals, rename, countdown = cells(path), table.renamecol, iter(range(calls - 1, -99, -1))
@@ -293,7 +264,7 @@ def test_ctrl_c_among_the_renames_changes_nothing(tmp_path, monkeypatch, calls):
 
     monkeypatch.setattr(table, "renamecol", interrupted)
     with pytest.raises(KeyboardInterrupt):
-        write_corrected_column(path, correction(path, 2))
+        write_corrected_column(path, correction(path, 2), write_flags=True)
     np.testing.assert_equal(cells(path), originals)
     with table(str(path), ack=False) as main:
         assert not [name for name in main.colnames() if name.startswith(("SKY", "CORR"))]

@@ -18,6 +18,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.ms import (
     check_correction,
     check_model_target,
+    restore_originals,
     swap,
     write_corrected_column,
     write_model_column,
@@ -26,9 +27,9 @@ from skyfacet.formats.ms import (
 from skyfacet.formats.ms import joined as search
 from skyfacet.formats.ms.tiles import find_tiled_columns
 from skyfacet.simulate import Simulation
-from tests.formats.test_ms_corrected import correction
+from tests.formats.test_ms_corrected import correction, flag_versions
 from tests.formats.test_ms_model import assert_model, predictions
-from tests.formats.test_ms_originals import weights_read
+from tests.formats.test_ms_ownership import add_column, weights_read
 from tests.support import export_trial
 from tests.support.measurement_sets import PLAIN, Setup, build, edit
 from tests.support.wsclean import column, dp3
@@ -79,10 +80,10 @@ def test_a_compressed_set_is_corrected_and_keeps_its_originals(tmp_path, storage
     path = tmp_path / "a.ms"
     data, weights, flags = (column(path, name) for name in ("DATA", "WEIGHT_SPECTRUM", "FLAG"))
     for level in (2, 3):
-        write_corrected_column(path, correction(path, level))
+        write_corrected_column(path, correction(path, level), write_flags=True)
         np.testing.assert_array_equal(column(path, "DATA"), data)
-        np.testing.assert_array_equal(column(path, "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"), weights)
-        np.testing.assert_array_equal(column(path, "SKYFACET_ORIGINAL_FLAG"), flags)
+        np.testing.assert_array_equal(column(path, "WEIGHT_SPECTRUM"), weights)
+        np.testing.assert_array_equal(flag_versions(path)["skyfacet_1"], flags)
     dp3(tmp_path, "msin=a.ms", "msin.datacolumn=CORRECTED_DATA", "msout=b.ms", "steps=[]")
     np.testing.assert_array_equal(column(tmp_path / "b.ms", "DATA"), column(path, "CORRECTED_DATA"))
 
@@ -114,9 +115,9 @@ def test_storage_that_is_not_known_to_be_safe_is_refused_before_the_run(tmp_path
     make(path := tmp_path / "a.ms")
     wanted, before = correction(path, 2), files(path)
     with pytest.raises(BadInputError, match=reason):
-        check_correction(path, wanted, with_gains=True)
+        check_correction(path, wanted, write_flags=True)
     with pytest.raises(BadInputError, match=reason):
-        write_corrected_column(path, wanted)
+        write_corrected_column(path, wanted, write_flags=True)
     assert files(path) == before
 
 
@@ -201,7 +202,7 @@ def test_a_joined_set_in_another_folder_opens_once_its_parts_have_had_the_same_e
         with table(list(map(str, parts)), ack=False) as both:
             both.rename(str(whole))
     for part in (*parts, parts[0], parts[0]):  # after which they may be exported to apart
-        write_corrected_column(part, correction(part, 2))
+        write_corrected_column(part, correction(part, 2), write_flags=True)
         write_model_column(part, predictions(part))
     np.testing.assert_array_equal(column(whole, "DATA")[:120], data)
     np.testing.assert_array_equal(column(whole, "FLAG")[:120], column(parts[0], "FLAG"))
@@ -209,7 +210,7 @@ def test_a_joined_set_in_another_folder_opens_once_its_parts_have_had_the_same_e
 
 def test_a_column_that_may_have_several_shapes_is_still_written_in_order(tmp_path):
     path = build(tmp_path / "a.ms", [PLAIN, Setup(2 * PLAIN.frequencies)])
-    write_corrected_column(path, correction(path, 2))
+    write_corrected_column(path, correction(path, 2), write_flags=True)
     with table(str(path), ack=False) as main:
         assert main.isvarcol("FLAG") and find_tiled_columns(main, ["FLAG"])
 
@@ -223,8 +224,8 @@ def unseen(tmp_path, monkeypatch):
     monkeypatch.setattr(swap, "_is_open_elsewhere", lambda _: False)
 
 
-def export_both(path, level):
-    write_corrected_column(path, correction(path, level))
+def export_both(path, level, write_flags=False):
+    write_corrected_column(path, correction(path, level), write_flags=write_flags)
     write_model_column(path, predictions(path, level))
 
 
@@ -237,35 +238,41 @@ def test_an_unseen_program_that_writes_its_table_back_leaves_the_set_as_it_was(
         export_both(path, 2 + level)
     before, weights = export_trial.contents(path), weights_read(path)
     with held_open(path):
-        export_both(path, 5)
+        export_both(path, 5, write_flags=True)
     assert export_trial.contents(path) | {"::": ""} == before | {"::": ""}
     export_both(path, 6)
     assert_model(path, [PLAIN], [6])
     np.testing.assert_array_equal(weights_read(path), weights)
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "DATA",
-        "FLAG",
-        pytest.param(
-            "WEIGHT_SPECTRUM",
-            marks=pytest.mark.xfail(
-                strict=True, raises=RuntimeError, reason="journal/bugs/set-open-elsewhere.md"
-            ),
-        ),
-    ],
-)
-def test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports(
-    tmp_path, unseen, name
+@pytest.mark.parametrize("write_flags", [False, True])
+@pytest.mark.parametrize("exports", [2, 3])
+def test_a_set_is_whole_after_an_unseen_program_has_outlasted_several_exports(
+    tmp_path, unseen, exports, write_flags
 ):
-    export_both(path := build(tmp_path / "a.ms"), 2)
-    before = column(path, name)
+    """Its table names the files of every second export."""
+    export_both(path := build(tmp_path / "a.ms"), 2, write_flags)
+    states = []
     with held_open(path):
-        export_both(path, 3)
-        export_both(path, 4)
-    np.testing.assert_array_equal(column(path, name), before)
+        for level in range(3, 3 + exports):
+            export_both(path, level, write_flags)
+            states.append(export_trial.contents(path) | {"::": ""})
+    assert "NOTE" in export_trial.contents(path)["::"]
+    assert export_trial.contents(path) | {"::": ""} == states[1]
+    export_both(path, 7, write_flags)
+    assert_model(path, [PLAIN], [7])
+
+
+def test_a_rewritten_column_alternates_between_two_sets_of_files(tmp_path):
+    path, names = build(tmp_path / "a.ms"), []
+    for gain in range(1, 31):  # which passes managers' numbers that equal the length of a name
+        write_model_column(path, predictions(path, gain))
+        assert column(path, "MODEL_DATA")[1, 0, 0] == gain
+        with table(str(path), ack=False) as main:
+            names.append(swap.manager_files(main, "MODEL_DATA"))
+    assert names[0] != names[1] and names == names[:2] * 15
+    add_column(path, "THEIRS", column(path, "DATA"))
+    assert_model(path, [PLAIN], [30])
 
 
 @pytest.mark.parametrize("is_first", [True, False])
@@ -475,15 +482,24 @@ def test_a_removal_that_an_earlier_version_left_unfinished_is_undone(tmp_path):
     shutil.copy(path / "table.dat", undo)
     for file in own:
         file.rename(undo / file.name)
+    with pytest.raises(BadInputError, match="restore-ms"):
+        write_model_column(path, predicted)
+    restore_originals(path)
     write_model_column(path, predicted)
     assert_model(path, [PLAIN], [1])
     assert not undo.exists()
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="needs strace")
-@pytest.mark.parametrize("name", ["dysco", "shared-StandardStMan", "lwa"])
-def test_exports_that_are_killed_between_other_programs_writes_harm_nothing(tmp_path, name):
-    outcomes = export_trial.trial(name, tmp_path, every=23)
+@pytest.mark.parametrize(
+    ("name", "way"),
+    [
+        *[(name, "flags") for name in ("dysco", "shared-StandardStMan", "lwa")],
+        *[("dp3", "column"), ("dp3", "copy")],
+    ],
+)
+def test_exports_that_are_killed_between_other_programs_writes_harm_nothing(tmp_path, name, way):
+    outcomes = export_trial.trial(name, tmp_path, every=23, way=way)
     assert {state for state, _ in outcomes} == {"old", "new"}
 
 

@@ -54,8 +54,12 @@ def test_complete_runs_are_listed_verified_and_exported(earlier):
         shell.run(f"export {runs[name]} -o again-{name}.fits")
         assert difference(shell, f"again-{name}.fits", f"{name}.fits") == 0
     assert (shell.folder / "again-clean-pb.fits").exists()
+    assert "skyfacet restore-ms" in shell.refusal("ingest exported.ms --name exported")
     for name in ("obs", "exported"):
         shutil.copytree(shell.folder / f"{name}.ms", shell.folder / f"{name}-copy.ms")
+        shell.run(f"restore-ms {name}-copy.ms --weights original --flags original")
+        shell.run(f"invert {name}-copy.ms {IMAGE} --weight uniform -o restored.fits")
+        assert difference(shell, "restored.fits", "invert.fits") < 1e-6
         shell.run(f"export {runs['predict']} --to-ms {name}-copy.ms")
         shell.run(f"export {runs['selfcal']} --to-ms {name}-copy.ms")
 

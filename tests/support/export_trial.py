@@ -1,10 +1,12 @@
 """A trial of exports on each kind of storage, among other programs' writes, killed at each write.
 
-    python -m tests.support.export_trial [--every N] [--fault kill|full] [NAME ...]
+    python -m tests.support.export_trial [--every N] [--fault kill|full] [--seed S]
+                                         [--way column|flags|copy] [NAME ...]
 
 A round is an export of corrected data or of a model. First it runs undisturbed on a copy. Then
 strace stops it at each system call that writes, renames or deletes a table's file, each time on a
 new copy. That must open, be as it was or as the undisturbed export left it, and take a new export.
+Flags may change only once a whole version of them is saved. A new set must be absent or whole.
 """
 
 import argparse
@@ -28,6 +30,7 @@ from skyfacet.formats.ms import (
     Correction,
     MeasurementSet,
     write_corrected_column,
+    write_corrected_copy,
     write_model_column,
     write_simulation,
 )
@@ -35,16 +38,16 @@ from skyfacet.formats.ms.tables import filled
 from skyfacet.simulate import Simulation
 from tests.support.measurement_sets import all_chunks, count_files, edit
 from tests.support.real_observations import REAL_OBSERVATIONS
-from tests.support.wsclean import dp3
+from tests.support.wsclean import column, dp3
 
 CALLS = "write,pwrite64,writev,sendfile,ftruncate,rename,renameat,renameat2,unlink,rmdir"
 ARRAYS = ["DATA", "FLAG", "WEIGHT_SPECTRUM", "CORRECTED_DATA", "MODEL_DATA"]
 TILES = {"DEFAULTTILESHAPE": np.array([4, 4, 64], np.int32)}
 
 
-def simulated(folder):
+def simulated(folder, seed):
     """A small set that has every column which an export replaces."""
-    write_simulation(Simulation("demo", 1, antennas=8, dumps=3, channels=4), folder / "raw.ms")
+    write_simulation(Simulation("demo", seed, antennas=8, dumps=3, channels=4), folder / "raw.ms")
     with edit(folder / "raw.ms") as main:
         data = main.getcol("DATA").mean(axis=2, keepdims=True) * np.complex64([1, 0, 0, 1])
         main.putcol("DATA", data)
@@ -62,9 +65,9 @@ def _manager(kind, name):
     return {"TYPE": kind, "NAME": f"Trial{name}", "SPEC": TILES if "Tiled" in kind else {}}
 
 
-def stored_by(kind, folder, shared=False):
+def stored_by(kind, folder, seed, shared=False):
     """A set whose array columns each have a manager of this kind, or all share one."""
-    with edit(path := simulated(folder)) as main:
+    with edit(path := simulated(folder, seed)) as main:
         values = {name: main.getcol(name) for name in ARRAYS}
         shape = values["DATA"].shape[1:]
         described = {
@@ -79,16 +82,16 @@ def stored_by(kind, folder, shared=False):
     return path
 
 
-def written_by_dp3(settings, folder):
-    simulated(folder)
+def written_by_dp3(settings, folder, seed):
+    simulated(folder, seed)
     dp3(folder, "msin=raw.ms", "msout=dp3.ms", "steps=[]", *(f"msout.{each}" for each in settings))
     own = [f"msout.{each}" for each in settings if each.startswith("storagemanager")]
     dp3(folder, "msin=dp3.ms", "msout=.", "msout.datacolumn=CORRECTED_DATA", "steps=[]", *own)
     return folder / "dp3.ms"
 
 
-def with_sisco(folder):
-    with edit(path := simulated(folder)) as main:
+def with_sisco(folder, seed):
+    with edit(path := simulated(folder, seed)) as main:
         data, settings = main.getcol("DATA"), {"deflate_level": 9, "predict_level": 2}
         main.removecols("DATA")
         described = makearrcoldesc("DATA", 0j, shape=data.shape[1:], valuetype="complex")
@@ -96,6 +99,10 @@ def with_sisco(folder):
         for row, cell in enumerate(data):
             main.putcell("DATA", row, cell)
     return path
+
+
+def real(observation, folder, seed):
+    return observation.unpack(folder)
 
 
 _MANAGERS = ["StandardStMan", "IncrementalStMan", "StManAipsIO"]
@@ -112,13 +119,13 @@ SETS = {
     **{f"shared-{kind}": partial(stored_by, kind, shared=True) for kind in _MANAGERS},
     **{name: partial(written_by_dp3, settings) for name, settings in _DP3.items()},
     "sisco": with_sisco,
-    **{each.name: each.unpack for each in REAL_OBSERVATIONS},
+    **{each.name: partial(real, each) for each in REAL_OBSERVATIONS},
 }
 
 
-def cells(main, name):
-    """Hash a column's values, whatever stores them."""
-    digest, keys = xxhash.xxh3_128(), main.getcol("DATA_DESC_ID")
+def cells(main, name, keys):
+    """Hash a column's values, whatever stores them. Rows that have one key have one shape."""
+    digest = xxhash.xxh3_128()
     given = np.ones(len(keys), bool) if main.isscalarcol(name) else filled(main, name)
     for key in np.unique(keys[given]):
         rows = np.flatnonzero(given & (keys == key))
@@ -132,11 +139,25 @@ def contents(path, left_out="TEMPORARY"):
         main.unlock()
         main.lock(write=False)  # which checks the table against its lock file
         names = [name for name in main.colnames() if not re.search(left_out, name)]
-        found = {name: cells(main, name) for name in names}
+        found = {name: cells(main, name, main.getcol("DATA_DESC_ID")) for name in names}
         for name in names:
             keywords = main.getcolkeywords(name)
             found[f"{name}::"] = repr({k: v for k, v in keywords.items() if "SKYFACET" not in k})
         return found | {"::": repr(main.getkeywords()).replace(str(path), "")}
+
+
+def saved_flags(path):
+    """Hash each version of a set's flags that CASA's flagmanager would list."""
+    listed, found = Path(f"{path}.flagversions", "FLAG_VERSION_LIST"), []
+    for line in listed.read_text().splitlines() if listed.exists() else ():
+        with table(str(listed.with_name(f"flags.{line.split(' : ')[0]}")), ack=False) as saved:
+            keys = column(path, "DATA_DESC_ID")[: saved.nrows()]  # rows may have been added since
+            found.append({name: cells(saved, name, keys) for name in ("FLAG", "FLAG_ROW")})
+    return found
+
+
+def new_set(path):
+    return Path(f"{path}.new")
 
 
 def gains(level, where):
@@ -146,12 +167,13 @@ def gains(level, where):
 def export(kind, level, chunks, path):
     if kind == "model":
         write_model_column(path, [(each.sampling, level * each.visibilities) for each in chunks])
+        return
+    ingested = max(chunks, key=lambda chunk: chunk.weight_sum)
+    wanted = Correction("CORRECTED_DATA", ingested, gains=partial(gains, level), chunks=chunks.copy)
+    if kind == "copy":
+        write_corrected_copy(path, new_set(path), wanted)
     else:
-        ingested = max(chunks, key=lambda chunk: chunk.weight_sum)
-        write_corrected_column(
-            path,
-            Correction("CORRECTED_DATA", ingested, gains=partial(gains, level), chunks=chunks.copy),
-        )
+        write_corrected_column(path, wanted, write_flags=kind == "flags")
 
 
 def other_program(path):
@@ -160,8 +182,10 @@ def other_program(path):
         rows = main.nrows()
         for row in range(0, rows, 5):
             main.putcell("FLAG", row, np.ones_like(main.getcell("FLAG", row)))
+        has_spectrum = filled(main, "WEIGHT_SPECTRUM")
         for row in range(1, rows, 7):
-            main.putcell("WEIGHT_SPECTRUM", row, 3 * main.getcell("WEIGHT_SPECTRUM", row))
+            name = "WEIGHT_SPECTRUM" if has_spectrum[row] else "WEIGHT"
+            main.putcell(name, row, 3 * main.getcell(name, row))
         first = main.getcol("TIME") == main.getcell("TIME", 0)
         first = np.flatnonzero(first)[:200].tolist()
         copied = [name for name in main.colnames() if not name.startswith("SKYFACET_")]
@@ -214,18 +238,17 @@ def traced(action, path, *options):
 
 
 def _copy(path, name):
-    shutil.rmtree(path.with_name(name), ignore_errors=True)
-    return shutil.copytree(path, path.with_name(name))
+    copy = path.with_name(name)
+    for old in path.parent.glob(f"{name}*"):
+        shutil.rmtree(old)
+    if saved_flags(path):
+        shutil.copytree(f"{path}.flagversions", f"{copy}.flagversions")
+    return shutil.copytree(path, copy)
 
 
-def one_round(path, action, every, fault):
-    """Try an export with a fault at its writes, then do it, and count how the tries ended."""
-    before = contents(path)
-    whole = _copy(path, "whole.ms")
-    assert traced(action, whole) == 0
-    after = contents(whole)
+def _tries(path, action, every, fault):
+    """Yield a copy, a status and a call, for each fault at a write of the last traced export."""
     calls = re.findall(r"^(\w+)\(", (path.parent / "calls").read_text(), re.MULTILINE)
-    outcomes = Counter()
     for place in range(len(calls))[::-every]:  # from the last, which follows the commit
         call, number = calls[place], calls[: place + 1].count(calls[place])
         what = "signal=KILL" if fault == "kill" else "error=ENOSPC"
@@ -233,36 +256,69 @@ def one_round(path, action, every, fault):
             action, copy := _copy(path, "copy.ms"), f"-einject={call}:{what}:when={number}"
         )
         assert fault != "kill" or status == -signal.SIGKILL, (call, number, status)
+        yield copy, status, (call, number)
+
+
+def one_copying_round(path, action, every, fault):
+    """Try to write a new set with a fault at its writes, and count how the tries ended."""
+    before, outcomes = contents(path), Counter()
+    whole = _copy(path, "whole.ms")
+    assert traced(action, whole) == 0
+    after = contents(new_set(whole))
+    for copy, status, call in _tries(path, action, every, fault):
+        assert contents(copy) == before, call
+        outcomes["new" if new_set(copy).exists() else "old", status] += 1
+        if not new_set(copy).exists():
+            assert status, call
+            action(copy)
+            assert sorted(path.parent.glob("copy.ms*")) == [copy, new_set(copy)], call
+        assert contents(new_set(copy)) == after, call
+        sizes = (
+            [f.stat().st_size for f in sorted(new_set(e).rglob("table.f*"))] for e in (copy, whole)
+        )
+        assert next(sizes) == next(sizes), call  # which covers the subtables
+    return outcomes
+
+
+def one_round(path, action, every, fault):
+    """Try an export with a fault at its writes, then do it, and count how the tries ended."""
+    before, versions = contents(path), saved_flags(path)
+    whole = _copy(path, "whole.ms")
+    assert traced(action, whole) == 0
+    after, outcomes = contents(whole), Counter()
+    with_this = [*versions, {name: before[name] for name in ("FLAG", "FLAG_ROW")}]
+    for copy, status, (call, number) in _tries(path, action, every, fault):
         found = contents(copy)
         assert found in (before, after), (call, number)
         assert status or found == after, (call, number)
+        allowed = [with_this, versions] if found["FLAG"] == before["FLAG"] else [with_this]
+        assert saved_flags(copy) in allowed, (call, number)
         outcomes["old" if found == before else "new", status] += 1
         action(copy)
+        assert contents(copy) == after, (call, number)
+        assert count_files(copy) == count_files(whole), (call, number)
         if found == before:
-            assert contents(copy) == after, (call, number)
             assert len(list(copy.iterdir())) == len(list(whole.iterdir())), (call, number)
-        else:  # which makes two exports, so the flags before the last are those of the first
-            both = (contents(each, "TEMPORARY|PREVIOUS") for each in (copy, whole))
-            assert next(both) == next(both), (call, number)
-            assert count_files(copy) == count_files(whole), (call, number)
     action(path)
     return outcomes
 
 
-def trial(name, folder, every=1, fault="kill"):
+def trial(name, folder, every=1, fault="kill", way="flags", seed=1):
     """Export three times, let another program write, and do it all again. Count how tries ended."""
-    path, outcomes = SETS[name](folder), Counter()
+    path, outcomes = SETS[name](folder, seed), Counter()
     for first_level in (1, 4):
         owners, chunks = contents(path), all_chunks(MeasurementSet(path))
-        for level, kind in enumerate(("corrected", "model", "corrected"), start=first_level):
-            outcomes += one_round(path, partial(export, kind, level, chunks), every, fault)
+        kinds = [way] if way == "copy" else [way, "model", way]
+        for level, kind in enumerate(kinds, start=first_level):
+            a_round = one_copying_round if kind == "copy" else one_round
+            outcomes += a_round(path, partial(export, kind, level, chunks), every, fault)
         found = contents(path)
-        ours = ("MODEL_DATA", "SKYFACET_")
-        for column, value in owners.items():
-            places = [column, f"SKYFACET_ORIGINAL_{column}"]
-            places += [f"{column}_1"] if column.startswith("SKYFACET_ORIGINAL") else []
-            if not column.startswith(ours) or "ORIGINAL" in column:
-                assert value in map(found.get, places), column
+        for own, value in owners.items():
+            places = [found.get(own), found.get(f"SKYFACET_ORIGINAL_{own}")]
+            places += [version.get(own) for version in saved_flags(path)]
+            places += [found.get(f"{own}_1")] if own.startswith("SKYFACET_ORIGINAL") else []
+            if not own.startswith("MODEL_DATA"):
+                assert value in places, own
         if first_level == 1:
             other_program(path)
     return outcomes
@@ -273,10 +329,12 @@ def main():
     parser.add_argument("names", nargs="*", default=list(SETS), metavar="NAME")
     parser.add_argument("--every", type=int, default=1, help="try only every Nth write")
     parser.add_argument("--fault", choices=["kill", "full"], default="kill")
+    parser.add_argument("--way", choices=["column", "flags", "copy"], default="flags")
+    parser.add_argument("--seed", type=int, default=1, help="of the simulated sets")
     asked = parser.parse_args()
     for name in asked.names:
         with tempfile.TemporaryDirectory() as folder:
-            outcomes = trial(name, Path(folder), asked.every, asked.fault)
+            outcomes = trial(name, Path(folder), asked.every, asked.fault, asked.way, asked.seed)
         print(
             f"{name}: {outcomes.total()} tries, by state and status: {dict(outcomes)}", flush=True
         )

@@ -22,6 +22,7 @@ from skyfacet.cli import (
     jobs,
     observations,
     queue,
+    restoring,
     runs,
     selecting,
     selfcal,
@@ -107,6 +108,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         sizing.suggest,
         observations.abandon,
         jobs.regroup,
+        restoring.restore_ms,
     ],
     "Jobs": [jobs.plan, jobs.invert, jobs.predict, jobs.solve, selfcal.selfcal, stimela.cabs],
     "Runs": [

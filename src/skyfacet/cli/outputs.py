@@ -11,6 +11,7 @@ import typer
 
 from skyfacet.client import Client
 from skyfacet.client.display import print_kept, progress_bar
+from skyfacet.errors import BadInputError
 
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
@@ -30,8 +31,25 @@ ToColumn = Annotated[
     str | None, typer.Option(metavar="COLUMN", help="For --to-ms to write instead.")
 ]
 Residual = Annotated[bool, typer.Option("--residual", help="Subtract the run's model as well.")]
-ScaleWeights = Annotated[bool, typer.Option(help="Have the weights follow the gains' amplitudes.")]
-FlagOutliers = Annotated[bool, typer.Option(help="Flag the samples that the run rejected.")]
+WriteFlags = Annotated[
+    bool,
+    typer.Option(
+        "--write-flags",
+        help="Flag the samples that --to-ms makes NaN, after saving the flags for flagmanager.",
+    ),
+]
+CopyTo = Annotated[
+    Path | None,
+    typer.Option(
+        metavar="NEW.ms",
+        help="Only read the set of --to-ms, and write a new one, with flags and scaled weights.",
+    ),
+]
+ScaleWeights = Annotated[
+    bool | None,
+    typer.Option(help="Have the weights of --copy-to follow the gains' amplitudes. Default: yes."),
+]
+FlagOutliers = Annotated[bool, typer.Option(help="Make NaN of the samples that the run rejected.")]
 Peel = Annotated[bool, typer.Option(help="Remove the errors of sources that have their own gains.")]
 
 
@@ -86,11 +104,24 @@ def write_ms(client: Client, run: str, patterns: list[Path], column: str | None)
 
 
 def check_corrected_output(
-    client: Client, names: list[str], patterns: list[Path], column: str | None
+    client: Client,
+    names: list[str],
+    patterns: list[Path],
+    column: str | None,
+    write_flags: bool,
+    copy_to: Path | None,
 ) -> None:
     from skyfacet.client.corrected import destinations
 
-    destinations(client, names, expand_patterns(patterns), column or "CORRECTED_DATA", True)
+    paths, column = expand_patterns(patterns), column or "CORRECTED_DATA"
+    destinations(client, names, paths, column, True, write_flags, copy_to)
+
+
+def require_a_set(to_ms: list[Path] | None, write_flags: bool, copy_to: Path | None) -> None:
+    if (write_flags or copy_to) and not to_ms:
+        raise BadInputError(
+            "--write-flags and --copy-to need the ingested set: add --to-ms OBS.ms."
+        )
 
 
 def write_corrected(
@@ -101,7 +132,7 @@ def write_corrected(
 
     column = column or "CORRECTED_DATA"
     reports = client.export_corrected(run, expand_patterns(patterns), column, **choices)
-    print_reports(client, run, column, reports, choices.get("peel", True))
+    print_reports(client, run, column, reports, choices.get("peel", True), choices["copy_to"])
 
 
 def expand_patterns(patterns: list[Path]) -> list[Path]:

@@ -137,7 +137,9 @@ def export(
     to_ms: outputs.ToMs = None,
     to_column: outputs.ToColumn = None,
     residual: outputs.Residual = False,
-    scale_weights: outputs.ScaleWeights = True,
+    write_flags: outputs.WriteFlags = False,
+    copy_to: outputs.CopyTo = None,
+    scale_weights: outputs.ScaleWeights = None,
     peel: outputs.Peel = True,
     flag_outliers: outputs.FlagOutliers = True,
     table: gains.Table = None,
@@ -150,6 +152,7 @@ def export(
 
     Unless a product is named, a run that has cleaned writes all its outputs beside the image.
     """
+    outputs.require_a_set(to_ms, write_flags, copy_to)
     if not any((output, table, plot, to_ms)) or ((to_column or residual) and not to_ms):
         raise BadInputError(
             "Give -o IMAGE.fits for an invert, --gains GAINS.zarr for a solve, "
@@ -162,8 +165,10 @@ def export(
     side_files.protect(inputs, [output, table, plot, *side_files.found_beside(output)])
     with connect_with_workers() as (client, ensure_workers):
         status = client.status(run)
-        if residual and status.kind == "predict":
-            raise BadInputError(f"Run {run} is a predict: for --residual, name one that cleaned.")
+        if to_ms:
+            from skyfacet.client.corrected import check_kind
+
+            check_kind(status, residual, write_flags or bool(copy_to))
         # With -o, a product that is no table of gains names the image, and not the gains.
         applied = product if product in status.gain_tables or not output else None
         if table or plot:
@@ -187,6 +192,8 @@ def export(
                 to_ms,
                 to_column,
                 residual=residual,
+                write_flags=write_flags,
+                copy_to=copy_to,
                 scale_weights=scale_weights,
                 peel=peel,
                 flag_outliers=flag_outliers,

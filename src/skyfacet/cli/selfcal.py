@@ -53,6 +53,8 @@ def selfcal(
     output: outputs.ImageOutput = None,
     to_ms: outputs.ToMs = None,
     to_column: outputs.ToColumn = None,
+    write_flags: outputs.WriteFlags = False,
+    copy_to: outputs.CopyTo = None,
     count: Count = None,
     cycle: Each = None,
     origin: Origin = None,
@@ -81,6 +83,7 @@ def selfcal(
     if output:
         jobs.require_waiting(detach, "-o")
         cleaning.check_outputs(output, calibrated=True)
+    outputs.require_a_set(to_ms, write_flags, copy_to)
     if to_ms:
         jobs.require_waiting(detach, "--to-ms")
     sets = [*files.files_among(names), *(to_ms or ())]
@@ -103,7 +106,7 @@ def selfcal(
     with connect_with_workers() as (client, ensure_workers):
         cleaning.check_beam(client, client.find(names), primary_beam, aim)
         if to_ms:
-            outputs.check_corrected_output(client, names, to_ms, to_column)
+            outputs.check_corrected_output(client, names, to_ms, to_column, write_flags, copy_to)
         done = parent.cycle if parent else 0
         chosen = cycles.cycles(count, final, solving, texts, done, saved, insisted)
         if parent:
@@ -137,4 +140,12 @@ def selfcal(
         else:
             jobs.say_how_to_export(run, "its images", "-o IMAGE.fits")
         if to_ms:
-            outputs.write_corrected(client, run, to_ms, to_column, ensure_workers=ensure_workers)
+            outputs.write_corrected(
+                client,
+                run,
+                to_ms,
+                to_column,
+                write_flags=write_flags,
+                copy_to=copy_to,
+                ensure_workers=ensure_workers,
+            )

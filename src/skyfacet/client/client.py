@@ -350,7 +350,9 @@ class Client(Jobs):
         column: str = "CORRECTED_DATA",
         *,
         residual: bool = False,
-        scale_weights: bool = True,
+        write_flags: bool = False,
+        copy_to: str | Path | None = None,
+        scale_weights: bool | None = None,
         peel: bool = True,
         flag_outliers: bool = True,
         product: str | None = None,
@@ -358,28 +360,32 @@ class Client(Jobs):
     ) -> dict[Path, CorrectionReport]:
         """Write a complete run's corrected visibilities to Measurement Sets that it read.
 
-        Each set's data, weights and flags change together or not at all. See docs/formats.md.
+        Each set gets one data column, whole or not at all, with NaN for the samples that have no
+        gain or are outliers. Its weights never change. See docs/exports.md.
 
         Args:
             run: that solved for gains or applied them, or with `residual`, that has a model.
             paths: any of the files of its observations.
             column: to write.
             residual: subtract the run's model too, for which a predict is run and then deleted.
-            scale_weights: multiply the weights by the squares of the gains' amplitudes.
+            write_flags: flag those samples too, after saving the flags for CASA's flagmanager.
+            copy_to: only read the one set, and write a new one here, with flags and weights.
+            scale_weights: False if that new set's weights are not to follow the gains' amplitudes.
             peel: remove the errors of sources that have gains of their own, as imaging does.
-            flag_outliers: flag the samples that the run rejected, which also takes a predict.
+            flag_outliers: blank the samples that the run rejected, which also takes a predict.
             product: which of the run's tables of gains, if not its last.
             ensure_workers: is called before that predict and while it runs, to start a cluster.
         """
         from skyfacet.client import corrected
         from skyfacet.client.results import all_predicted
-        from skyfacet.formats.ms import gains_of_one, write_corrected_column
+        from skyfacet.formats.ms import write_corrected_column, write_corrected_copy
 
+        if scale_weights and not copy_to:
+            raise BadInputError("Weights are scaled only in a new set: add --copy-to NEW.ms.")
         status = self.status(run)
         if status.state != "complete":
             raise ConflictError(f"Run {run} is {status.state}: name one that is complete.")
-        if residual and status.kind == "predict":
-            raise BadInputError(f"Run {run} is a predict: for --residual, name one that cleaned.")
+        corrected.check_kind(status, residual, write_flags or bool(copy_to))
         solved = corrected.gains_run_of(status)
         calibrated = bool(solved) or status.kind == "selfcal"
         if not (calibrated or residual):
@@ -406,7 +412,9 @@ class Client(Jobs):
                 api.observation(name)  # which fails if the name has passed to other data meanwhile
                 return self.wait(id, watch=lambda _: ensure_workers()).id
 
-            sets = corrected.destinations(api, names, _as_list(paths), column, calibrated)
+            sets = corrected.destinations(
+                api, names, _as_list(paths), column, calibrated, write_flags, copy_to
+            )
             for path, fields in sets.items():
                 corrections, models = [], []
                 for target in fields:
@@ -414,9 +422,7 @@ class Client(Jobs):
                     if solved and table:
                         info = self.gains_info(solved, product)
                         own = corrected.with_gains(api, target, table, info, peel)
-                    elif calibrated:
-                        own = replace(own, gains=gains_of_one)
-                    corrections.append(replace(own, scale_weights=scale_weights, subtract=residual))
+                    corrections.append(replace(own, subtract=residual))
                     if model:
                         sky = all_predicted(
                             self, prediction(target.observation, model), target.chunks
@@ -425,7 +431,12 @@ class Client(Jobs):
                             sky = corrected.with_outliers_marked(api, status, target, sky, table)
                         models.append(sky)
                 pairs = ((each.sampling, each.visibilities) for each in chain(*models))
-                reports[path] = write_corrected_column(path, corrections, pairs if model else None)
+                given = corrections, pairs if model else None
+                if copy_to:
+                    scale = scale_weights is not False
+                    reports[path] = write_corrected_copy(path, copy_to, *given, scale)
+                else:
+                    reports[path] = write_corrected_column(path, *given, write_flags)
         return reports
 
     def export_gains(self, run: str, path: str | Path, product: str | None = None) -> list[Path]:

@@ -27,8 +27,9 @@ from skyfacet.formats.ms import (
     Correction,
     CorrectionReport,
     Origin,
+    check_copy,
     check_correction,
-    check_model_target,
+    field_of,
 )
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
@@ -49,15 +50,28 @@ class Destination:
 
 
 def destinations(
-    api: Api, names: Sequence[str], paths: Sequence[str | Path], column: str, with_gains: bool
+    api: Api,
+    names: Sequence[str],
+    paths: Sequence[str | Path],
+    column: str,
+    with_gains: bool,
+    write_flags: bool,
+    copy_to: str | Path | None,
 ) -> dict[Path, list[Destination]]:
     """Match each Measurement Set to these observations, and check that it can be written.
 
     A set has a destination for each of its fields that is among them.
     """
     found = {Path(path): list[Destination]() for path in paths}
+    if copy_to and (write_flags or column != "CORRECTED_DATA"):
+        raise BadInputError(
+            "A new set always has its flags, and its visibilities in DATA: "
+            "with --copy-to, leave out --write-flags and --to-column."
+        )
+    if copy_to and len(found) > 1:
+        raise BadInputError("--copy-to copies one Measurement Set: export to each by itself.")
     for path, fields in found.items():
-        for name, chunks in _origins(api, names, path, column):
+        for name, chunks in _origins(api, names, path):
             stokes = api.observation(name).pointing.stokes
             correction = Correction(
                 column,
@@ -67,7 +81,10 @@ def destinations(
                 chunks=partial(_stored_chunks, api, name, chunks),
                 antennas=api.contents(name).antennas if with_gains else (),
             )
-            check_correction(path, correction, with_gains)
+            if copy_to:
+                check_copy(path, copy_to, correction)
+            else:
+                check_correction(path, correction, write_flags)
             fields.append(Destination(name, chunks, correction))
     return found
 
@@ -136,23 +153,30 @@ def with_outliers_marked(
 
 
 def print_reports(
-    api: Api, run: str, column: str, reports: Mapping[Path, CorrectionReport], peel: bool
+    api: Api,
+    run: str,
+    column: str,
+    reports: Mapping[Path, CorrectionReport],
+    peel: bool,
+    copy_to: str | Path | None,
 ) -> None:
     """Tell the user what an export of a run's corrected data did to each set."""
     status = api.status(run)
     if status.kind == "selfcal" and not status.chief_gains:
         print("Self-calibration found no gains that were worth applying, so they are all 1.")
+    column = "DATA" if copy_to else column
     for path, report in reports.items():
-        print(f"Wrote {column} in {path}, from {report.source}.")
+        print(f"Wrote {column} in {copy_to or path}, from {report.source}.")
         print_kept(column, report.kept)
-        if report.usable:
-            print(
-                "FLAG and WEIGHT_SPECTRUM now suit that column, and their originals are in "
-                f"SKYFACET_ORIGINAL_*. Newly flagged: {report.flagged / report.usable:.1%}, "
-                "as outliers or for lack of a gain."
-            )
-        for name in report.outdated:
-            print(f"They no longer suit {name}: export its gains again before you image it.")
+        print(
+            f"{report.blanked:,} of {report.usable:,} unflagged samples "
+            f"({report.blanked / max(report.usable, 1):.1%}) have no gain or are outliers, "
+            f"and are now NaN{' and flagged' if copy_to or report.flag_version else ''}."
+        )
+        if report.flag_version:
+            print(f"CASA's flagmanager can restore the earlier flags, as {report.flag_version}.")
+        elif report.blanked and not copy_to:
+            print("FLAG is unchanged. CASA needs flags on them: export with --write-flags for it.")
     chain = api.gains_info(run).chain if status.chief_gains else None
     outside = sum(not each.inside for each in chain.directions) if chain else 0
     if outside and peel:
@@ -160,6 +184,14 @@ def print_reports(
             f"Bright sources outside the image ({outside}) were subtracted from {column}: "
             "`skyfacet export --no-peel` keeps them."
         )
+
+
+def check_kind(run: RunStatus, residual: bool, with_flags: bool) -> None:
+    """Refuse the choices that have no meaning for a predict."""
+    if run.kind == "predict" and residual:
+        raise BadInputError(f"Run {run.id} is a predict: for --residual, name one that cleaned.")
+    if run.kind == "predict" and with_flags:
+        raise BadInputError(f"Run {run.id} is a predict: leave out --write-flags and --copy-to.")
 
 
 def gains_run_of(run: RunStatus) -> str | None:
@@ -175,7 +207,7 @@ def model_of(run: RunStatus) -> str:
     raise BadInputError(f"Run {run.id} has no model to subtract: name one that has cleaned.")
 
 
-def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tuple[str, range]]:
+def _origins(api: Api, names: Sequence[str], path: Path) -> list[tuple[str, range]]:
     """Find the observation of each of a Measurement Set's fields, and which of its chunks.
 
     An observation that does not fit is passed over only if it came from another set.
@@ -187,7 +219,7 @@ def _origins(api: Api, names: Sequence[str], path: Path, column: str) -> list[tu
             [chunks] = chunks_of_files(api, name, [path], count).values()
             sampling = api.chunk(name, chunks.start).sampling
             centre = api.observation(name).pointing.direction
-            field = check_model_target(path, [sampling], column, Origin(centre))
+            field = field_of(path, sampling, Origin(centre))
         except BadInputError as error:
             refusals[name] = error
         else:  # the Stokes parameters of one field have the same rows, and the first serves

@@ -82,18 +82,20 @@ class Run:
         column: str | None = None,
         *,
         residual: bool = False,
-        scale_weights: bool = True,
+        write_flags: bool = False,
+        copy_to: str | Path | None = None,
+        scale_weights: bool | None = None,
         peel: bool = True,
         flag_outliers: bool = True,
     ) -> None:
         """Write the run's visibilities to one or more Measurement Sets that were ingested.
 
         A prediction goes to MODEL_DATA, unless a `column` is named. Any other run writes
-        CORRECTED_DATA, with the weights and flags to match: see `Client.export_corrected`.
+        CORRECTED_DATA, or with `copy_to` a new set: see `Client.export_corrected`.
         """
         from skyfacet.client.corrected import print_reports
 
-        if self.status().kind == "predict" and not residual:
+        if self.status().kind == "predict" and not (residual or write_flags or copy_to):
             column = column or "MODEL_DATA"
             with display.progress_bar(f"Writing {column}") as update:
                 kept = self.client.export_to_ms(self.id, path, update, column)
@@ -106,8 +108,10 @@ class Run:
             path,
             column,
             residual=residual,
+            write_flags=write_flags,
+            copy_to=copy_to,
             scale_weights=scale_weights,
             peel=peel,
             flag_outliers=flag_outliers,
         )
-        print_reports(self.client, self.id, column, reports, peel)
+        print_reports(self.client, self.id, column, reports, peel, copy_to)

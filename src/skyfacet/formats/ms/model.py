@@ -25,9 +25,16 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.ms.description import antenna_names, identity, read_setup, uvw_frame
-from skyfacet.formats.ms.originals import DataColumn, kept_name
+from skyfacet.formats.ms.ownership import kept_name, mark_as_ours, name_if_kept
+from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import read_labels
-from skyfacet.formats.ms.swap import Draft, check_swap, open_for_swap, replacing_columns
+from skyfacet.formats.ms.swap import (
+    Draft,
+    check_swap,
+    open_for_swap,
+    open_to_read,
+    replacing_columns,
+)
 from skyfacet.formats.ms.tables import (
     Table,
     data_columns,
@@ -85,8 +92,16 @@ class RowBatch(NamedTuple):
 
 def identify(path: str | Path) -> str:
     """Return the digest by which a Measurement Set is matched to the chunks ingested from it."""
-    with open_for_swap(Path(path)) as main:
+    with open_to_read(Path(path)) as main:
         return identity(main)
+
+
+def field_of(path: str | Path, sampling: Sampling, origin: Origin) -> int | None:
+    """Return the field of a Measurement Set that has these samples, or raise if none has."""
+    with open_to_read(Path(path)) as main:
+        target = TargetMeasurementSet(main, None, origin)
+        target.check(sampling)
+        return target.field
 
 
 def check_model_target(
@@ -94,18 +109,13 @@ def check_model_target(
     samplings: Iterable[Sampling] = (),
     column: str = _COLUMN,
     origin: Origin = UNKNOWN_ORIGIN,
-) -> int | None:
-    """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples.
-
-    Returns:
-        The field that the samples belong to, if there are any.
-    """
+) -> None:
+    """Raise, before a predict starts, if a Measurement Set is unwritable or lacks these samples."""
     with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, column, origin)
         for sampling in samplings:
             target.check(sampling)
-        check_swap(main, {column: kept_name(main, column)}, target.room())
-        return target.field
+        check_swap(main, {column: name_if_kept(main, column)}, target.room())
 
 
 def write_model_column(
@@ -125,8 +135,8 @@ def write_model_column(
     """
     with open_for_swap(Path(path)) as main:
         target = TargetMeasurementSet(main, column, origin)
-        old = DataColumn(main, column)
-        with replacing_columns(main, {column: old.kept_as}, target.room()) as draft:
+        kept = kept_name(main, column)
+        with replacing_columns(main, {column: kept}, target.room()) as draft:
             slabs = RowSorter(main, draft.scratch, target.most_channels)
             for sampling, visibilities in predicted:
                 if target.field is None:
@@ -136,9 +146,8 @@ def write_model_column(
             target.add_column(draft, column)
             for span in slabs.spans:
                 target.fill(draft, span, slabs.take(span))
-            assert target.field is not None
-            old.record(draft, {target.field: None})
-    return old.kept_as
+            mark_as_ours(main, draft, column)
+    return kept
 
 
 class RowSorter:
@@ -203,14 +212,13 @@ def _close_all(files: dict[int, BinaryIO]) -> None:
 class TargetMeasurementSet:
     """The Measurement Set that a column of visibilities is written to.
 
-    The samples' rows say which field is meant.
+    The samples' rows say which field is meant. With no column, the set is only to be copied.
     """
 
-    def __init__(self, main: Table, column: str, origin: Origin) -> None:
-        other_kinds = set(main.colnames()) - set(data_columns(main))
-        if column in {"DATA", "WEIGHT_SPECTRUM", *other_kinds} or not _COLUMN_NAME.fullmatch(
-            column
-        ):
+    def __init__(self, main: Table, column: str | None, origin: Origin) -> None:
+        require_restored(main)
+        reserved = {"DATA", "WEIGHT_SPECTRUM", *set(main.colnames()) - set(data_columns(main))}
+        if column is not None and (column in reserved or not _COLUMN_NAME.fullmatch(column)):
             raise BadInputError(
                 f"Visibilities are never written to {column[:64]!r}: "
                 "name a column such as CORRECTED_DATA or RESIDUAL_DATA."
@@ -259,7 +267,7 @@ class TargetMeasurementSet:
 
     def protect(self, ingested: str | None) -> None:
         """Raise if the column that was ingested is the one that is to be replaced."""
-        if ingested == self._column:
+        if ingested and ingested == self._column:
             raise BadInputError(
                 f"{ingested} of {self._main.name()} is the column that was ingested, and would be "
                 "lost: name another with --to-column."
@@ -300,6 +308,7 @@ class TargetMeasurementSet:
         draft.add(name, kind, {setup.cell_shape for setup in self._setups.values()})
 
     def fill(self, draft: Draft, span: range, parts: Iterable[Predicted]) -> None:
+        assert self._column
         for rows, setup, ours, model in self.batches(span, parts):
             cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
             if ours.any():

@@ -19,7 +19,7 @@ from skyfacet.formats.archive import (
 )
 from skyfacet.formats.correlations import Samples
 from skyfacet.formats.ms.description import field_names, identity, read_field, read_setup, uvw_frame
-from skyfacet.formats.ms.originals import WEIGHTS, weight_columns
+from skyfacet.formats.ms.restoring import require_restored
 from skyfacet.formats.ms.stokes import CellReader, read_labels, read_stokes
 from skyfacet.formats.ms.tables import (
     Table,
@@ -67,6 +67,7 @@ class MainTable(VisibilityReader):
         self.path, self.column, self._weights_from = path, column, weights
         with open_main(path) as main:
             self._stamps, self._segments = file_stamps(main), segments(main)
+            require_restored(main)
             _check_columns(main, column, weights)
             self.has_corrected_data = "CORRECTED_DATA" in main.colnames()
             counts = _count_rows(main)
@@ -75,12 +76,7 @@ class MainTable(VisibilityReader):
             self.row_counts = {key[1]: counts[key] for key in sorted(counts) if key[0] == field}
             self.setups = {key: read_setup(main, key) for key in self.row_counts}
             self._identity, self._frame = identity(main), uvw_frame(main, field)
-            self._weights = weight_columns(main, column, field)
-            if weights == "SIGMA":
-                self._weights = self._weights._replace(spectrum="SIGMA_SPECTRUM", rewritten=())
-            spectrum, unflag, late, rewritten = self._weights
-            self._needed = [column, "FLAG", *filter(None, [unflag, late])]
-            self._needed += [WEIGHTS] if rewritten else []
+            self._needed, spectrum = [column, "FLAG"], f"{weights}_SPECTRUM"
             if spectrum in main.colnames() and not is_empty(main, spectrum):
                 self._needed.append(spectrum)
             self._tiles = find_tiled_columns(main, self._needed)
@@ -161,9 +157,7 @@ class MainTable(VisibilityReader):
     ) -> list[Samples]:
         with self._open() as main:
             cells = CellReader(main, rows, self.setups[setup], channels, self._quick_columns(setup))
-            return read_stokes(
-                cells, self.column, self._weights, stokes, excluded, self._weights_from
-            )
+            return read_stokes(cells, self.column, stokes, excluded, self._weights_from)
 
     def usable(self, setup: int, rows: Rows) -> Iterator[Rows]:
         for start in range(0, len(rows), _SEARCH_ROWS):
@@ -174,7 +168,7 @@ class MainTable(VisibilityReader):
         shape = self.setups[setup].cell_shape
         with self._open() as main:
             ends = select(main, rows[[0, -1]])
-            spectrum = self._weights.spectrum
+            spectrum = f"{self._weights_from}_SPECTRUM"
             weights = spectrum if filled(ends, spectrum).all() else self._weights_from
             for name in (self.column, "FLAG", weights):
                 wanted = shape[1:] if name == self._weights_from else shape

@@ -9,8 +9,7 @@ from numpy.typing import DTypeLike, NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.ms.originals import WEIGHTS, WeightColumns
-from skyfacet.formats.ms.tables import Table, filled, open_part, read_rows, select
+from skyfacet.formats.ms.tables import Table, filled, read_rows, select
 from skyfacet.formats.ms.tiles import TiledColumn
 
 _PIECE_SAMPLES = 2**16
@@ -32,32 +31,15 @@ class CellReader:
         self.channels = range(setup.cell_shape[0])[channels]
         self._main, self._rows, self._tiled = main, rows, tiled
 
-    @property
-    def rows(self) -> Rows:
-        return self._rows
-
     @cached_property
     def view(self) -> Table:
         return select(self._main, self._rows)
-
-    @cached_property
-    def _kept_view(self) -> Table:
-        """The same rows with an export's columns, which a reference made before it lacks."""
-        part, *others = self._main.partnames()
-        if others or part == self._main.name():
-            return self.view
-        with open_part(part) as stored:
-            return select(stored, np.array(self.view.rownumbers()))
-
-    def _view_of(self, column: str) -> Table:
-        is_hidden = column.startswith("SKYFACET_") and column not in self._main.colnames()
-        return self._kept_view if is_hidden else self.view
 
     def filled(self, column: str) -> NDArray[np.bool_]:
         """Return a mask of the rows that have a value in an optional column."""
         if column in self._tiled:
             return np.ones(len(self._rows), bool)
-        return filled(self._view_of(column), column)
+        return filled(self.view, column)
 
     def read(self, column: str, piece: slice, dtype: DTypeLike) -> NDArray:
         """Read a slice of the rows of one column, as [row, channel, correlation]."""
@@ -67,17 +49,16 @@ class CellReader:
         all_channels, correlations = self.setup.cell_shape
         cells = np.empty((count, len(channels), correlations), dtype)
         if len(channels) == all_channels:
-            self._view_of(column).getcolnp(column, cells, piece.start, count)
+            self.view.getcolnp(column, cells, piece.start, count)
         else:
             corners = [channels[0], 0], [channels[-1], correlations - 1]
-            self._view_of(column).getcolslicenp(column, cells, *corners, [], piece.start, count)
+            self.view.getcolslicenp(column, cells, *corners, [], piece.start, count)
         return cells
 
 
 def read_stokes(
     cells: CellReader,
     column: str,
-    weight_columns: WeightColumns,
     stokes: Sequence[Stokes],
     excluded: NDArray[np.bool_],
     weights_from: str = "WEIGHT",
@@ -88,25 +69,18 @@ def read_stokes(
     """
     all_hands = [cells.setup.hands(each) for each in stokes]
     out = [empty_samples(len(excluded), len(cells.channels)) for _ in stokes]
-    has_spectrum = cells.filled(weight_columns.spectrum)
-    is_new = weight_columns.is_rewritten(cells.rows)
-    kinds = np.where(is_new, 2, has_spectrum)
-    for piece in _uniform_slices(kinds, max(1, _PIECE_SAMPLES // len(cells.channels))):
+    spectrum = f"{weights_from}_SPECTRUM"
+    has_spectrum = cells.filled(spectrum)
+    for piece in _uniform_slices(has_spectrum, max(1, _PIECE_SAMPLES // len(cells.channels))):
         data = cells.read(column, piece, np.complex64)
-        if is_new[piece.start]:
-            given = cells.read(WEIGHTS, piece, np.float32)
-        elif has_spectrum[piece.start]:
-            given = cells.read(weight_columns.spectrum, piece, np.float32)
+        if has_spectrum[piece.start]:
+            given = cells.read(spectrum, piece, np.float32)
         else:
             given = cells.view.getcol(weights_from, piece.start, len(data))[:, None]
         if weights_from == "SIGMA":
             with np.errstate(divide="ignore", over="ignore"):  # what is not finite gets no weight
                 given = np.where(given > 0, given**-2.0, 0)
         flags = cells.read("FLAG", piece, np.bool_)
-        if weight_columns.unflag:
-            flags = flags & ~cells.read(weight_columns.unflag, piece, np.bool_)
-        if weight_columns.late:
-            flags = flags | cells.read(weight_columns.late, piece, np.bool_)
         for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
             hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))
     return out
@@ -121,7 +95,7 @@ def read_labels(main: Table, rows: Rows) -> NDArray[np.void]:
     return labels
 
 
-def _uniform_slices(kinds: NDArray[np.integer], most_rows: int) -> Iterator[slice]:
+def _uniform_slices(kinds: NDArray[np.bool_], most_rows: int) -> Iterator[slice]:
     """Yield slices of at most `most_rows` rows, within each of which `kinds` is constant."""
     start = 0
     for stop in [*(np.flatnonzero(np.diff(kinds)) + 1).tolist(), len(kinds)]:

@@ -1,15 +1,19 @@
 """The files of replaced columns, which stay so that an earlier `table.dat` is still a whole table.
 
 A program that uses no locks, on another machine, cannot be seen to have a set open. It goes on
-using the files that it knows, and may write its own `table.dat` back. So no such file is deleted.
-The large ones are emptied when their column is replaced once more, unless they have been written.
+using the files that it knows, and may write its own `table.dat` back. So no such file is deleted or
+emptied. To keep the set from growing, a rewritten column alternates between two sets of names: its
+new files replace those that it had before last, unless something has written to those.
 """
 
 import json
+import re
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+
+from skyfacet.formats.ms.tables import files_of, manager_number
 
 LIST = "skyfacet.superseded"
 
@@ -17,8 +21,9 @@ LIST = "skyfacet.superseded"
 class Superseded(NamedTuple):
     """A file that the table no longer names."""
 
-    columns: list[str] | None  # whose next replacement empties it, or None if it is always kept
+    columns: list[str] | None  # the one whose new file may replace it, or None if it always stays
     modified: int  # its time when it was superseded, in nanoseconds
+    successor: int | None = None  # the time of a file that a commit was about to put in its place
 
 
 def read_list(folder: Path, in_use: Collection[Path]) -> dict[str, Superseded]:
@@ -34,24 +39,49 @@ def write_list(path: Path, listed: Mapping[str, Superseded]) -> None:
     path.write_text(json.dumps(listed))
 
 
-def entry(file: Path, columns: list[str], are_flags: bool) -> Superseded:
-    """Describe a file of these columns. Only tiles can be empty in a table that still opens."""
-    can_be_emptied = "_TSM" in file.name and not are_flags
-    return Superseded(columns if can_be_emptied else None, file.stat().st_mtime_ns)
+def spare_number(folder: Path, listed: Mapping[str, Superseded], column: str) -> int | None:
+    """Find the storage manager whose files a column's new ones may replace, if there is one."""
+
+    def is_spare(file: Path) -> bool:
+        columns, *times = listed.get(file.name, [None])
+        return columns == [column] and file.stat().st_mtime_ns in times
+
+    numbers = sorted({manager_number(name) for name in listed})
+    return next((each for each in numbers if all(map(is_spare, files_of(folder, {each})))), None)
 
 
-def spent(folder: Path, in_use: Collection[Path], columns: Collection[str]) -> list[Path]:
-    """List the files that are to be emptied, now that these columns are being replaced again."""
-    return [
-        folder / name
-        for name, each in read_list(folder, in_use).items()
-        if each.columns is not None
-        and set(each.columns).issubset(columns)
-        and (folder / name).stat().st_mtime_ns == each.modified
-    ]
+def renumber(draft: Path, added_as: str, old: int, new: int) -> None:
+    """Give another number, and so other file names, to a new tiled manager of a closed draft.
 
+    Casacore never gives out a number twice, so this edits the three places that record it: the
+    list of managers and the column's entry, which follow each other in `table.dat`, and the
+    manager's header. If they are not laid out as expected, the column keeps its number.
 
-def empty(file: Path, scratch: Path) -> None:
-    """Put an empty file in its place. Truncating it would reach its readers and its hard links."""
-    (scratch / file.name).touch()
-    (scratch / file.name).rename(file)
+    Args:
+        draft: The table's folder.
+        added_as: The name that the column had when it was added.
+        old: Its manager's number.
+        new: A number that no manager of the table has.
+    """
+
+    def text(value: str) -> bytes:
+        return re.escape(len(value).to_bytes(4) + value.encode())
+
+    files = draft / "table.dat", draft / f"table.f{old}"
+    number = b"(%b)" % re.escape(old.to_bytes(4))
+    patterns = (
+        rb".*%b%b.*%b\0\0\0\x01%b" % (text("TiledShapeStMan"), number, text(added_as), number),
+        rb".*?%b\0\0\0(?:\x01|[\x02\x03].)%b" % (text("TiledStMan"), number),
+    )
+    edited = []
+    for file, pattern in zip(files, patterns, strict=True):
+        found = re.match(pattern, file.read_bytes(), re.DOTALL)
+        if not found:
+            return
+        edited.append(bytearray(found.string))
+        for start, stop in found.regs[1:]:
+            edited[-1][start:stop] = new.to_bytes(4)
+    for file, data in zip(files, edited, strict=True):
+        file.write_bytes(data)
+    for file in files_of(draft, {old}):
+        file.rename(draft / file.name.replace(f"table.f{old}", f"table.f{new}"))

@@ -7,10 +7,8 @@ files are then moved into the set, and one rename of `table.dat` commits. The ol
 """
 
 import fcntl
-import filecmp
 import gc
 import os
-import re
 import secrets
 import shutil
 import traceback
@@ -27,7 +25,15 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms import superseded
 from skyfacet.formats.ms.joined import joined_set_with
-from skyfacet.formats.ms.tables import Table, open_main, segments, select, tiled_manager
+from skyfacet.formats.ms.tables import (
+    Table,
+    files_of,
+    manager_number,
+    open_main,
+    segments,
+    select,
+    tiled_manager,
+)
 from skyfacet.formats.output import make_durable, reporting_write_errors
 
 Columns = Mapping[str, str | None]
@@ -42,7 +48,6 @@ _RESERVE = "reserve"
 _RESERVE_BYTES = 2**20
 _COPIED_SAMPLES = 2**22
 _SWAPPING: dict[Path, object] = {}  # by other threads, which the locks of casacore do not exclude
-_MANAGER_FILE = re.compile(r"table\.f(\d+)")
 
 _RENAMING_MANAGERS = {
     *("StandardStMan", "IncrementalStMan", "StManAipsIO"),
@@ -55,9 +60,9 @@ _COMPRESSING_MANAGERS = {"DyscoStMan", "StokesIStMan"}
 class Draft:
     """The table as it will be, whose new columns are filled under temporary names."""
 
-    def __init__(self, table: Table, columns: Collection[str], scratch: Path) -> None:
+    def __init__(self, table: Table, scratch: Path) -> None:
         self.table, self.scratch = table, scratch
-        self.names = {name: _temporary_name() for name in columns}
+        self.names: dict[str, str] = {}
         self._shaped: dict[str, int] = {}  # rows so far, of columns that could have several shapes
 
     def add(self, name: str, kind: str, shapes: Collection[tuple[int, int]]) -> None:
@@ -65,7 +70,7 @@ class Draft:
 
         It is described like the one that it replaces, as a set that forwards to this one demands.
         """
-        temporary = self.names.setdefault(name, _temporary_name())
+        temporary = self.names[name] = _temporary_name()
         fixed = list(max(shapes)) if len(shapes) == 1 else []
         column = makearrcoldesc(temporary, 0, ndim=2, shape=fixed, valuetype=kind)
         old = self.table.getcoldesc(name) if name in self.table.colnames() else {}
@@ -74,6 +79,12 @@ class Draft:
             if fixed and not shape:
                 self._shaped[name] = 0
         self.table.addcols(maketabdesc(column), tiled_manager(temporary, max(shapes)))
+
+    def copy_keywords(self, name: str, main: Table, source: str) -> None:
+        """Give a new column the keywords, such as the unit, of a column that `main` may have."""
+        given = main.getcolkeywords(source) if source in main.colnames() else {}
+        own = {key: value for key, value in given.items() if not key.startswith(("SKYFACET_", "_"))}
+        self.table.putcolkeywords(self.names[name], own)
 
     def put(self, name: str, rows: Rows, values: NDArray) -> None:
         """Write some ascending rows, which lie near those that were written last."""
@@ -98,19 +109,34 @@ def open_for_swap(path: Path) -> Iterator[Table]:
 
     A program that has it open would go on using the old files, and write the old `table.dat` back.
     """
+    with _claimed(path), _open_alone(path) as main:
+        yield main
+
+
+@contextmanager
+def open_to_read(path: Path) -> Iterator[Table]:
+    """Open a Measurement Set that an export only reads, unless another thread's export has."""
+    with _claimed(path), open_main(path) as main:
+        try:
+            yield main
+        except BaseException as error:
+            _drop_views(error)
+            raise
+
+
+@contextmanager
+def _claimed(path: Path) -> Iterator[None]:
     claim, key = object(), path.resolve()
     if _SWAPPING.setdefault(key, claim) is not claim:
         raise BadInputError(f"{path} is open in this program: close its table and try again.")
     try:
-        with _open_alone(path) as main:
-            yield main
+        yield
     finally:
         del _SWAPPING[key]
 
 
 @contextmanager
 def _open_alone(path: Path) -> Iterator[Table]:
-    _undo_interrupted_removal(path)
     if _is_open_here(path):
         gc.collect()
         if _is_open_here(path):
@@ -164,15 +190,19 @@ def check_swap(main: Table, columns: Columns, room: int) -> None:
         room += sum(main.nrows() * main.getcell(name, 0).nbytes for name in own if columns[name])
     with reporting_write_errors(folder):
         _tidy(folder, _manager_numbers(main))  # after a killed export; none is running
-        free = shutil.disk_usage(folder).free
-        free += sum(file.stat().st_size for file in _spent_files(main, columns))
-        if free < (room := room + 2 * _RESERVE_BYTES):
-            raise BadInputError(
-                f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
-                f"{free / 1e6:,.0f} MB free: make room and try again."
-            )
+        require_room(folder, room)
         with scratch_folder(main) as scratch:
             _link_draft(main, scratch)  # which some file systems cannot do
+
+
+def require_room(folder: Path, room: int) -> None:
+    """Raise unless so many bytes, and a little more, can be written to a folder."""
+    room, free = room + 2 * _RESERVE_BYTES, shutil.disk_usage(folder).free
+    if free < room:
+        raise BadInputError(
+            f"Writing to {folder} needs {room / 1e6:,.0f} MB, and its disk has "
+            f"{free / 1e6:,.0f} MB free: make room and try again."
+        )
 
 
 @contextmanager
@@ -181,37 +211,52 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
 
     Args:
         main: A table that was opened with `open_for_swap`. It goes on showing the old columns.
-        columns: Those to replace. A column that already has a kept one's name gets a number,
-            unless it comes earlier among these.
+        columns: Those that go, or give way to the draft's columns of the same names. A column that
+            already has a kept one's name gets a number.
         room: How many bytes the new columns and the scratch files will take.
     """
     check_swap(main, columns, room)
     with reporting_write_errors(main.name()), scratch_folder(main) as scratch:
-        for file in _spent_files(main, columns):
-            superseded.empty(file, scratch)
-        (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
         folder = _link_draft(main, scratch)
         with _open_draft(folder):
             pass  # which puts the number of rows in table.dat: see `_commit`
         shutil.copyfile(folder / "table.dat", scratch / "table.dat")
-        with _open_draft(folder) as table:
-            draft = Draft(
-                table, [name for name in columns if name not in columns.values()], scratch
-            )
-            try:
-                _pass_over_used_numbers(main, table)
-                yield draft
-                _rearrange(main, draft, columns)
-                draft.sync()
-            except BaseException as error:
-                _drop_views(error)
-                _discard(draft, _manager_numbers(main))
-                raise
-            finally:
-                (scratch / _RESERVE).unlink(missing_ok=True)
+        with _drafting(folder) as draft:
+            _pass_over_used_numbers(main, draft.table)
+            yield draft
+            _retire(main, draft, columns)
+        _reuse_spare_names(main, folder, draft.names)
         with closing(Table(str(folder), ack=False)) as table:  # proof that it can be opened
             numbers = _manager_numbers(table)
         _commit(main, folder, numbers)
+
+
+@contextmanager
+def adding_columns(folder: Path) -> Iterator[Draft]:
+    """Add columns to a new table that lies in a scratch folder, and make all of it durable."""
+    with _drafting(folder) as draft:
+        yield draft
+    make_durable([*folder.rglob("*"), folder])
+
+
+@contextmanager
+def _drafting(folder: Path) -> Iterator[Draft]:
+    """Open a table in a scratch folder for new columns, which are named once they are full."""
+    scratch = folder.parent
+    (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
+    with _open_draft(folder) as table:
+        draft, old = Draft(table, scratch), _manager_numbers(table)
+        try:
+            yield draft
+            for name, temporary in draft.names.items():
+                table.renamecol(temporary, name)
+            draft.sync()
+        except BaseException as error:
+            _drop_views(error)
+            _discard(draft, old)
+            raise
+        finally:
+            (scratch / _RESERVE).unlink(missing_ok=True)
 
 
 def is_temporary(column: str) -> bool:
@@ -220,7 +265,7 @@ def is_temporary(column: str) -> bool:
 
 def manager_files(table: Table, column: str) -> list[Path]:
     """List the files of the storage manager that holds a column."""
-    return _files_of(Path(table.name()), {table.getdminfo(column)["SEQNR"]})
+    return files_of(Path(table.name()), {table.getdminfo(column)["SEQNR"]})
 
 
 def _pass_over_used_numbers(main: Table, draft: Table) -> None:
@@ -228,8 +273,8 @@ def _pass_over_used_numbers(main: Table, draft: Table) -> None:
 
     An earlier `table.dat` that was written back would give out the numbers of a later one's files.
     """
-    matches = (_MANAGER_FILE.match(file.name) for file in Path(main.name()).iterdir())
-    last, number = max(int(each[1]) for each in matches if each), max(_manager_numbers(main))
+    last = max(manager_number(file.name) for file in Path(main.name()).iterdir())
+    number = max(_manager_numbers(main))
     while number < last:
         name = _temporary_name()
         draft.addcols(maketabdesc(makearrcoldesc(name, 0, ndim=2)), tiled_manager(name, (1, 1)))
@@ -237,29 +282,48 @@ def _pass_over_used_numbers(main: Table, draft: Table) -> None:
         draft.removecols(name)
 
 
-def _spent_files(main: Table, columns: Columns) -> list[Path]:
+def _superseded_files(main: Table) -> dict[str, superseded.Superseded]:
     folder = Path(main.name())
-    return superseded.spent(folder, _files_of(folder, _manager_numbers(main)), columns)
+    return superseded.read_list(folder, files_of(folder, _manager_numbers(main)))
 
 
-def _list_superseded(main: Table, numbers: set[int], path: Path) -> None:
-    """Write the list of the files that a table with only these managers will no longer name."""
-    folder = Path(main.name())
-    listed = superseded.read_list(folder, _files_of(folder, _manager_numbers(main)))
+def _reuse_spare_names(main: Table, draft: Path, added_as: Mapping[str, str]) -> None:
+    """Give each new column's files the names that it had before last, if those are spare."""
+    with closing(Table(str(draft), ack=False)) as table:
+        numbers = {name: table.getdminfo(name)["SEQNR"] for name in added_as}
+    for name, number in numbers.items():
+        spare = superseded.spare_number(Path(main.name()), _superseded_files(main), name)
+        if spare is not None:
+            superseded.renumber(draft, added_as[name], number, spare)
+
+
+def _list_superseded(
+    main: Table, numbers: set[int], added: list[Path]
+) -> dict[str, superseded.Superseded]:
+    """List the files that are superseded, whether or not a draft with these managers commits."""
+    folder, listed = Path(main.name()), _superseded_files(main)
+    for file in added:
+        if header := listed.get(f"table.f{manager_number(file.name)}"):
+            present = folder / file.name if file.name in listed else file
+            times = present.stat().st_mtime_ns, file.stat().st_mtime_ns
+            listed[file.name] = superseded.Superseded(header.columns, *times)
     for manager in main.getdminfo().values():
-        columns = [name for name in manager["COLUMNS"] if not is_temporary(name)]
-        are_flags = "boolean" in map(main.coldatatype, columns)
-        for file in _files_of(folder, {manager["SEQNR"]} - numbers):
-            listed[file.name] = superseded.entry(file, columns, are_flags)
-    superseded.write_list(path, listed)
+        columns = list(manager["COLUMNS"])
+        # An earlier table can read a new column's files only if it expects that manager and type.
+        kinds = manager["TYPE"], *map(main.coldatatype, columns)
+        is_like_ours = kinds in {("TiledShapeStMan", "complex"), ("TiledShapeStMan", "boolean")}
+        for file in files_of(folder, {manager["SEQNR"]} - numbers):
+            time = file.stat().st_mtime_ns
+            listed[file.name] = superseded.Superseded(columns if is_like_ours else None, time)
+    return listed
 
 
-def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
-    """Give the new columns their names, and keep or remove the old ones."""
+def _retire(main: Table, draft: Draft, columns: Columns) -> None:
+    """Keep the old columns under other names, or remove them."""
     table, unwanted = draft.table, set(filter(is_temporary, main.colnames()))
     for name, kept in columns.items():
         if kept and kept in table.colnames():
-            table.renamecol(kept, numbered(table, kept))
+            table.renamecol(kept, _numbered(table, kept))
         if name not in main.colnames():
             continue
         if main.getdminfo(name)["TYPE"] not in _RENAMING_MANAGERS:
@@ -269,20 +333,18 @@ def _rearrange(main: Table, draft: Draft, columns: Columns) -> None:
         elif kept:
             table.renamecol(name, kept)
         else:
-            table.renamecol(name, spare := numbered(table, _TEMPORARY + name))
+            table.renamecol(name, spare := _numbered(table, _TEMPORARY + name))
             unwanted.add(spare)
     for manager in table.getdminfo().values():
         # A column that shares its manager has to stay, or that one's files would be rewritten.
         if unwanted.issuperset(manager["COLUMNS"]):
-            for link in _files_of(Path(table.name()), {manager["SEQNR"]}):
+            for link in files_of(Path(table.name()), {manager["SEQNR"]}):
                 link.unlink()  # casacore would follow it, and delete the set's own file
                 link.touch()
             table.removecols(manager["COLUMNS"])
-    for name, temporary in draft.names.items():
-        table.renamecol(temporary, name)
 
 
-def numbered(table: Table, name: str) -> str:
+def _numbered(table: Table, name: str) -> str:
     """Choose an unused name, the same in sets that are alike, so that they can still be joined."""
     names = (f"{name}_{number}" for number in count(1))
     return next(each for each in names if each not in table.colnames())
@@ -313,20 +375,22 @@ def _commit(main: Table, draft: Path, numbers: set[int]) -> None:
     disagrees with it. So the cache is emptied first, once `table.dat` has the true number of rows.
     """
     folder, scratch, old = Path(main.name()), draft.parent, _manager_numbers(main)
-    added, listed = _files_of(draft, numbers - old), scratch / superseded.LIST
+    added, listed = files_of(draft, numbers - old), scratch / superseded.LIST
     tables = [scratch / "table.dat", draft / "table.dat"]
-    _list_superseded(main, numbers, listed)
+    spare = _list_superseded(main, numbers, added)
+    superseded.write_list(listed, spare)
     make_durable([*added, listed, *tables])
     lock = _descriptors_in(folder)[_LOCK]
     if _is_open_elsewhere(folder):
         raise _in_use_error(folder)
     _lock_alone(folder, lock)
     try:
-        (scratch / _MOVING).write_text("".join(f"{file.name}\n" for file in added))
+        new = (file.name for file in added if file.name not in spare)
+        (scratch / _MOVING).write_text("".join(f"{name}\n" for name in new))
+        listed.rename(folder / listed.name)
         make_durable([scratch / _MOVING, scratch, folder])
         for file in added:
             file.replace(folder / file.name)
-        listed.rename(folder / listed.name)
         tables[0].replace(folder / "table.dat")
         make_durable([folder])
         os.ftruncate(lock, _LOCK_HEADER_BYTES)
@@ -368,7 +432,7 @@ def _link_draft(main: Table, scratch: Path) -> Path:
     for name in ("table.dat", "table.info"):
         if (folder / name).exists():
             shutil.copyfile(folder / name, draft / name)
-    for file in _files_of(folder, _manager_numbers(main)):
+    for file in files_of(folder, _manager_numbers(main)):
         (draft / file.name).symlink_to(Path("..", "..", file.name))
     lock = _descriptors_in(folder)[_LOCK]
     (draft / _LOCK).write_bytes(os.pread(lock, os.fstat(lock).st_size, 0))
@@ -401,32 +465,16 @@ def _open_draft(folder: Path) -> Iterator[Table]:
 def _tidy(folder: Path, numbers: set[int]) -> None:
     """Remove the scratch folder, and what a commit left that belongs to none of these managers."""
     with suppress(FileNotFoundError):
-        in_use = _files_of(folder, numbers)
+        in_use = files_of(folder, numbers)
         moving = (folder / _SCRATCH / _MOVING).read_text().split()
         for file in folder.glob("table.f*"):
             if file.name in moving and file not in in_use:
                 file.unlink()
-    for name in (_SCRATCH, "skyfacet.undo"):
-        shutil.rmtree(folder / name, ignore_errors=True)
-
-
-def _undo_interrupted_removal(path: Path) -> None:
-    """Put back the files that an earlier version of Skyfacet was deleting when it was killed."""
-    undo = path / "skyfacet.undo"
-    with suppress(OSError):
-        if filecmp.cmp(undo / "table.dat", path / "table.dat", shallow=False):
-            for saved in undo.glob("table.f*"):
-                if not (path / saved.name).exists():
-                    (path / saved.name).hardlink_to(saved)
+    shutil.rmtree(folder / _SCRATCH, ignore_errors=True)
 
 
 def _manager_numbers(table: Table) -> set[int]:
     return {manager["SEQNR"] for manager in table.getdminfo().values()}
-
-
-def _files_of(folder: Path, numbers: set[int]) -> list[Path]:
-    named = ((_MANAGER_FILE.match(file.name), file) for file in sorted(folder.iterdir()))
-    return [file for match, file in named if match and int(match[1]) in numbers]
 
 
 def _drop_views(error: BaseException | None) -> None:

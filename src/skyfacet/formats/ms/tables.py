@@ -1,6 +1,7 @@
 """Opening casacore tables without waiting on a lock, and with errors that a user can act on."""
 
 import math
+import re
 from collections.abc import Collection, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -12,6 +13,15 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows, change_stamp, split
 
+WEIGHTS = "WEIGHT_SPECTRUM"
+
+BLANK = np.complex64(complex(math.nan, math.nan))
+"""What an export writes for a sample that has no corrected value."""
+
+UNDO = "skyfacet.undo"
+"""A folder that the first versions left in a set if they were killed while deleting a column."""
+
+_MANAGER_FILE = re.compile(r"table\.f(\d+)")
 _SEGMENT_ROWS = 2**22
 _TILE_SAMPLES = 2**15
 _SUBTABLES = {"DATA_DESCRIPTION", "FIELD", "POLARIZATION", "SPECTRAL_WINDOW"}
@@ -28,6 +38,10 @@ def open_main(path: Path) -> Iterator[Table]:
     not_one = BadInputError(f"{path} is not a Measurement Set: give the folder that ends in .ms.")
     if not (path / "table.dat").is_file():
         raise not_one
+    if (path / UNDO).exists():
+        raise BadInputError(
+            f"An earlier version's export to {path} was killed: mend it with `skyfacet restore-ms`."
+        )
     try:
         with closing(_open_locked(path)) as table:
             if not _SUBTABLES.issubset(table.keywordnames()):
@@ -137,6 +151,35 @@ def filled(view: Table, column: str) -> NDArray[np.bool_]:
     if not view.isvarcol(column):
         return np.ones(view.nrows(), bool)
     return np.asarray(view.calc(f"isdefined({column}) && nelements({column}) > 0"), bool)
+
+
+def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:
+    """Fill each row of `out` from the first of these columns that has a value there."""
+    missing = np.ones(len(out), bool)
+    for column in columns:
+        if len(rows := np.flatnonzero(missing & filled(view, column))):
+            out[rows] = (view if len(rows) == len(out) else select(view, rows)).getcol(column)
+            missing[rows] = False
+    return out
+
+
+def read_weights(view: Table, spectrum: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
+    """Read a weight for each sample: from `spectrum` in the rows that have one, or else WEIGHT."""
+    weights = np.zeros(shape, np.float32)
+    if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, "WEIGHT"))):
+        weights[plain] = select(view, plain).getcol("WEIGHT")[:, None]
+    return read_cells(view, [spectrum], weights)
+
+
+def manager_number(name: str) -> int:
+    """Return the number of the storage manager that a file of this name belongs to, or -1."""
+    found = _MANAGER_FILE.match(name)
+    return int(found[1]) if found else -1
+
+
+def files_of(folder: Path, numbers: Collection[int]) -> list[Path]:
+    """List the files of a table's storage managers that have these numbers."""
+    return [file for file in sorted(folder.iterdir()) if manager_number(file.name) in numbers]
 
 
 def tiled_manager(name: str, cell_shape: tuple[int, int]) -> dict[str, object]:

@@ -1,0 +1,150 @@
+"""Corrected or residual visibilities as a new Measurement Set, with weights and flags to suit them.
+
+    DATA   = data / (g_p conj(g_q))        in every correlation
+    weight = weight * |g_p g_q|^2
+    flag   = flag, or either antenna has no good gain, or the sample is an outlier
+
+The new set has only the corrected fields' rows, and no other data column, since its weights would
+not suit one. The original is only read.
+"""
+
+import fcntl
+import shutil
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms.correcting import (
+    CorrectedRows,
+    Correction,
+    CorrectionReport,
+    Corrector,
+    possible_sources,
+)
+from skyfacet.formats.ms.model import Predicted, TargetMeasurementSet
+from skyfacet.formats.ms.swap import adding_columns, open_to_read, require_room
+from skyfacet.formats.ms.tables import (
+    WEIGHTS,
+    Table,
+    data_columns,
+    read_cells,
+    read_weights,
+    select,
+)
+from skyfacet.formats.output import check_destination, make_durable, reporting_write_errors
+
+_KINDS = {"DATA": "complex", "FLAG": "boolean", WEIGHTS: "float", "SIGMA_SPECTRUM": "float"}
+_VALUE_BYTES = 8 + 1 / 8 + 4 + 4
+_ROW_BYTES = 128  # of the columns that have no channels
+
+
+def check_copy(path: str | Path, new: str | Path, correction: Correction) -> None:
+    """Raise, before any work is done, if a corrected copy of a set cannot be written."""
+    _check_place(Path(path), Path(new))
+    with open_to_read(Path(path)) as main:
+        possible_sources(main, TargetMeasurementSet(main, None, correction.origin), correction)
+
+
+def write_corrected_copy(
+    path: str | Path,
+    new: str | Path,
+    corrections: Correction | Sequence[Correction],
+    predicted: Iterable[Predicted] | None = None,
+    scale_weights: bool = True,
+) -> CorrectionReport:
+    """Write corrected visibilities as a new Measurement Set, which appears only when it is whole.
+
+    Args:
+        path: The set that was ingested.
+        new: Where the new one goes. Nothing may be there.
+        corrections: One for each field.
+        predicted: What is subtracted from those fields, with NaN for each outlier.
+        scale_weights: Whether the weights follow the gains' amplitudes.
+    """
+    new = Path(new)
+    _check_place(Path(path), new)
+    with open_to_read(Path(path)) as main, reporting_write_errors(new), _beside(new) as scratch:
+        corrector, folder = Corrector(main, corrections, None, scratch), scratch / "draft"
+        rows = np.flatnonzero(np.isin(main.getcol("FIELD_ID"), corrector.fields))
+        whole = corrector.target.room(_VALUE_BYTES) + _ROW_BYTES * main.nrows()
+        require_room(new.parent, whole * len(rows) // main.nrows())
+        kinds = {k: v for k, v in _KINDS.items() if k != "SIGMA_SPECTRUM" or k in main.colnames()}
+        _copy_other_columns(select(main, rows), folder, new)
+        with adding_columns(folder) as draft:
+            for name, kind in kinds.items():
+                corrector.target.add_column(draft, name, kind)
+                draft.copy_keywords(name, main, corrector.source if name == "DATA" else name)
+            for batch in corrector.batches(predicted, scratch):
+                for part in batch.parts:
+                    places = np.searchsorted(rows, part.rows)
+                    for name, values in _cells(main, part, scale_weights).items():
+                        if name in kinds:
+                            draft.put(name, places, values)
+                        elif name in main.colnames():
+                            select(draft.table, places).putcol(name, values)
+        check_destination(new, replace=False)
+        folder.rename(new)
+        make_durable([new.parent])
+    return corrector.report
+
+
+def _check_place(path: Path, new: Path) -> None:
+    check_destination(new, replace=False)
+    if path.resolve() in new.resolve().parents:
+        raise BadInputError(f"{new} would lie inside {path}: choose another folder.")
+
+
+@contextmanager
+def _beside(new: Path) -> Iterator[Path]:
+    """Make an empty folder beside a new set. Its name is fixed, so a killed export's is reused."""
+    scratch = new.absolute().with_name(f"{new.name}.skyfacet.partial")
+    scratch.mkdir(exist_ok=True)
+    with (scratch / "lock").open("a") as lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInputError(f"Another export is writing {new}: choose another name.") from None
+        try:
+            shutil.rmtree(scratch / "draft", ignore_errors=True)
+            yield scratch
+        finally:
+            shutil.rmtree(scratch / "draft", ignore_errors=True)  # while the lock can be found
+            shutil.rmtree(scratch, ignore_errors=True)
+
+
+def _copy_other_columns(view: Table, folder: Path, new: Path) -> None:
+    """Copy the subtables, and the columns that do not depend on the calibration."""
+    left_out = {*_KINDS, *data_columns(view)}
+    names = [n for n in view.colnames() if n not in left_out and not n.startswith("SKYFACET_")]
+    escaped = ("\\" + "\\".join(name) for name in names)  # or TaQL would read A-B as a difference
+    try:
+        with closing(view.query(columns=",".join(escaped))) as chosen:
+            chosen.copy(str(folder), deep=True, valuecopy=True).close()
+    except RuntimeError as error:
+        detail = " ".join(str(error).split()).rstrip(".")
+        raise BadInputError(f"Cannot write {new} ({detail}): check the disk.") from error
+
+
+def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, NDArray]:
+    """Compute the new cells of some rows. SIGMA describes DATA, and so follows the weights."""
+    view, shape = select(main, part.rows), part.data.shape
+    scales = part.weight_scales if scale_weights else np.ones_like(part.weight_scales)
+    usable = ~part.blanked
+    counts = usable.sum(axis=1)
+    mean = np.divide((scales * usable).sum(axis=1), counts, np.ones(shape[0]), where=counts > 0)
+    with np.errstate(all="ignore"):  # a flagged sample's weight may be anything
+        spectrum = read_weights(view, WEIGHTS, shape) * scales[..., None]
+        plain = read_cells(view, ["WEIGHT"], np.zeros(shape[::2], np.float32)) * mean[:, None]
+        sigmas = [np.where(each > 0, each**-0.5, 0) for each in (spectrum, plain)]
+    return {
+        "DATA": part.data,
+        "FLAG": view.getcol("FLAG") | part.blanked[..., None],
+        WEIGHTS: spectrum,
+        "WEIGHT": plain,
+        "SIGMA_SPECTRUM": sigmas[0],
+        "SIGMA": sigmas[1],
+    }

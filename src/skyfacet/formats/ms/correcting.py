@@ -1,0 +1,275 @@
+"""Computing the corrected or residual visibilities of a Measurement Set, for an export.
+
+    corrected = data / (g_p conj(g_q))        in every correlation
+
+A sample is NaN if either antenna has no good gain, or if it is an outlier. The data are read from
+the set itself, once they have been shown to be those that were ingested.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.sky import Stokes
+from skyfacet.errors import BadInputError
+from skyfacet.formats.archive import Rows
+from skyfacet.formats.correlations import CorrelationPair, SpectralSetup, empty_samples
+from skyfacet.formats.ms.model import (
+    UNKNOWN_ORIGIN,
+    Origin,
+    Predicted,
+    RowSorter,
+    TargetMeasurementSet,
+)
+from skyfacet.formats.ms.stokes import CellReader, read_labels
+from skyfacet.formats.ms.swap import is_temporary
+from skyfacet.formats.ms.tables import BLANK, Table, data_columns, filled, read_cells, select
+
+Corrections = Callable[[Sampling], NDArray[np.complex64]]
+"""A function that gives 1 / (g_p conj(g_q)) as [row, channel], or 0 where there is no good gain."""
+
+
+@dataclass(frozen=True)
+class Correction:
+    """What is to be written to one field of a Measurement Set.
+
+    Attributes:
+        column: The name of the new column, unless a new set is written.
+        ingested: A chunk that was ingested from the set, with some weight. It shows which field
+            the gains belong to.
+        stokes: The Stokes parameter of that chunk.
+        gains: The corrections, or None if a model is only to be subtracted.
+        peeling: Gives the [row, channel] visibilities to add to that parameter, which take
+            away the errors of sources that have gains of their own.
+        subtract: Whether predicted visibilities are subtracted, or only mark the outliers.
+        origin: What the ingest recorded of the set.
+        chunks: Gives all the chunks that were ingested from the set, to be compared with it.
+        antennas: The names that were ingested, in the order by which `gains` numbers them.
+    """
+
+    column: str
+    ingested: Chunk
+    stokes: Stokes = "I"
+    gains: Corrections | None = None
+    peeling: Callable[[Sampling], NDArray[np.complex64]] | None = None
+    subtract: bool = True
+    origin: Origin = UNKNOWN_ORIGIN
+    chunks: Callable[[], Iterable[Chunk]] | None = None
+    antennas: tuple[str, ...] = ()
+
+
+@dataclass
+class CorrectionReport:
+    """Which column was corrected, and how many of its samples have no corrected value."""
+
+    source: str
+    usable: int = 0  # samples that were not flagged before, counting each correlation
+    blanked: int = 0  # those of them that are NaN, as outliers or for lack of a gain
+    kept: str | None = None  # the new name of another program's column that was replaced
+    flag_version: str | None = None  # the name under which the earlier flags were saved
+
+
+class CorrectedRows(NamedTuple):
+    """Some rows of one field, whose cells have one shape."""
+
+    rows: Rows
+    data: NDArray[np.complex64]  # [row, channel, correlation]
+    blanked: NDArray[np.bool_]  # [row, channel], where the data were made NaN
+    weight_scales: NDArray[np.floating]  # [row, channel], |g_p g_q|^2, or 1 where there is no gain
+
+
+class CorrectedBatch(NamedTuple):
+    """Neighbouring rows whose cells have one shape, and each corrected field's part of them."""
+
+    rows: Rows
+    shape: tuple[int, int, int]
+    parts: list[CorrectedRows]
+
+
+class _Field(NamedTuple):
+    """A field that has passed every check, and the column that was ingested from it."""
+
+    target: TargetMeasurementSet
+    correction: Correction
+    source: str
+
+
+class Corrector:
+    """The corrected visibilities of some fields of a set, a batch of rows at a time.
+
+    Attributes:
+        fields: Their numbers.
+        target: The set, as matched to the first of them.
+        source: The column that the first was ingested from.
+        report: The counts of the batches so far.
+    """
+
+    def __init__(
+        self,
+        main: Table,
+        corrections: Correction | Sequence[Correction],
+        column: str | None,
+        scratch: Path,
+    ) -> None:
+        """Check each field against all that was ingested. `column` is to be replaced, if any is."""
+        self._main, self._fields = main, list[_Field]()
+        for each in [corrections] if isinstance(corrections, Correction) else corrections:
+            target = TargetMeasurementSet(main, column, each.origin)
+            source = _source_column(main, target, each, scratch)
+            target.protect(source)
+            self._fields.append(_Field(target, each, source))
+        self.fields = np.array([each.target.field for each in self._fields])
+        self.target, _, self.source = self._fields[0]
+        self.report = CorrectionReport(" and ".join(dict.fromkeys(f.source for f in self._fields)))
+
+    def batches(
+        self, predicted: Iterable[Predicted] | None, scratch: Path
+    ) -> Iterator[CorrectedBatch]:
+        """Yield all of the set's rows, nearly in order. A NaN in `predicted` marks an outlier."""
+        slabs = _sorted(self._main, self.target, scratch, predicted or ())
+        others = [each.target for each in self._fields[1:]]
+        for span in slabs.spans:
+            given = None if predicted is None else slabs.take(span)
+            for rows, setup, _, model in self.target.batches(span, given, *others):
+                numbers, parts = select(self._main, rows).getcol("FIELD_ID"), []
+                for field in self._fields:
+                    if (ours := numbers == field.target.field).any():
+                        own = None if model is None else model[ours]
+                        parts.append(self._corrected(field, rows[ours], setup, own))
+                yield CorrectedBatch(rows, (len(rows), *setup.cell_shape), parts)
+
+    def _corrected(
+        self, field: _Field, rows: Rows, setup: SpectralSetup, model: NDArray[np.complex64] | None
+    ) -> CorrectedRows:
+        view, correction = select(self._main, rows), field.correction
+        data = view.getcol(field.source).astype(np.complex64, copy=False)
+        labels, frequencies = read_labels(self._main, rows), np.array(setup.window.frequencies)
+        uvw = np.nan_to_num(field.target.frame.uvw(view.getcol("UVW")))
+        where = 0, setup.window.number, labels["time"], labels["antennas"]
+        sampling = Sampling(uvw, frequencies, rows, *where)
+        factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
+        blanked = factors == 0
+        factors = np.where(blanked, 1, factors)
+        if correction.gains:
+            with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
+                data *= factors[..., None]
+        if correction.peeling:
+            _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
+        if model is not None:
+            blanked |= np.isnan(model)
+            if correction.subtract:
+                _add(data, -np.nan_to_num(model), setup.hands("I"))
+        data[blanked] = BLANK
+        usable = ~view.getcol("FLAG") & ~labels["excluded"][:, None, None]
+        self.report.usable += int(np.count_nonzero(usable))
+        self.report.blanked += int(np.count_nonzero(usable[blanked]))
+        return CorrectedRows(rows, data, blanked, 1 / (factors.real**2 + factors.imag**2))
+
+
+def _sorted(
+    main: Table, target: TargetMeasurementSet, scratch: Path, parts: Iterable[Predicted]
+) -> RowSorter:
+    slabs = RowSorter(main, scratch, target.most_channels)
+    for sampling, visibilities in parts:
+        target.check_numbers(sampling.rows)
+        slabs.add(sampling, visibilities)
+    return slabs
+
+
+def _check_labels(target: TargetMeasurementSet, correction: Correction, sampling: Sampling) -> None:
+    """Raise unless these rows of the set are the ingested ones, in all that selects their gains."""
+    target.check(sampling)
+    if correction.antennas:
+        target.check_antennas(correction.antennas, sampling)
+
+
+def possible_sources(
+    main: Table, target: TargetMeasurementSet, correction: Correction
+) -> list[str]:
+    """List the columns that may have been ingested, to judge by one chunk, likeliest first."""
+    _check_labels(target, correction, correction.ingested.sampling)
+    columns = [each for each in data_columns(main) if not is_temporary(each)]
+    if correction.origin.column in columns:
+        columns = [correction.origin.column]
+    columns.sort(key=lambda each: (each != "DATA", each == correction.column))
+    if found := [each for each in columns if _holds(main, target, each, correction)]:
+        return found
+    raise _changed_error(main, correction)
+
+
+def _source_column(
+    main: Table, target: TargetMeasurementSet, correction: Correction, scratch: Path
+) -> str:
+    """Find the column that was ingested, and confirm it by every sample that had any weight."""
+    digests = {each: xxhash.xxh3_128() for each in possible_sources(main, target, correction)}
+    if correction.chunks is None:
+        return next(iter(digests))
+
+    def checked(chunk: Chunk) -> Predicted:
+        _check_labels(target, correction, chunk.sampling)
+        return chunk.sampling, np.where(chunk.weights > 0, chunk.visibilities, np.complex64(0))
+
+    stored = map(checked, correction.chunks())
+    slabs = _sorted(main, target, scratch, stored)
+    batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
+    for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
+        assert ingested is not None
+        view, ingested = select(main, rows[ours]), ingested[ours]
+        for column in list(digests):
+            shape = view.nrows(), *setup.cell_shape
+            data = read_cells(view, [column], np.zeros(shape, np.complex64))
+            digests[column].update(data.data)
+            if ((_stokes(data, setup, correction.stokes) != ingested) & (ingested != 0)).any():
+                del digests[column]
+        if not digests:
+            raise _changed_error(main, correction)
+    if len({each.digest() for each in digests.values()}) > 1:
+        raise BadInputError(
+            f"It is not recorded which of {' and '.join(digests)} of {main.name()} was ingested: "
+            "ingest it again under a new name, and calibrate that."
+        )
+    return next(iter(digests))
+
+
+def _changed_error(main: Table, correction: Correction) -> BadInputError:
+    column, name = correction.origin.column, main.name()
+    lacks = f"{column} of {name} does not hold" if column else f"No column of {name} holds"
+    return BadInputError(
+        f"{lacks} the visibilities that were ingested: "
+        "ingest it again under a new name, and calibrate that."
+    )
+
+
+def _holds(main: Table, target: TargetMeasurementSet, column: str, correction: Correction) -> bool:
+    """Return whether a column has the visibilities of the chunk, wherever that has any weight."""
+    chunk, sampling = correction.ingested, correction.ingested.sampling
+    order = np.argsort(sampling.rows)
+    rows = sampling.rows[order]
+    if not filled(select(main, rows), column).all():
+        return False
+    setup = target.setup_of(int(rows[0]))
+    channels = slice(sampling.first_channel, sampling.first_channel + sampling.shape[1])
+    cells = CellReader(main, rows, setup, channels, {})
+    data = cells.read(column, slice(0, len(rows)), np.complex64)
+    values = _stokes(data, setup, correction.stokes)
+    return bool(((values == chunk.visibilities[order]) | (chunk.weights[order] == 0)).all())
+
+
+def _stokes(data: NDArray, setup: SpectralSetup, stokes: Stokes) -> NDArray[np.complex64]:
+    """Form a Stokes parameter as an ingest would if nothing were flagged."""
+    values, weights = empty_samples(*data.shape[:2])
+    unflagged = np.ones(data.shape, np.float32), np.zeros(data.shape, bool)
+    setup.hands(stokes).reduce(data, *unflagged, np.zeros(len(data), bool), (values, weights))
+    return values
+
+
+def _add(data: NDArray, values: NDArray, hands: CorrelationPair) -> None:
+    """Add [row, channel] values to one Stokes parameter of [row, channel, correlation] data."""
+    for hand, sign in {hands.first: 1, hands.second: hands.sign}.items():
+        data[..., hand] += sign * hands.factor.conjugate() * values

@@ -1,0 +1,83 @@
+"""Telling a data column that Skyfacet wrote, which may be replaced, from one that must be kept.
+
+An export puts a checksum of its column in a keyword. A column that has none, or no longer matches
+it, holds another program's work.
+"""
+
+import json
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from skyfacet.formats.archive import Rows
+from skyfacet.formats.ms.description import read_setup
+from skyfacet.formats.ms.swap import Draft
+from skyfacet.formats.ms.tables import Table, filled, read_column, segments, select
+
+KEPT = "SKYFACET_ORIGINAL_"
+_RECORD = "SKYFACET_EXPORT"
+_DISPOSABLE = "MODEL_DATA"  # which every imager overwrites
+_PIECE_VALUES = 2**21
+
+
+def kept_name(main: Table, column: str) -> str | None:
+    """Return the name under which a data column is kept when it is replaced, or None if it goes."""
+    record = record_of(main, column)
+    is_ours = record and record["checksum"] == checksum(main, column)
+    return None if is_ours else name_if_kept(main, column)
+
+
+def name_if_kept(main: Table, column: str) -> str | None:
+    """Return what `kept_name` would if the column were another program's, without reading it."""
+    return None if column == _DISPOSABLE or column not in main.colnames() else KEPT + column
+
+
+def mark_as_ours(main: Table, draft: Draft, column: str) -> None:
+    """Record the checksum of a draft's finished data column."""
+    if column != _DISPOSABLE:
+        record = json.dumps({"checksum": checksum(main, column, draft)})
+        draft.table.putcolkeyword(draft.names[column], _RECORD, record)
+
+
+def record_of(main: Table, column: str) -> dict[str, Any]:
+    """Return what an export recorded in a column's keywords, or nothing."""
+    if column in main.colnames():
+        with suppress(KeyError, TypeError, ValueError):
+            return dict(json.loads(main.getcolkeywords(column)[_RECORD]))
+    return {}
+
+
+def checksum(main: Table, column: str, draft: Draft | None = None) -> str:
+    """Hash an array column or its draft, and which rows have values."""
+    table, column = (draft.table, draft.names[column]) if draft else (main, column)
+    digests: defaultdict[tuple[int, str], Any] = defaultdict(xxhash.xxh3_128)
+    for key, rows, _ in pieces(main):
+        if len(rows := rows[filled(select(table, rows), column)]):
+            digests[key, "rows"].update(rows.astype("<i8"))
+            digests[key, "values"].update(select(table, rows).getcol(column).tobytes())
+    parts = b"".join(digests[key].digest() for key in sorted(digests))
+    return xxhash.xxh3_128_hexdigest(parts, seed=table.nrows())
+
+
+def pieces(main: Table) -> Iterator[tuple[int, Rows, tuple[int, int, int]]]:
+    """Yield all the rows, in pieces that fit in memory, each with its DATA_DESC_ID and shape."""
+    shapes: dict[int, tuple[int, int]] = {}
+    for span in segments(main):
+        descriptions = read_column(main, "DATA_DESC_ID", span)
+        for key in set(descriptions.tolist()) - set(shapes):
+            shapes[key] = read_setup(main, key).cell_shape
+        step = int(np.clip(_PIECE_VALUES // max(a * b for a, b in shapes.values()), 1, 4096))
+        for start in range(0, len(span), step):
+            near = descriptions[start : start + step]
+            for key in np.unique(near).tolist():
+                rows = np.flatnonzero(near == key) + span.start + start
+                yield key, rows, (len(rows), *shapes[key])
+
+
+def cell_shapes(main: Table) -> set[tuple[int, int]]:
+    """Return each (channels, correlations) that some row has."""
+    return {shape[1:] for _, _, shape in pieces(main)}

@@ -1,0 +1,96 @@
+"""A corrected copy has the weights and flags that suit it, and its original is only read."""
+
+import fcntl
+
+import numpy as np
+import pytest
+from casacore.tables import makescacoldesc, table
+
+from skyfacet.errors import BadInputError
+from skyfacet.formats.ms import MeasurementSet, check_copy, write_corrected_copy
+from tests.formats.test_ms_corrected import MIXED, WIDE, cells, correction, expected
+from tests.formats.test_ms_model import predictions
+from tests.formats.test_ms_ownership import add_column
+from tests.formats.test_ms_swap import files, held_open, in_one_file, joined, with_virtual_flags
+from tests.support.measurement_sets import PLAIN, build, edit
+from tests.support.wsclean import column
+
+
+@pytest.mark.parametrize("scale_weights", [True, False])
+@pytest.mark.parametrize(
+    ("setups", "manager"),
+    [([PLAIN], "StandardStMan"), (MIXED, "TiledShapeStMan"), ([WIDE], "TiledColumnStMan")],
+)
+def test_the_copy_has_the_corrected_fields_alone(tmp_path, setups, manager, scale_weights):
+    path, levels = build(tmp_path / "a.ms", setups, fields=3, manager=manager), [2, 0, 3]
+    before, new = files(path), tmp_path / "new.ms"
+    both = [correction(path, levels[field], field) for field in (0, 2)]
+    write_corrected_copy(path, new, both, scale_weights=scale_weights)
+    assert files(path) == before and sorted(tmp_path.iterdir()) == [path, new]
+    rows, old = np.flatnonzero(column(path, "FIELD_ID") != 1), cells(path)
+    wanted = list(expected(path, setups, old, levels))
+    np.testing.assert_array_equal(column(new, "UVW"), column(path, "UVW")[rows])
+    for row, (data, weights, flags) in zip(rows, cells(new), strict=True):
+        right, scale, lacking = wanted[row]
+        np.testing.assert_array_equal(good := np.isfinite(data), np.isfinite(right))
+        np.testing.assert_allclose(data[good], right[good], rtol=1e-6)
+        np.testing.assert_allclose(weights, old[row][1] / abs(scale) ** (2 * scale_weights), 1e-6)
+        np.testing.assert_array_equal(flags, old[row][2] | lacking)
+    MeasurementSet(new, field=2)
+
+
+def test_it_has_no_column_that_its_weights_do_not_suit_and_all_the_others(tmp_path):
+    path, new = build(tmp_path / "a.ms", blemished=False), tmp_path / "new.ms"
+    add_column(path, "CORRECTED_DATA", 3 * column(path, "DATA"))
+    with edit(path) as main:
+        main.addcols(makescacoldesc("MY NOTE-1", 0))
+        names = set(main.colnames())
+    write_corrected_copy(path, new, correction(path, 20, source="CORRECTED_DATA"))
+    with table(str(new), ack=False) as main, table(str(path), ack=False) as old:
+        assert set(main.colnames()) == names - {"CORRECTED_DATA"}
+        assert main.info()["type"] == old.info()["type"]
+    weights = column(new, "WEIGHT")
+    np.testing.assert_allclose(weights, column(new, "WEIGHT_SPECTRUM").mean(axis=1), 1e-6)
+    np.testing.assert_allclose(weights, column(new, "SIGMA") ** -2, 1e-6)
+
+
+@pytest.mark.parametrize("make", [joined, with_virtual_flags, in_one_file])
+def test_a_set_that_cannot_be_written_can_be_copied(tmp_path, make):
+    make(path := tmp_path / "a.ms")
+    write_corrected_copy(path, new := tmp_path / "new.ms", correction(path, 0))
+    np.testing.assert_equal(cells(new), cells(path))
+
+
+def test_a_set_may_be_open_elsewhere_while_it_is_copied(tmp_path):
+    wanted = correction(path := build(tmp_path / "a.ms"), 0)
+    with held_open(path):
+        write_corrected_copy(path, new := tmp_path / "new.ms", wanted)
+    np.testing.assert_equal(cells(new), cells(path))
+
+
+def test_a_copy_replaces_nothing_and_one_that_fails_leaves_nothing(tmp_path):
+    wanted, new = correction(path := build(tmp_path / "a.ms"), 2), tmp_path / "new.ms"
+    for place, reason in ((path, "already exists"), (path / "new.ms", "inside")):
+        with pytest.raises(BadInputError, match=reason):
+            check_copy(path, place, wanted)
+    with pytest.raises(BadInputError, match="more samples"):
+        write_corrected_copy(path, new, wanted, [])
+    assert list(tmp_path.iterdir()) == [path]
+
+    def overtaken(predicted):
+        new.mkdir()
+        yield from predicted
+
+    with pytest.raises(BadInputError, match="already exists"):
+        write_corrected_copy(path, new, wanted, overtaken(predictions(path)))
+    assert not list(new.iterdir())
+
+
+def test_two_exports_do_not_share_a_draft(tmp_path):
+    wanted = correction(path := build(tmp_path / "a.ms"), 2)
+    (draft := tmp_path / "new.ms.skyfacet.partial" / "draft").mkdir(parents=True)
+    with draft.with_name("lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with pytest.raises(BadInputError, match="Another export"):
+            write_corrected_copy(path, tmp_path / "new.ms", wanted)
+    assert draft.exists()
