@@ -1,4 +1,4 @@
-"""An API says that the store is damaged only if another node agrees, or none can be asked."""
+"""An API says that the store is damaged only if another node agrees, or there is no other."""
 
 import socket
 from contextlib import ExitStack, contextmanager, suppress
@@ -113,7 +113,9 @@ def test_real_damage_is_reported(service, node, nodes, part, fault):
 
 
 @pytest.mark.parametrize("other", ["refusing", "silent", "stranger", "itself"])
-def test_damage_that_no_other_node_can_be_asked_about_is_reported_as_such(service, node, other):
+def test_damage_that_no_other_node_can_be_asked_about_is_named_but_not_affirmed(
+    service, node, other
+):
     key, own = damage(service), node("own")
     with port(listens=other == "silent") as (_, url):
         if other == "stranger":
@@ -123,20 +125,15 @@ def test_damage_that_no_other_node_can_be_asked_about_is_reported_as_such(servic
         if other == "silent":
             service.catalog.commit({}, {LEASE: encode(Lease(beat=LIVE_BEATS + 1))})
         answer = own.http.get(CHUNK)
-    assert answer.status_code == 500
-    assert key in answer.text and "if another node agrees" in answer.text
+    assert answer.status_code == 503
+    assert key in answer.text and "no other can yet confirm" in answer.text
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="journal/bugs/misreading-api-calls-sound-data-damaged.md",
-)
 def test_a_misreading_node_with_no_peer_does_not_report_damage(service, node):
     own = node("own", Misreading(service.store, "/chunks/"))
     with port(listens=False) as (_, url):
         service.add_node("other", url=url)
-        assert own.http.get(CHUNK).status_code != 500
+        assert own.http.get(CHUNK).status_code == 503
 
 
 def test_damage_waits_for_a_node_that_cannot_tell_yet(service, node):
@@ -183,7 +180,7 @@ def replay(question, node):
 
 
 def test_a_stranger_cannot_confirm_a_misreading(stolen):
-    assert "if another node agrees" in stolen[2].text
+    assert stolen[2].status_code == 503 and "no other can yet confirm" in stolen[2].text
 
 
 def test_a_question_is_answered_only_once_and_at_its_own_address(stolen, node):

@@ -93,48 +93,38 @@ class SecondOpinions:
         """Return if the error stands, and otherwise raise one that says why it may not."""
         seconds = sum(ref.size for ref, _ in error.ranges + error.spare_ranges) / SLOWEST_READ
         question = Question(self._node, error.ranges, error.spare_ranges)
-        if error.ranges and not await self._ask(question, error.ranges[0][0].key, seconds):
-            raise DamagedError(_unconfirmed(str(error)))
+        if error.ranges:
+            await self._ask(question, error.ranges[0][0].key, seconds)
 
-    async def confirm_problems(
-        self, run: str, rows: bool, problems: list[str], seconds: float
-    ) -> list[str]:
-        """Return the problems that verifying a run has found, unless another node finds none."""
-        question = Question(self._node, run=run, rows=rows)
-        if problems and not await self._ask(question, f"run {run}", seconds):
-            return list(map(_unconfirmed, problems))
-        return problems
+    async def confirm_problems(self, run: str, rows: bool, seconds: float) -> None:
+        """Return if the problems that verifying a run has found stand, and otherwise raise."""
+        await self._ask(Question(self._node, run=run, rows=rows), f"run {run}", seconds)
 
-    async def _ask(self, question: Question, subject: str, seconds: float) -> bool:
-        """Return True if another node finds damage too, or there is none, and False if none can be
-        reached. Real damage must be reported even then.
+    async def _ask(self, question: Question, subject: str, seconds: float) -> None:
+        """Return only if another node finds damage too, or the cluster has no other.
 
         Raises:
-            UnavailableError: if one finds no damage, or those that were reached cannot yet tell.
+            UnavailableError: if one finds no damage, or none can tell.
         """
         others, able = await run_in_threadpool(self._other_nodes)
-        question, is_open = replace(question, user=REQUESTER.get().user), False
+        question = replace(question, user=REQUESTER.get().user)
         for node in random.sample(able, min(len(able), MAX_ASKED)):
             beat = await run_in_threadpool(lease_beat, self._catalog)
             question = replace(question, url=node.url, beat=beat, nonce=secrets.token_hex(16))
             headers = {QUESTION_HEADER: self._cipher.encrypt(encode(question)).decode()}
-            try:
-                opinion = await _opinion_of(node, headers, ANSWER_SECONDS + seconds)
-            except UnavailableError:
-                is_open = True
-                continue
+            opinion = await _opinion_of(node, headers, ANSWER_SECONDS + seconds)
             if opinion == self.sign(question, DAMAGED):
-                return True
+                return
             if opinion == self.sign(question, SOUND):
                 raise UnavailableError(
                     f"This node finds {subject} damaged, but {node.url} finds it sound: ask there, "
                     "and have this machine checked if that goes on."
                 )
-        if is_open:
+        if others:
             raise UnavailableError(
-                f"This node finds {subject} damaged, and no other can yet confirm that: ask again."
+                f"This node finds {subject} damaged, and no other can yet confirm that: ask again, "
+                "and check that the nodes are up and can reach each other's API."
             )
-        return not others
 
     def _other_nodes(self) -> tuple[list[Node], list[Node]]:
         """List the other nodes that have an API, and those of them that should be able to tell."""
@@ -144,25 +134,13 @@ class SecondOpinions:
 
 
 async def _opinion_of(node: Node, headers: dict[str, str], seconds: float) -> str | None:
-    """Return a node's word, or None if it is out of reach or takes no such questions.
-
-    Raises:
-        UnavailableError: if it is slow or busy, or the store does not answer it.
-    """
+    """Return a node's word, or None if it is out of reach, slow or busy, or cannot tell."""
     timeout = httpx.Timeout(None, connect=CONNECT_SECONDS)
-    try:
+    with suppress(httpx.HTTPError, httpx.InvalidURL, OSError):
         async with (
             asyncio.timeout(seconds),
             httpx.AsyncClient(verify=False, trust_env=False, timeout=timeout) as http,
             http.stream("GET", f"{node.url}{PATH}", headers=headers) as answer,
         ):
-            if "Retry-After" not in answer.headers:
-                return answer.headers.get(OPINION_HEADER)
-    except (httpx.HTTPError, httpx.InvalidURL, OSError) as error:
-        if not isinstance(error, TimeoutError):
-            return None
-    raise UnavailableError(f"{node.name} cannot tell yet.")
-
-
-def _unconfirmed(sentence: str) -> str:
-    return f"{sentence.removesuffix('.')}, if another node agrees, since this one can reach none."
+            return answer.headers.get(OPINION_HEADER)
+    return None

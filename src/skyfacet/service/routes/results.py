@@ -145,9 +145,9 @@ async def verify_run(
     """Read every result of a complete run back, and check its checksums and counts."""
     began = time.monotonic()
     problems, is_complete = await _verify_in_child(context, id, rows)
-    if is_complete:  # any other run lacks a result, which is no damage and may soon change
+    if problems and is_complete:  # any other run lacks a result, which is no damage
         seconds = 10 + 4 * (time.monotonic() - began)  # the other node may be slower
-        problems = await request.app.state.opinions.confirm_problems(id, rows, problems, seconds)
+        await request.app.state.opinions.confirm_problems(id, rows, seconds)
     return VerificationResult(problems=problems)
 
 
