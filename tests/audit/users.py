@@ -29,6 +29,10 @@ POINTING = {"right_ascension": 1.0, "declination": -0.5, "frequency": 2.8e8, "ba
 IMAGE = {"size": sky.SIZE, "pixel": sky.PIXEL}
 LAST_READERS = 8
 Line = dict[str, Any]
+NEEDS_FENCE = re.compile(
+    r"DELETE |(PUT|POST|PATCH) /(users|nodes)/|POST /observations/[^/]+/seal$"
+    r"|POST /runs/[^/]+/(cancel|pause|resume|prioritise)"
+)
 
 
 def upload(
@@ -142,9 +146,7 @@ class Load:
             line["sent"] = headers["Skyfacet-Checksum"] = digest(body)
             content = {"content": body}
         try:
-            reply = self._http.request(
-                method, url + path, headers=headers, timeout=seconds, **content
-            )
+            reply = self._send(line, headers, seconds, content)
         except httpx.HTTPError as error:
             return self.record.note("http", **line, status=0, answer=type(error).__name__)
         kind = reply.headers.get("content-type", "")
@@ -154,6 +156,20 @@ class Load:
         line["retry_after"] = reply.headers.get("retry-after")
         return self.record.note("http", **line, status=reply.status_code)
 
+    def _send(self, line: Line, headers: dict, seconds: float, content: dict) -> httpx.Response:
+        """Send a request, with a fence where the documents demand one."""
+        request = partial(self._http.request, headers=headers, timeout=seconds)
+        method, url, path = line["method"], line["url"], line["path"]
+        if NEEDS_FENCE.match(f"{method} {path}"):
+            line["unsent"] = True
+            fence = request("POST", f"{url}/fences", params={"path": path.partition("?")[0]})
+            if not fence.is_success:
+                return fence
+            headers["Skyfacet-Fence"], line["unsent"] = fence.text, False
+        while (reply := request(method, url + path, **content)).status_code == 412:
+            headers["Skyfacet-Fence"] = reply.headers["Skyfacet-Fence"]
+        return reply
+
     def insist(self, method: str, path: str, body: Any = None, **manner: str) -> Line:
         """Repeat, as the documents allow, until the answer is final. Count the tries in doubt."""
         seconds, in_doubt = 4, 0
@@ -161,7 +177,8 @@ class Load:
             line = self.ask(method, path, random.choice(self.urls), body, seconds, **manner)
             if line["status"] not in (0, 408, 429, 503):
                 return line | {"in_doubt": in_doubt}
-            in_doubt += line["status"] != 429 and line["answer"] != "ConnectError"
+            was_sent = line["answer"] != "ConnectError" and not line.get("unsent")
+            in_doubt += line["status"] != 429 and was_sent
             seconds = min(seconds + 2 * (line["answer"] == "ReadTimeout"), 40)
             time.sleep(0.3)
 

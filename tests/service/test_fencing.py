@@ -1,28 +1,27 @@
 """No request takes effect after its sender has gone on, or has lost the right to make it."""
 
-import ctypes
 import json
-import socket
-import struct
+import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from types import SimpleNamespace
-from urllib.parse import urlsplit
 
 import httpx
 import pytest
 
-from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command, needs_fence
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
+from skyfacet.catalog import ABSENT
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
-from skyfacet.service import connections, fencing
+from skyfacet.service import fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.fences import EXPIRY_KEY, expire_fences
 from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN
 
@@ -91,9 +90,19 @@ class LosingWire(httpx.HTTPTransport):
             return transport.handle_request(self._held).status_code
 
 
+def fence_for(node, line, token=TOKEN):
+    """The header that this command needs, if any."""
+    method, path = line.partition("?")[0].split()
+    if not needs_fence(method, path, has_id=False):
+        return []
+    headers = {"Authorization": f"Bearer {token}"}
+    taken = node.http.post(FENCES_PATH, params={"path": path}, headers=headers)
+    return [f"{FENCE_HEADER}: {taken.raise_for_status().text}"]
+
+
 def send(node, line, body=b"", *headers):
     headers = f"Content-Length: {len(body)}", "Content-Type: application/json", *headers
-    peer = node.begin_request(line, *headers)
+    peer = node.begin_request(line, *headers, *fence_for(node, line))
     peer.sendall(body)
     return peer
 
@@ -138,9 +147,10 @@ def test_a_node_that_froze_just_before_its_commit_does_nothing(service, run, lin
 
 def test_a_command_is_dropped_if_its_sender_left_before_it_began(service, run):
     ann = service.user("ann", admin=True).connection.locate().token
+    line = f"POST /runs/{run}/pause"
     with (
         freezing_node(service, "users/", reading=True) as (node, frozen),
-        node.begin_request(f"POST /runs/{run}/pause", token=ann),
+        node.begin_request(line, *fence_for(service, line, ann), token=ann),
     ):
         assert frozen.wait(SECONDS)
     assert not service.client.status(run).paused
@@ -168,22 +178,18 @@ def test_a_command_that_was_given_up_cannot_follow(service, run, later):
     assert not service.client.status(run).paused
 
 
-NO_NODE_CAN_TELL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/refused-delete-happens-later.md"
-)
-
-
-@NO_NODE_CAN_TELL
 def test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow(service, run):
     wire, headers = LosingWire("/pause"), service.http.headers
     with httpx.Client(transport=wire, headers=headers) as plain, pytest.raises(httpx.ReadTimeout):
         plain.post(f"{service.url}/runs/{run}/pause")
     service.http.post(f"/runs/{run}/resume").raise_for_status()
-    wire.deliver()
+    assert wire.deliver() == 428
     assert not service.client.status(run).paused
 
 
-@NO_NODE_CAN_TELL
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/refused-delete-happens-later.md"
+)
 def test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_read(service, run):
     wire = LosingWire("/pause", KeyboardInterrupt())
     with Client(service.url, TOKEN, transport=wire) as killed:  # so it does nothing more until then
@@ -194,17 +200,84 @@ def test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_rea
         assert service.client.status(run).paused == seen
 
 
-@pytest.mark.parametrize("header", ["Via", "Forwarded", "X-Forwarded-For", "X-Real-IP"])
-def test_a_proxy_that_shows_itself_cannot_deliver_a_command_late(service, run, header):
-    wire, headers = LosingWire("/pause"), {**service.http.headers, header: "a-proxy"}
-    with httpx.Client(base_url=service.url, transport=wire, headers=headers) as plain:
-        with pytest.raises(httpx.ReadTimeout):
-            plain.post(f"/runs/{run}/pause")
-        service.http.post(f"/runs/{run}/resume").raise_for_status()
-        assert wire.deliver() == 412
-        assert not plain.get(f"/runs/{run}").json()["paused"]
-        fence = plain.post(f"/runs/{run}/pause").headers[FENCE_HEADER]
-        assert plain.post(f"/runs/{run}/pause", headers={FENCE_HEADER: fence}).json()["paused"]
+CREATIONS = {
+    "PUT /runs/{id}",
+    "PUT /models/{model}",
+    "PUT /observations/{name}",
+    "PUT /observations/{name}/streamed",
+}
+OF_ONE_INGEST = {"POST /observations/{name}/seal", "PUT /observations/{name}/senders/{sender}"}
+
+
+@pytest.mark.parametrize("query", ["", "?id=", "?id=one"])
+def test_every_command_without_a_fence_gets_428_unless_it_can_only_add(service, query):
+    before, let_in = service.contents(), set()
+    for route, methods in service.http.get("/openapi.json").json()["paths"].items():
+        path = re.sub(r"{\w+}", "0", route)
+        for method in (each.upper() for each in methods if is_command(each.upper(), path)):
+            answer = service.http.request(method, path + query, auth=None)
+            if answer.status_code == 428:
+                assert FENCE_HEADER in answer.text and "Retry-After" not in answer.headers
+            else:
+                let_in.add(f"{method} {route}")
+    assert let_in == CREATIONS | (OF_ONE_INGEST if query == "?id=one" else set())
+    assert service.contents() == before
+
+
+def let_minutes_pass(catalog, minutes):
+    """Do what the leader does once a minute."""
+    for _ in range(minutes):
+        expire_fences(catalog, catalog.versions(EXPIRY_KEY).get(EXPIRY_KEY, ABSENT))
+
+
+@pytest.mark.parametrize(("minutes", "status"), [(1, 200), (2, 412)])
+def test_a_killed_clients_command_is_void_once_its_fence_has_expired(service, run, minutes, status):
+    wire = LosingWire("/pause", KeyboardInterrupt())
+    with Client(service.url, TOKEN, transport=wire) as killed:
+        with pytest.raises(KeyboardInterrupt):
+            killed.pause(run)
+        let_minutes_pass(service.catalog, minutes)
+        assert wire.deliver() == status
+        assert service.client.status(run).paused == (status == 200)
+
+
+@pytest.mark.parametrize("minutes", [1, 2])
+def test_a_fence_expires_at_a_node_that_froze_just_before_its_commit(service, run, minutes):
+    with ExitStack() as stack, freezing_node(service, "runs/") as (node, frozen):
+        stack.enter_context(send(node, f"POST /runs/{run}/pause"))
+        assert frozen.wait(SECONDS)
+        let_minutes_pass(service.catalog, minutes)
+    assert service.client.status(run).paused == (minutes == 1)
+
+
+@pytest.mark.parametrize("is_taken", [True, False])
+def test_the_refusal_of_an_expired_or_invented_fence_gives_a_good_one(service, is_taken):
+    def add(fence):
+        return service.http.put("/users/ann", json={}, headers={FENCE_HEADER: fence})
+
+    fence = service.http.post(FENCES_PATH, params={"path": "/users/ann"}).text if is_taken else "0"
+    let_minutes_pass(service.catalog, 2 * is_taken)
+    refusal = add(fence)
+    assert refusal.status_code == add(fence).status_code == 412
+    assert add(refusal.headers[FENCE_HEADER]).is_success
+
+
+def test_a_seal_may_take_longer_than_a_fence_lasts(service):
+    ingest = service.client.open("obs", NEW)
+    service.client.put_chunk(ingest, 0, SIMULATION.chunk(0))
+    with (
+        ThreadPoolExecutor(1) as threads,
+        freezing_node(service, "observations/") as (node, frozen),
+    ):
+        answer = threads.submit(Client(node.url, TOKEN, patience=0).seal, ingest, 1)
+        assert frozen.wait(SECONDS)
+        let_minutes_pass(service.catalog, 5)
+    assert answer.result().state == "sealed"
+
+
+def test_fences_are_good_in_a_copy_of_a_catalog_that_had_higher_versions(service, run):
+    service.catalog.commit({}, {EXPIRY_KEY: b"1000000"})
+    assert Client(service.url, TOKEN, patience=0).pause(run).paused
 
 
 def test_a_client_that_is_interrupted_fences_its_command_off_as_it_closes(service, run):
@@ -299,43 +372,22 @@ def test_no_read_is_answered_that_cannot_fence_a_command_off(service, run, monke
         assert not ann.status(run).paused
 
 
-def from_afar(node, line, token, version="1.1"):
-    """Send a request from an address that is not the node's own, and return the socket."""
-    address = "127.0.0.1", urlsplit(node.url).port
-    peer = socket.create_connection(address, SECONDS, source_address=("127.0.0.2", 0))
-    head = f"{line} HTTP/{version}\r\nHost: test\r\nAuthorization: Bearer {token}\r\n\r\n"
-    peer.sendall(head.encode())
-    return peer
-
-
-def fall_silent(peer):
-    """Drop every packet to a socket, as a partition or a power cut does."""
-    drop_all = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
-    so_attach_filter, program = 26, struct.pack("HP", 1, ctypes.addressof(drop_all))
-    peer.setsockopt(socket.SOL_SOCKET, so_attach_filter, program)
-
-
-@pytest.mark.parametrize("later", ["GET /runs/{}", "POST /runs/{}/resume", "DELETE /runs/unknown"])
+@pytest.mark.parametrize("later", ["POST /fences?path=/runs/{}", "POST /runs/{}/resume"])
 @pytest.mark.parametrize("reading", [False, True], ids=["about to commit", "not yet begun"])
-def test_a_plain_command_whose_close_was_lost_cannot_follow(
-    service, run, monkeypatch, later, reading
-):
-    ann = service.user("ann", admin=True).connection.locate().token
+def test_a_plain_command_whose_close_was_lost_cannot_follow(service, run, later, reading):
+    ann, line = service.user("ann", admin=True).connection.locate().token, f"POST /runs/{run}/pause"
     with (
-        ExitStack() as stack,
+        ExitStack() as stack,  # the connection is still open when the node wakes
         freezing_node(service, "users/" if reading else "runs/", reading) as (node, frozen),
     ):
-        peer = stack.enter_context(from_afar(node, f"POST /runs/{run}/pause", ann))
+        stack.enter_context(node.begin_request(line, *fence_for(service, line, ann), token=ann))
         assert frozen.wait(SECONDS)
-        fall_silent(peer)
-        monkeypatch.setattr(connections, "PROBE_SECONDS", 0.2)
         service.http.request(*later.format(run).split(), headers={"Authorization": f"Bearer {ann}"})
     assert not service.client.status(run).paused
 
 
-def hold_up(service, run, monkeypatch, reads):
-    """Let so many reads each come just before a commit, and return a list of those to come."""
-    commit, left = service.catalog.commit, list(range(reads))
+def test_a_sender_who_waits_succeeds_however_many_reads_hold_it_up(service, run, monkeypatch):
+    commit, left = service.catalog.commit, list(range(30))
 
     def commit_after_a_read(expect, put, delete=()):
         if f"runs/{run}" in put and left:
@@ -343,31 +395,10 @@ def hold_up(service, run, monkeypatch, reads):
             service.client.status(run)
         return commit(expect, put, delete)
 
-    monkeypatch.setattr(fencing, "MAX_YIELD_SECONDS", 0.001)
+    monkeypatch.setattr(fencing, "YIELD_SECONDS", 0.001)
     monkeypatch.setattr(service.catalog, "commit", commit_after_a_read)
-    return left
-
-
-@pytest.mark.parametrize("reads", [0, 8, 9, 24, 30])
-def test_a_sender_who_waits_gets_a_whole_answer_however_often_it_is_probed(
-    service, run, monkeypatch, reads
-):
-    left = hold_up(service, run, monkeypatch, reads)
-    transport = httpx.HTTPTransport(local_address="127.0.0.2")
-    with httpx.Client(transport=transport, headers=service.http.headers, timeout=SECONDS) as plain:
-        for verb in ("pause", "resume"):
-            assert plain.post(f"{service.url}/runs/{run}/{verb}").json()["paused"] == (
-                verb == "pause"
-            )
+    assert service.http.post(f"/runs/{run}/pause").json()["paused"]
     assert not left
-
-
-@pytest.mark.parametrize(("reads", "status"), [(8, b"200"), (9, b"503")])
-def test_http_1_0_gets_no_interim_response(service, run, monkeypatch, reads, status):
-    hold_up(service, run, monkeypatch, reads)
-    with from_afar(service, f"POST /runs/{run}/pause", TOKEN, "1.0") as peer:
-        assert peer.makefile("rb").readline().split()[:2] == [b"HTTP/1.1", status]
-    assert service.client.status(run).paused == (status == b"200")
 
 
 def test_a_late_chunk_without_an_id_stays_out_of_a_later_ingest(service):

@@ -19,7 +19,7 @@ def test_only_acknowledged_bytes_count_and_strangers_make_no_new_series(service)
     service.client.open("obs", NEW)
     assert service.put_chunk("obs", 0).status_code == 204
     assert service.put_chunk("obs", 1, digest="0" * 32).status_code == 400
-    service.http.get("/no/such/path"), service.http.request("PATCH", "/runs")
+    service.http.get("/no/such/path"), service.http.request("PATCH", "/runs", auth=None)
     httpx.get(f"{service.url}/runs", trust_env=False)
     found = samples(service.http.get("/metrics?scope=api").text)
     chunks = "PUT /observations/{name}/chunks/{index}"

@@ -1,7 +1,7 @@
 """An admin whose commands are often delivered late, after they have been repeated or reversed.
 
 Each command comes from a new client, as from the command line. Half of them are sent by the real
-client's connection, whose close the network may lose. The others are plain HTTP, with no fence.
+client's connection, and the others by the steps for plain HTTP. The network may lose any close.
 """
 
 import random
@@ -42,6 +42,7 @@ def weaken(defence: str) -> None:
 
     if defence != "fences":
         patch.object(FencedCatalog, "_commit_fenced", commit).start()
+        patch.object(Sender, "refresh", lambda *_: False).start()
 
 
 class Commander(httpx.BaseTransport):
@@ -78,10 +79,13 @@ class Commander(httpx.BaseTransport):
 
     def _send_plainly(self) -> None:
         while True:
-            url = f"{random.choice(self._address.urls)}/users/{self._subject}"
+            url, path = random.choice(self._address.urls), f"/users/{self._subject}"
             with suppress(httpx.TransportError):
-                if "Retry-After" not in self.handle_request(httpx.Request("PUT", url)).headers:
-                    return
+                taking = httpx.Request("POST", url + FENCES_PATH, params={"path": path})
+                if (fence := self.handle_request(taking)).is_success:
+                    command = httpx.Request("PUT", url + path, headers={FENCE_HEADER: fence.text})
+                    if "Retry-After" not in self.handle_request(command).headers:
+                        return
             time.sleep(0.1)
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
@@ -96,7 +100,7 @@ class Commander(httpx.BaseTransport):
                 if request.url.path == FENCES_PATH:
                     taken = api.catalog.take_fence(request.url.params["path"])
                     return httpx.Response(200, json=taken)
-                api.catalog.begin_command(request.url.path, int(fence) if fence else None)
+                api.catalog.begin_command(request.url.path, int(fence), needs_fence=True)
                 command(api)
             except SkyfacetError as error:
                 refusal = problem(error)

@@ -22,6 +22,7 @@ from skyfacet.state.chunk_format import encode_chunk
 from skyfacet.state.nodes import report
 from skyfacet.state.records import Node
 from skyfacet.store import Store, checksum
+from tests.support.fences import Fences
 
 TOKEN = "the-token"
 SMALL = {"antennas": 16, "channels": 128, "dumps": 4, "size": 128, "field": 2.0}
@@ -34,7 +35,7 @@ class Service:
     url: str
     catalog: Catalog
     store: Store
-    http: httpx.Client  # with the token, and no retries
+    http: httpx.Client  # with the token and the fences that are needed, and no other retries
     client: Client
 
     def add_node(self, name="node0", memory=2**32, url=None, beat=0, gridder_memory=None):
@@ -88,7 +89,9 @@ def running_service(folder: Path, limits=None, wrap_store=lambda store: store, k
     headers = {"Authorization": f"Bearer {TOKEN}"}
     with (
         serving(create_app(catalog, store, TOKEN, limits, urls if killable else None)) as url,
-        httpx.Client(base_url=url, headers=headers, timeout=60, trust_env=False) as http,
+        httpx.Client(
+            base_url=url, headers=headers, timeout=60, trust_env=False, auth=Fences()
+        ) as http,
         Client(url, TOKEN, owner="tester") as client,
     ):
         yield Service(url, catalog, store, http, client)

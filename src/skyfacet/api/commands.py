@@ -7,6 +7,8 @@ FENCE_HEADER = "Skyfacet-Fence"
 
 FENCES_PATH = "/fences"
 
+_CREATION_PATH = re.compile(r"/(runs|models|observations)/[^/]+|/observations/[^/]+/streamed")
+_INGEST_PATH = re.compile(r"/observations/[^/]+/(seal|senders/[^/]+)")
 _UPLOAD_PATH = re.compile(r"/observations/[^/]+/chunks(/[^/]+)?|/models/[^/]+/tiles")
 _QUESTION_PATH = re.compile(rf"/plans(/selfcal)?|/runs/[^/]+/verify|{FENCES_PATH}")
 
@@ -22,3 +24,14 @@ def is_command(method: str, path: str) -> bool:
     A new route that is no GET is a command until it is listed here, so it cannot lack a fence.
     """
     return method != "GET" and not is_upload(method, path) and not _QUESTION_PATH.fullmatch(path)
+
+
+def needs_fence(method: str, path: str, has_id: bool) -> bool:
+    """Return whether a request is a command that could undo or destroy something if it came late.
+
+    Two kinds cannot: creating a run, a model or an observation, and carrying on with the one
+    ingest that the query's `id` names.
+    """
+    creates = method == "PUT" and _CREATION_PATH.fullmatch(path)
+    continues = has_id and _INGEST_PATH.fullmatch(path)
+    return is_command(method, path) and not (creates or continues)

@@ -76,11 +76,15 @@ class GarbledError(errors.UnavailableError):
 
 
 class FencedError(errors.UnavailableError):
-    """Another command of the same user has overtaken this one, which may be sent with `fence`."""
+    """The command's fence has been overtaken or has expired. It may be sent with `fence`."""
 
     def __init__(self, message: str, retry_after: float = 0.0, fence: int | None = None) -> None:
         super().__init__(message, retry_after)
         self.fence = fence
+
+
+class UnfencedError(errors.SkyfacetError):
+    """A command that needs a fence came without one, and nothing was changed."""
 
 
 class AbsentError(errors.NotFoundError):
@@ -96,6 +100,7 @@ ERRORS: dict[str, tuple[type[errors.SkyfacetError], int]] = {
     "absent": (AbsentError, 404),
     "conflict": (errors.ConflictError, 409),
     "fenced": (FencedError, 412),
+    "unfenced": (UnfencedError, 428),
     "busy": (BusyError, 429),
     "damaged": (errors.DamagedError, 500),
     "unavailable": (errors.UnavailableError, 503),

@@ -1,4 +1,4 @@
-"""Deleting stored objects that no record refers to.
+"""Deleting stored objects that no record refers to, and expiring old fences.
 
 The leader does it, though any process safely could.
 """
@@ -9,9 +9,11 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
+from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.deletion import Deletion
+from skyfacet.state.fences import FENCE_SECONDS, expire_fences
 from skyfacet.state.models import Models
 from skyfacet.state.probes import collect_probes
 from skyfacet.state.runs import Runs
@@ -40,6 +42,7 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         partial(_trim_recent, runs),
         partial(_collect_uploads, Models(runs.catalog, runs.store)),
         partial(_collect_probes, runs.store),
+        partial(_expire_fences, runs.catalog),
     ]
 
 
@@ -79,3 +82,10 @@ async def _collect_probes(store: Store) -> None:
     while True:
         await asyncio.sleep(OLD_PROBE_SECONDS)
         seen = await retry_until_available(collect_probes, store, seen)
+
+
+async def _expire_fences(catalog: Catalog) -> None:
+    seen = ABSENT
+    while True:
+        seen = await retry_until_available(expire_fences, catalog, seen)
+        await asyncio.sleep(FENCE_SECONDS)

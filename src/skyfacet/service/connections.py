@@ -4,11 +4,9 @@ Refusing new connections would let anyone shut the API by opening idle ones, wit
 """
 
 import asyncio
-import fcntl
 import select
 import socket
 import sys
-import termios
 import threading
 import time
 from collections import defaultdict
@@ -32,58 +30,23 @@ ever."""
 MAX_PIPELINED = 16
 """The most requests that may wait behind another on one connection."""
 
-PROBE_SECONDS = 10.0
-"""How long a client's machine has to acknowledge a byte, before the client counts as gone."""
-
 _MAX_ACCEPTED_AT_ONCE = 64
 _REST_FACTOR = 2  # times as long as a batch took, since much of its work comes in later turns
 _MAX_REST_SECONDS = 1.0  # or a process that froze during a batch would stay deaf after it woke
-_STATUS_START = b"HTTP/1.1 "
-_INTERIM = _STATUS_START + b"100 Continue\r\n\r\n"
-
-
-class _EarlyTransport:
-    """A transport that can send a response byte by byte, before it is known.
-
-    All responses begin with the same nine bytes, so a client sees no difference. More than those
-    become an interim response, which clients must skip.
-    """
-
-    def __init__(self, transport: asyncio.Transport) -> None:
-        self._transport = transport
-        self._sent = 0  # bytes of `_INTERIM`
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._transport, name)
-
-    @property
-    def is_at_status(self) -> bool:
-        """Whether the next early byte would begin an interim response's status."""
-        return self._sent == len(_STATUS_START)
-
-    def write_early(self) -> None:
-        self._transport.write(_INTERIM[self._sent : self._sent + 1])
-        self._sent = (self._sent + 1) % len(_INTERIM)
-
-    def write(self, data: bytes) -> None:
-        sent, self._sent = self._sent, 0
-        if sent:
-            data = data[sent:] if sent <= len(_STATUS_START) else _INTERIM[sent:] + data
-        self._transport.write(data)
 
 
 class _Connection(HttpToolsProtocol):
     """One HTTP connection, which tells its requests when the client has disconnected.
 
     Each request finds `state["disconnected"]`, a `threading.Event`, `state["closed"]`, which is
-    the same for the event loop, `state["has_left"]` and `state["probe"]`.
+    the same for the event loop, and `state["has_left"]`.
     """
 
     def __init__(self, server: uvicorn.Server, peer: socket.socket) -> None:
         self.disconnected = threading.Event()
         self._descriptor = peer.fileno()
         self.closed = asyncio.Event()
-        state = {"disconnected": self.disconnected, "has_left": self.has_left, "probe": self.probe}
+        state = {"disconnected": self.disconnected, "has_left": self.has_left}
         super().__init__(server.config, server.server_state, state | {"closed": self.closed})
         self._user: str | None = None
         self._head_bytes: int | None = 0  # None while a body arrives
@@ -97,31 +60,6 @@ class _Connection(HttpToolsProtocol):
         poll.register(self._descriptor, select.POLLRDHUP)
         # The event is set before the descriptor is closed, and so before it can be another's.
         return bool(poll.poll(0)) or self.disconnected.is_set()
-
-    def connection_made(self, transport: Any) -> None:
-        self._early = _EarlyTransport(transport)
-        super().connection_made(self._early)  # type: ignore[arg-type]
-
-    async def probe(self) -> bool:
-        """Return whether the client is still there, even if the news of its close would be lost.
-
-        A machine acknowledges a byte only while a process holds the socket. Call this only before
-        the response has begun.
-        """
-        if not (self.client and self.server) or self.client[0] == self.server[0]:
-            return not self.has_left()  # within one machine, no close is lost
-        if self._early.is_at_status and self.scope["http_version"] == "1.0":
-            return False  # such a client would take an interim response for the answer
-        if not (self.has_left() or self.transport.is_closing()):
-            self._early.write_early()
-        deadline, pause = self.loop.time() + PROBE_SECONDS, 0.001
-        while self.loop.time() < deadline:
-            await asyncio.sleep(pause := min(2 * pause, 0.01))
-            if self.has_left() or self.transport.is_closing():
-                break
-            if not any(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4))):
-                return not self.has_left()  # a reset empties the queue too
-        return False
 
     def user(self) -> str | None:
         """Return the last user who authenticated on this connection, or None if nobody has."""

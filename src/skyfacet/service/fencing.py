@@ -11,20 +11,23 @@ fences/NAME             a command that is to commit.      the sender is still wa
                         deletes it before it reads
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
+expired-fences          the leader, every minute          that fence has not expired
 
 A command's subject is the run, observation, model, user or node that it concerns. Subjects share a
 bounded set of keys, so each has several, and its fence is the oldest of their versions. Taking a
 fence rewrites them all, which commands about other subjects hardly ever do between them.
 
-If one of the first two has changed, the check is made again and the commit is repeated, so a user's
+If any but the third has changed, the check is made again and the commit is repeated, so a user's
 concurrent commands all succeed. If the sender had gone on, the connection is closed by then. A
-command that was held up writes into the second how long it needs, and others wait that long.
+command that was held up says so in the second key, and the user's other requests give way to it.
 
-The news of that may be lost, so the sender's machine must acknowledge a byte. A proxy may do that
-for a sender who has gone, though. Hence the third, which the sender takes before it sends. Once
-it has changed, only the sender can say that the command is still wanted, by sending it again with
-the fence that the refusal gives. That changes no fence, so concurrent commands cannot keep on
-refusing each other. A command that shows a proxy's headers must carry that fence.
+The news of a close may be lost, or a proxy may keep it back. Hence the third key, which the sender
+takes before it sends. Once it has changed, only the sender can say that the command is still
+wanted, by sending it again with the fence that the refusal gives. That changes no fence, so
+concurrent commands cannot keep on refusing each other. The fourth is for a sender who was killed.
+
+A command that only adds something may come without a fence: see `api.commands.needs_fence`. If it
+has one, that does not expire, because a plan or a seal can take longer than a fence lasts.
 
 An upload expects only the first. It can add nothing but its own bytes to the ingest or model that
 it was sent to, and those are the same whenever they arrive.
@@ -37,12 +40,13 @@ from collections.abc import Callable, Collection, Iterable, Mapping
 from contextlib import suppress
 from contextvars import ContextVar
 from dataclasses import dataclass, field
-from time import monotonic
 
-from skyfacet.api.schemas import BusyError, FencedError
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH
+from skyfacet.api.schemas import BusyError, FencedError, UnfencedError
 from skyfacet.catalog import ABSENT, Catalog, Entry, is_nearly_full
 from skyfacet.errors import UnauthorisedError, UnavailableError
 from skyfacet.service.allowances import DATA_PER_BYTE, Allowances, cost_of
+from skyfacet.state.fences import EXPIRY_KEY, has_expired
 from skyfacet.state.records import decode
 from skyfacet.state.users import CLUSTER, Credential, User, user_key
 
@@ -52,9 +56,7 @@ FULL_SECONDS = 10.0
 YIELD_SECONDS = 0.1
 """A request waits this long for a command that another has held up, so that none is starved."""
 
-MAX_YIELD_SECONDS = 2.0
-"""It also waits for that command's sender to be probed again, up to this long in all."""
-
+_COMMITTING, _HELD_UP = b"committing", b"held up"  # what the user's key says
 _SUBJECT_DIGITS = 3  # subjects share 4,096 keys for each user, so that these need never be deleted
 _KEYS_PER_SUBJECT = 4
 
@@ -69,13 +71,12 @@ class Sender:
 
     credential: Credential
     has_left: Callable[[], bool]
-    probe: Callable[[], bool] = lambda: True  # whether they are there, in case a close was lost
-    probed_fence: int | None = None  # the `user_fence` after which they last were
-    probe_seconds: float = 0.0  # that this took
     user_fence: int | None = None  # None unless the request is a command that has begun
     own_fence: int | None = None  # the last `user_fence` that it wrote itself
+    has_tried: bool = False  # to commit with a `user_fence`
     subject_fence: int | None = None  # if the command carries one
     subject_keys: list[str] = field(default_factory=list)  # the first should have that version
+    expiry: int | None = None  # the version of `EXPIRY_KEY`, if that fence can expire
     uploaded: int = 0  # bytes
     admitted: bool = False  # see `FencedCatalog.admit`
 
@@ -87,27 +88,14 @@ class Sender:
         if self.has_left():
             raise SenderLeftError("The connection was closed: send the request again.")
 
-    def require_present(self) -> None:
-        """Raise unless the sender has been there since `user_fence` was read."""
-        if self.probed_fence != self.user_fence:
-            began = monotonic()
-            if not self.probe():
-                raise SenderLeftError("The connection went silent: send the request again.")
-            self.probed_fence, self.probe_seconds = self.user_fence, monotonic() - began
-        self.require_waiting()
-
-    @property
-    def seconds_needed(self) -> float:
-        """How long other requests should wait for this one, which is nothing at its first try."""
-        seconds = min(YIELD_SECONDS + round(2 * self.probe_seconds, 1), MAX_YIELD_SECONDS)
-        return 0.0 if self.probed_fence is None else round(seconds, 3)
-
     @property
     def expected(self) -> dict[str, int]:
         """The versions that a commit must expect."""
         user, expected = self.credential.user, {}
         if self.subject_fence is not None:
             expected[self.subject_keys[0]] = self.subject_fence
+        if self.expiry is not None:
+            expected[EXPIRY_KEY] = self.expiry
         if user is not CLUSTER:
             expected[user_key(user.name)] = self.credential.version
         if self.user_fence:
@@ -126,12 +114,22 @@ class Sender:
         if user is not CLUSTER:
             self._refresh_credential(entries.get(user_key(user.name)))
         self.subject_keys.sort(key=now.__getitem__)
-        if self.subject_keys and (fence := now[self.subject_keys[0]]) != self.subject_fence:
-            sentence = "Another of your commands has come between: send this one again."
-            raise FencedError(sentence, fence=fence)
+        if self.subject_keys:
+            self._require_fence(catalog, now[self.subject_keys[0]], entries.get(EXPIRY_KEY))
+        if self.expiry is not None:
+            self.expiry = now[EXPIRY_KEY]
         if self.user_fence and now[_user_fence_key(user)] != self.user_fence:
             self.user_fence = ABSENT
         return any(now[key] != version for key, version in before.items())
+
+    def _require_fence(self, catalog: Catalog, current: int, expiry: Entry | None) -> None:
+        """Raise, with a fence that is good, unless the command carries that one."""
+        if has_expired(current, expiry):
+            new = catalog.commit({}, dict.fromkeys(self.subject_keys, b""))
+            raise FencedError("The fence has expired: send the command again.", fence=new)
+        if current != self.subject_fence:
+            sentence = "Another of your commands has come between: send this one again."
+            raise FencedError(sentence, fence=current)
 
     def _refresh_credential(self, entry: Entry | None) -> None:
         user, token, _ = self.credential
@@ -193,7 +191,8 @@ class FencedCatalog:
             while sender.user_fence == ABSENT:  # which a later request would leave as it is
                 self._take_user_fence(sender)
             if sender.user_fence is not None:
-                sender.require_present()
+                sender.require_waiting()
+                sender.has_tried = True
             if any(expect.get(key, version) != version for key, version in sender.expected.items()):
                 return None
             version = self._catalog.commit({**expect, **sender.expected}, put, delete)
@@ -201,13 +200,13 @@ class FencedCatalog:
                 return version
 
     def _take_user_fence(self, sender: Sender) -> None:
-        """Share the user's key if it gives this command time enough, or else try to rewrite it."""
-        key, seconds = _user_fence_key(sender.credential.user), sender.seconds_needed
-        entry = self._catalog.get(key)
-        if entry and entry.value and _seconds_in(entry) >= seconds:
+        """Share the user's key if it says all that this command needs, or try to rewrite it."""
+        key = _user_fence_key(sender.credential.user)
+        entry, word = self._catalog.get(key), _HELD_UP if sender.has_tried else _COMMITTING
+        if entry and entry.value in (word, _HELD_UP):
             sender.user_fence = entry.version
         elif version := self._catalog.commit(
-            {key: entry.version if entry else ABSENT}, {key: b"%.3f" % seconds}
+            {key: entry.version if entry else ABSENT}, {key: word}
         ):
             sender.user_fence = sender.own_fence = version
 
@@ -221,17 +220,23 @@ class FencedCatalog:
         assert version is not None
         return version
 
-    def begin_command(self, path: str, fence: int | None) -> None:
+    def begin_command(self, path: str, fence: int | None, needs_fence: bool) -> None:
         """Fence off the sender's earlier commands, and fence this one against later ones.
 
         Call it before the command reads anything, or its answer could be out of date.
         """
         sender = current_sender()
+        if fence is None and needs_fence:
+            raise UnfencedError(
+                f"This command needs a fence: POST {FENCES_PATH}?path= with its path, and send "
+                f"the number that you get in the header {FENCE_HEADER}."
+            )
         if fence is None:
             self.take_fence(path)
         else:
             user = sender.credential.user
             sender.subject_fence, sender.subject_keys = fence, _subject_fence_keys(user, path)
+            sender.expiry = ABSENT if needs_fence else None
             self.begin_read()
             sender.refresh(self._catalog)
         sender.user_fence = ABSENT
@@ -251,8 +256,8 @@ class FencedCatalog:
         """
         key = _user_fence_key(current_sender().credential.user)
         if (entry := self._catalog.get(key)) and entry.value:
-            if seconds := _seconds_in(entry):
-                time.sleep(seconds)
+            if entry.value == _HELD_UP:
+                time.sleep(YIELD_SECONDS)
             self._catalog.commit({key: entry.version}, {}, [key])  # a new version is as good
 
     def admit(self, cost: int = 1) -> None:
@@ -284,12 +289,6 @@ def current_sender() -> Sender:
 
 def _user_fence_key(user: User) -> str:
     return f"fences/{user.name}"
-
-
-def _seconds_in(user_fence: Entry) -> float:
-    with suppress(ValueError):  # an earlier version wrote words
-        return float(user_fence.value)
-    return 0.0
 
 
 def _subject_fence_keys(user: User, path: str) -> list[str]:

@@ -3,7 +3,6 @@
 import asyncio
 import re
 import threading
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 import anyio
@@ -12,11 +11,10 @@ from starlette.exceptions import HTTPException
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from skyfacet.api.commands import is_command, is_upload
+from skyfacet.api.commands import is_upload
 from skyfacet.api.schemas import BusyError
 from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.service.callers import Authenticator
-from skyfacet.service.connections import PROBE_SECONDS
 from skyfacet.service.fencing import SENDER, Sender
 from skyfacet.service.limits import MIB, REQUESTER, Budget, Limits, Requester
 from skyfacet.service.problems import problem
@@ -68,8 +66,6 @@ class Gatekeeper:
         disconnected = state.get("disconnected") or threading.Event()
         has_left = state.get("has_left", disconnected.is_set)
         sender = Sender(scope["credential"], has_left) if user else None
-        if sender and "probe" in state and is_command(scope["method"], scope["path"]):
-            sender.probe, send = _probe_until_answered(state["probe"], send)
         SENDER.set(sender)
         REQUESTER.set(Requester(user.name if user else "", disconnected))
         if not _is_upload(scope):
@@ -153,29 +149,6 @@ class Gatekeeper:
             await send_in_time({**message, "body": bytes(body[last:])} if body else message)
 
         return paced
-
-
-def _probe_until_answered(
-    probe: Callable[[], Awaitable[bool]], send: Send
-) -> tuple[Callable[[], bool], Send]:
-    """Return a connection's `probe` for other threads, with the `send` that must then be used."""
-    loop, is_answered = asyncio.get_running_loop(), False
-
-    async def probe_if_unanswered() -> bool:
-        return not is_answered and await probe()
-
-    async def answer(message: Message) -> None:
-        nonlocal is_answered
-        is_answered = True
-        await send(message)
-
-    def probe_from_thread() -> bool:
-        with suppress(TimeoutError):  # the loop may have stopped
-            outcome = asyncio.run_coroutine_threadsafe(probe_if_unanswered(), loop)
-            return outcome.result(2 * PROBE_SECONDS)
-        return False
-
-    return probe_from_thread, answer
 
 
 def _receive_few_members(receive: Receive) -> Receive:

@@ -23,6 +23,7 @@ recent/ID               Run          a copy, for as long as it is among the last
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
 fences/NAME[/SUBJECT]   (a mark)     their versions fence a user's commands: see `service.fencing`
+expired-fences          (number)     see `fences`
 allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
 trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone

@@ -6,13 +6,11 @@ from typing import Annotated
 from fastapi import APIRouter, Query, Request
 from fastapi.concurrency import run_in_threadpool
 
-from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command
-from skyfacet.api.schemas import FencedError
+from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command, needs_fence
 from skyfacet.errors import BadInputError
 from skyfacet.service.context import Shared
 
 _MAX_DIGITS = 18  # a version is a 64-bit integer
-_PROXY_HEADERS = "Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"
 _WITHOUT_CATALOG = "/health", "/metrics", "/whoami", "/page-token"  # they answer in an outage
 
 router = APIRouter(tags=["cluster"])
@@ -26,6 +24,7 @@ def take_fence(
     """Get the number to send in a command's `Skyfacet-Fence` header.
 
     No command that you sent earlier about the same thing can take effect after this.
+    The number is good for at least a minute.
     """
     return context.catalog.take_fence(path)
 
@@ -41,11 +40,9 @@ async def begin_request(context: Shared, request: Request) -> AsyncIterator[None
     text = request.headers.get(FENCE_HEADER)
     if text is not None and not (text.isdecimal() and len(text) <= _MAX_DIGITS):
         raise BadInputError(f"Put the number from POST {FENCES_PATH} in {FENCE_HEADER}.")
-    if text is None and any(name in request.headers for name in _PROXY_HEADERS):
-        # The proxy would answer a probe for a sender who has gone. It cannot answer this.
-        sentence = f"A proxy forwarded this command: send it again with this {FENCE_HEADER}."
-        raise FencedError(sentence, fence=await run_in_threadpool(context.catalog.take_fence, path))
-    await run_in_threadpool(context.catalog.begin_command, path, int(text) if text else None)
+    is_needed = needs_fence(request.method, path, bool(request.query_params.get("id")))
+    fence = int(text) if text else None
+    await run_in_threadpool(context.catalog.begin_command, path, fence, is_needed)
     try:
         yield
     finally:
