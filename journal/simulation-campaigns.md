@@ -11,7 +11,7 @@ Its first 12,000 faults found nothing, so we looked at what they had reached.
 |---|---|---|
 | No solve, self-calibration or sub-band ran, and every request held one chunk | the list of kinds | Observations now have times, antennas, sources and gain errors. There are eight kinds of run |
 | 1.5% of faults hit a step of a commit | the summary | Each new trap replaced the one that was waiting. Traps now wait until they are sprung, and 4.5% hit one |
-| A 64-pixel image cleans on one facet | `planning/cleaning.py` | The smallest facet is 16 pixels in the simulation |
+| A 64-pixel image cleans on one facet | `operations/cleaning_memory.py` | The smallest facet is 16 pixels in the simulation |
 | Nothing checked the fence, or that a run resumes | reading the judge against the promises | Two new checks. The planted bug `no-fence` shows that the first can fail |
 | 190 objects were left behind in every 1,000 faults | the summary | Each must now be excused by a delete that a power cut undid, or by a late write. All were |
 

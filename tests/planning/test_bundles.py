@@ -5,10 +5,14 @@ from functools import cache
 import numpy as np
 import pytest
 
+from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.invert import CorrectingMemory
+from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import Plan, PlanOptions, WorkerResources, bundles, groups
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.parts import plan_with_parts
-from skyfacet.planning.request import ChainSize, ExtraPassWork
+from skyfacet.planning.request import ExtraPassWork
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.simulate import Simulation
 
@@ -19,7 +23,8 @@ CHUNKS = SIMULATION.chunk_count
 def plan_for(gridders: int, mebibytes: int, sub_bands: int = 1) -> Plan:
     intervals = GainSolveSetup.of(Calibration(), [SIMULATION.contents]).intervals
     chain = ChainSize.of(intervals, [Refinement()], None)
-    duties = ExtraPassWork(True, True, True, intervals, chain=chain, refining=True)
+    duties = ExtraPassWork((WeighingMemory(), CorrectingMemory()), subtracting=True, refining=True)
+    duties = duties.needing(SolvingMemory(intervals), chain, RefiningMemory(chain))
     if sub_bands > 1:
         duties = duties.with_spectrum(
             3, np.linspace(*SIMULATION.frequencies[[0, -1]], sub_bands + 1)

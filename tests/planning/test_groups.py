@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 from skyfacet.data.parts import ChunkPart
+from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, make_plan, parts
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit
@@ -51,7 +53,10 @@ def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simul
         )
 
 
-@pytest.mark.parametrize("duties", [ExtraPassWork(), ExtraPassWork(True, True, True)])
+@pytest.mark.parametrize(
+    "duties",
+    [ExtraPassWork(), ExtraPassWork((WeighingMemory(), CorrectingMemory()), subtracting=True)],
+)
 @pytest.mark.parametrize(("antennas", "dumps"), [(200, 16), (400, 4)])
 def test_sparse_data_at_the_users_size_plan_on_their_gridders(antennas, dumps, duties):
     simulation = Simulation("karoo", 1, antennas=antennas, dumps=dumps)

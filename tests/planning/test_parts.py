@@ -9,8 +9,10 @@ from skyfacet.data.chunks import Chunk, Sampling, Tally, footprints
 from skyfacet.data.parts import ChunkPart, HeldBytes, chunk_index
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.errors import BadInputError
+from skyfacet.operations.cleaning_memory import for_cleaning
+from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, parts
-from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES
 from skyfacet.planning.parts import SplitChunks, plan_with_parts
 from skyfacet.simulate import Simulation
@@ -114,7 +116,8 @@ def test_chunks_that_span_the_users_whole_grid_are_planned_on_small_gridders(row
 def test_the_memory_that_a_refusal_asks_for_is_enough(size):
     simulation = Simulation("demo", 6, antennas=24, dumps=7, channels=40, size=size)
     samplings = [simulation.sampling(each) for each in range(len(simulation.footprints()))]
-    plan = partial(plan_for, simulation.image, samplings, subtracting=True, correcting=True)
+    needs = (CorrectingMemory(),)
+    plan = partial(plan_for, simulation.image, samplings, subtracting=True, needs=needs)
     with pytest.raises(BadInputError, match="each gridder at least") as refusal:
         plan(400 * MIB)
     [asked] = re.findall(r"at least (\d+) MiB", str(refusal.value))
@@ -132,7 +135,8 @@ def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_smaller_facets() -
     simulation = Simulation("karoo", 1, dumps=1)
     middle, width = simulation.pointing.frequency, simulation.pointing.bandwidth
     edges = middle + width * np.linspace(-0.5, 0.5, 9)
-    duties = ExtraPassWork(weighting=True, subtracting=True, keeping=True).with_spectrum(4, edges)
+    duties = ExtraPassWork((WeighingMemory(),), subtracting=True, keeping=True)
+    duties = duties.with_spectrum(4, edges)
     nodes = WorkerResources(4000, 500, gridder_memory=8 * GIB, facet_memory=16 * GIB)
 
     def sampling(member):

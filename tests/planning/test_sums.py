@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from skyfacet.errors import BadInputError
-from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan, memory
+from skyfacet.operations.solve import SolvingMemory
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, make_plan
+from skyfacet.planning.request import LargestChunk
 from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.science.calibration.gain_sums import UnitGainSums
 from skyfacet.simulate import Simulation
@@ -16,7 +18,8 @@ GIB = 2**30
 def test_a_rows_terms_stay_within_their_figure(bands):
     simulation = Simulation("standin", 1, antennas=12, channels=300, dumps=2, size=64)
     solving = GainSolveSetup.of(Calibration(bands=bands), [simulation.contents])
-    figure = memory.term_bytes(simulation.footprints(), ExtraPassWork(solving=solving.intervals))
+    largest = LargestChunk().including(simulation.footprints())
+    figure = SolvingMemory(solving.intervals).term_bytes(largest)
     found = []
     for chunk in map(simulation.chunk, range(simulation.chunk_count)):
         sums = UnitGainSums(solving, 4)
@@ -28,7 +31,8 @@ def test_a_rows_terms_stay_within_their_figure(bands):
 def test_sums_that_the_cluster_cannot_hold_are_refused_plainly():
     simulation = Simulation("karoo", 1, channels=512, dumps=2, size=2048)
     solving = GainSolveSetup.of(Calibration(bands=512), [simulation.contents])
-    options = PlanOptions(duties=ExtraPassWork(subtracting=True, solving=solving.intervals))
+    needs = (SolvingMemory(solving.intervals),)
+    options = PlanOptions(duties=ExtraPassWork(needs, subtracting=True))
     arguments = simulation.image, simulation.footprints()
     with pytest.raises(
         BadInputError, match=r"49\.2 GB of sums for 1,024 intervals.*fewer intervals"

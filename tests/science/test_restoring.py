@@ -5,7 +5,7 @@ import pytest
 import scipy
 
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.planning.cleaning import _BOX_PIXEL_BYTES
+from skyfacet.operations.cleaning_memory import _BOX_PIXEL_BYTES
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, CleaningBox
 from skyfacet.science.deconvolution.restoring import add_far_wings, find_sources, restore
 

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import (
     Accumulator,
@@ -25,6 +26,8 @@ from skyfacet.operations.base import (
     Result,
     Unit,
 )
+from skyfacet.planning.memory import MIB
+from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.gain_table import GainTable
 from skyfacet.science.weighting import Weighting, factors
 from skyfacet.science.weighting.density import DensityShard, DensityUnit
@@ -35,6 +38,7 @@ from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
 
 TILE_WRITERS = 8
+_TILE_SCRATCH = 4 * MIB
 NOTHING_TO_IMAGE = (
     "No unflagged sample lies on the grid: use a smaller pixel scale, or wider uv limits."
 )
@@ -85,6 +89,19 @@ class Density(Reduce):
     def _gain_flags(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         table = gain_table(self.gains, job, store)
         return table.flag if table else lambda chunk: chunk
+
+
+class WeighingMemory(OperationMemory):
+    """The memory for imaging weights, or for summing their density.
+
+    A unit's patches of density are no larger than its subgrid images, nor a shard than a facet.
+    """
+
+    SHARE_OF_ROOM = 0.1
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        tiles = min(factors.CACHE_BYTES, 4 * image.size**2) + image.size**2 // 64
+        return 8 * chunk.samples + tiles + _TILE_SCRATCH
 
 
 class _StoredShard(NamedTuple):

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.data.sky import Beam
+from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import (
@@ -34,16 +34,22 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
+from skyfacet.planning.memory import MIB
+from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.gains import GAIN_CACHE_BYTES
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetAccumulator, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.transform.sub_bands import band_sums_of
+
+INTERVAL_AXES_BYTES = 32 * MIB
+"""The memory for the axes of a table's solution intervals, if there are as many as may be."""
 
 Tiles = tuple[Ref | None, ...]
 """One facet's tile of each plane of an image."""
@@ -208,6 +214,16 @@ class Psf(Invert):
 
     def _beam(self, image: StoredImage, store: Store) -> Beam | None:
         return fitted_beam(image, store)
+
+
+class CorrectingMemory(OperationMemory):
+    """The memory for correcting the data by a table of gains."""
+
+    SHARE_OF_ROOM = 0.1
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        rows = min(chunk.rows, chunk.samples)
+        return 24 * chunk.samples + 96 * rows + GAIN_CACHE_BYTES + INTERVAL_AXES_BYTES
 
 
 class ImageSums:

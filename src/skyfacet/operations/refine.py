@@ -23,8 +23,9 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
 from skyfacet.operations.base import Facet, Job, Visibilities
+from skyfacet.operations.refine_memory import SEARCH_BYTES
 from skyfacet.planning import PlanOptions
-from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES, SEARCH_BYTES
+from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.science.calibration import (
     BRIGHT_PREFIX,
     MAX_OUTSIDE,

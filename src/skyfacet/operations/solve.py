@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.operations.base import (
     Accumulator,
     Dataset,
@@ -27,16 +28,25 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.operations.density import gain_table
+from skyfacet.operations.invert import INTERVAL_AXES_BYTES
 from skyfacet.operations.refine import ONE_FIT, ChainRefinement
 from skyfacet.operations.residual import Residual
+from skyfacet.planning.memory import MIB
+from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
     GainSummary,
     Refinement,
+    SolutionIntervals,
     safeguards,
 )
-from skyfacet.science.calibration.gain_sums import GainShard, UnitGainSums
+from skyfacet.science.calibration.gain_sums import (
+    GainShard,
+    UnitGainSums,
+    interval_bytes,
+    term_dtype,
+)
 from skyfacet.science.calibration.stefcal import SolveStatistics, solve
 from skyfacet.science.calibration.subtraction import Residuals, Subtraction
 from skyfacet.state.artifacts import StoredGains
@@ -198,6 +208,40 @@ class _BaselineSolve:
         scale = 1.0 if amplitudes and not self.solving.calibration.normalise else total.scale
         figures = {"scale": scale, "brightness": scale}
         return StoredGains(self.solving, summary, tiles, amplitudes), figures
+
+
+@dataclass(frozen=True)
+class SolvingMemory(OperationMemory):
+    """The memory for a solve from the start, with sums for each baseline of these intervals."""
+
+    intervals: SolutionIntervals
+    centring: bool = False
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        rows = min(chunk.rows, chunk.samples)
+        return rows * (2 * self.term_bytes(chunk) + 96) + INTERVAL_AXES_BYTES
+
+    def term_bytes(self, chunk: LargestChunk) -> int:
+        starts, ends = np.transpose(self.intervals.bands)
+        breadth = 1.001 * chunk.span * ends[-1]
+        met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
+        return term_dtype(self.centring).itemsize * min(int(met.max()), chunk.channels)
+
+    def shard_bytes(self, facets: int) -> int:
+        return math.ceil(len(self.intervals) / facets) * self._interval_bytes
+
+    def finishing_bytes(self) -> int:
+        tiles = 24 * MIB  # one for each facet that is finishing
+        return tiles + INTERVAL_AXES_BYTES + (2 + 2 * self.centring) * self._interval_bytes
+
+    def part_in_refusal(self) -> tuple[str, str]:
+        count = len(self.intervals)
+        gigabytes = count * self._interval_bytes / 1e9
+        return f"{gigabytes:,.1f} GB of sums for {count:,} intervals of gains", "fewer intervals"
+
+    @property
+    def _interval_bytes(self) -> int:
+        return interval_bytes(len(self.intervals.antennas), self.centring)
 
 
 # On a gridder

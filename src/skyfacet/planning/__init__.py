@@ -2,11 +2,10 @@
 
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.planner import make_plan
-from skyfacet.planning.request import ChainSize, ExtraPassWork, PlanOptions, WorkerResources
+from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
 from skyfacet.planning.tasks import task_plan
 
 __all__ = [
-    "ChainSize",
     "ExtraPassWork",
     "Plan",
     "PlanOptions",

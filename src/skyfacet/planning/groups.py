@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import FOOTPRINT
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.planning.request import LargestChunk
 
 MIN_GROUPS = 100_000
 """The number of chunks up to which the planner takes them singly, and not in groups."""
@@ -44,12 +45,14 @@ class ChunkGroups:
         sizes: [group], the number of its chunks.
         chunks: [chunk], their indices, group after group.
         visibilities: In all the chunks.
+        largest: Bounds on any one chunk, which is all that an operation holds at a time.
     """
 
     footprints: NDArray[np.void]
     sizes: NDArray[np.uint8]
     chunks: NDArray[np.uint32]
     visibilities: int
+    largest: LargestChunk
 
     @classmethod
     def merge(
@@ -70,7 +73,9 @@ class ChunkGroups:
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
+        largest = LargestChunk()
         for batch in batches(pages):
+            largest = largest.including(batch)
             visibilities += int(np.multiply(batch["rows"], batch["channels"], dtype=np.int64).sum())
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
             order = starts = np.arange(len(batch))
@@ -83,9 +88,8 @@ class ChunkGroups:
             sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
             chunks.append((count + order).astype(np.uint32))
             count += len(order)
-        return cls(
-            np.concatenate(footprints), np.concatenate(sizes), np.concatenate(chunks), visibilities
-        )
+        joined = np.concatenate(footprints), np.concatenate(sizes), np.concatenate(chunks)
+        return cls(*joined, visibilities, largest)
 
     def chunks_of(self, groups: NDArray[np.integer]) -> NDArray[np.uint32]:
         """List the chunks of all the groups, taken in this order."""

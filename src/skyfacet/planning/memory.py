@@ -1,22 +1,15 @@
-"""Bounds on the memory of each process, in bytes."""
+"""Bounds on the memory of each process, in bytes. Each operation adds its own `OperationMemory`."""
 
 import math
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
-from skyfacet.planning.request import ChainSize, ExtraPassWork, WorkerResources
-from skyfacet.science.calibration import MAX_BANDPASS_BINS
-from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
-from skyfacet.science.calibration.gain_sums import term_dtype
-from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
-from skyfacet.science.calibration.outside import SAMPLE, SAMPLES
-from skyfacet.science.weighting import factors
+from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Faceting, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
@@ -30,17 +23,6 @@ PROCESS_BYTES = 220 * MIB
 
 IO_BYTES = 128 * MIB
 """The memory that a gridder may hold in chunks that are being read or written."""
-
-GAIN_CACHE_BYTES = 32 * MIB
-"""The memory in which a gridder caches tiles of a table of gains."""
-
-CHAIN_CACHE_BYTES = 512 * MIB
-"""The most for a chain of gains, which is larger by its slopes and its directions."""
-
-SEARCH_BYTES = 256 * MIB
-"""The memory for the coarse image in which sources outside the image are looked for."""
-
-_SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
 
 FOLD_THREADS = 8
 """The number of threads that share a facet worker's FFTs."""
@@ -66,9 +48,6 @@ _ROW = 180
 _RAY = 220
 _CHUNK = 3000
 _SPARE = 24 * MIB  # what the allocator keeps
-_WEIGHING = 4 * MIB  # the scratch for a tile
-_INTERVALS = 32 * MIB  # their axes, if there are as many as may be
-_SOLUTIONS = 24 * MIB  # a tile for each facet that is finishing
 _PEER = MIB // 4  # a connection to another worker
 
 
@@ -107,41 +86,6 @@ def tower_bytes(layout: Layout) -> int:
     return scratch_bytes(layout) + 48 * math.prod(layout.image_shape(largest_tower(layout)[0]))
 
 
-def term_bytes(footprints: NDArray[np.void], duties: ExtraPassWork) -> int:
-    """Return the bytes that each row adds to a gridder's output in a gain solve."""
-    refining = 0
-    if duties.chain and duties.refining and _fast_sum_bytes(duties.chain) > _SMALL_SUMS:
-        refining = 2 * (8 + 4 * columns_for(duties.chain.directions))  # each row has two antennas
-    if not duties.solving:
-        return refining
-    starts, ends = np.transpose(duties.solving.bands)
-    breadth = 1.001 * float(footprints["span"].max()) * ends[-1]
-    met = starts.searchsorted(ends + breadth, side="right") - np.arange(len(ends))
-    bands = min(int(met.max()), int(footprints["channels"].max()))
-    return max(term_dtype(duties.centring).itemsize * bands, refining)
-
-
-def _fast_sum_bytes(chain: ChainSize) -> int:
-    """Return the bytes of a unit's sums for a refinement, if it touched every solution."""
-    return chain.intervals.solutions * 4 * columns_for(chain.directions)
-
-
-def _slow_sum_bytes(chain: ChainSize) -> int:
-    return 24 * MAX_BANDPASS_BINS * len(chain.intervals.antennas)
-
-
-def _chain_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork) -> int:
-    """Return the bytes that a gridder needs for applying a chain of gains, and for refining it."""
-    if not (chain := duties.chain):
-        return 0
-    samples = min(int(chunks.visibilities.max()), BLOCK_SAMPLES)
-    applying = samples * (96 + 16 * chain.directions) + min(chain.table_bytes, CHAIN_CACHE_BYTES)
-    fast, rows = _fast_sum_bytes(chain), int(chunks.rows.max())
-    outbox = 4 * (_slow_sum_bytes(chain) + (fast if fast <= _SMALL_SUMS else 0))
-    along_rows = 4 * columns_for(chain.directions) * (rows + 8 * min(rows, BLOCK_ROWS))
-    return applying + duties.refining * (outbox + along_rows + 4 * chain.intervals.solutions)
-
-
 def credit_bytes(layout: Layout, unit_image_bytes: float, unit_term_bytes: float = 0) -> int:
     """Return the bytes of contributions that a worker may have in flight.
 
@@ -165,27 +109,10 @@ def spectrum_bytes(layout: Layout) -> int:
     return 16 * math.prod(layout.spectrum_shape)
 
 
-def duty_bytes(image: ImageGeometry, chunks: UvBoundingBoxes, duties: ExtraPassWork) -> int:
-    """Return the bytes that a gridder needs for imaging weights and for subtracting a model.
-
-    A unit's patches of density are no larger than its subgrid images, nor a shard than a facet.
-    """
-    samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
-    tiles = min(factors.CACHE_BYTES, 4 * image.size**2) + image.size**2 // 64
-    return duties.weighting * (8 * samples + tiles + _WEIGHING) + duties.subtracting * 16 * samples
-
-
-def calibration_bytes(chunks: UvBoundingBoxes, duties: ExtraPassWork, term_bytes: int) -> int:
-    """Return the bytes that a gridder needs for applying gains and for solving them."""
-    samples = min(int(chunks.visibilities.max()), LARGEST_CHUNK)
-    rows = min(int(chunks.rows.max()), samples)
-    correcting = 24 * samples + 96 * rows + GAIN_CACHE_BYTES + _INTERVALS
-    solving = rows * (2 * term_bytes + 96) + _INTERVALS
-    return (
-        duties.correcting * correcting
-        + bool(duties.solving) * solving
-        + _chain_bytes(chunks, duties)
-    )
+def duty_bytes(image: ImageGeometry, chunk: LargestChunk, duties: ExtraPassWork) -> int:
+    """Return the bytes that a gridder needs for its operation, and for subtracting a model."""
+    operations = sum(each.gridder_bytes(image, chunk) for each in duties.needs)
+    return operations + duties.subtracting * 16 * chunk.samples
 
 
 def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
@@ -193,7 +120,8 @@ def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
     its model if the pass subtracts.
     """
     planes = planes_bytes(layout, duties, slots * spectrum_bytes(layout))
-    return planes + shard_bytes(layout, duties)
+    shard = max((each.shard_bytes(layout.facet_count) for each in duties.needs), default=0)
+    return planes + 2 * shard  # with the copy that is being saved or loaded
 
 
 def planes_bytes(faceting: Faceting, duties: ExtraPassWork, spectra: int | None = None) -> int:
@@ -234,35 +162,6 @@ def facet_worker_bytes(facets: int, resources: WorkerResources, facet: int, over
     workers = resources.facet_workers
     workers -= can_spare_leader(facets, workers, resources.facet_memory, facet, overhead)
     return PROCESS_BYTES + overhead + math.ceil(facets / workers) * facet
-
-
-def shard_bytes(layout: Layout, duties: ExtraPassWork) -> int:
-    """Return the bytes of a facet's sums for gains, with the copy that is being saved or loaded."""
-    solving = refining = 0
-    if duties.solving:
-        solving = math.ceil(len(duties.solving) / layout.facet_count) * duties.interval_bytes
-    if (chain := duties.chain) and duties.refining:
-        times = sum(map(len, blocks_of_shard(chain.intervals, 0, layout.facet_count)))
-        each = 2 * _fast_sum_bytes(chain) // len(chain.intervals)
-        refining = (times + len(time_blocks(chain.intervals)) // layout.facet_count) * each
-    return 2 * max(solving, refining)
-
-
-def solver_bytes(duties: ExtraPassWork) -> int:
-    """Return the bytes that a facet worker needs to solve for one interval's gains.
-
-    For a refinement it is one block of intervals, with what only the last facet holds.
-    """
-    solving = refining = 0
-    if duties.solving:
-        solving = _SOLUTIONS + _INTERVALS + (2 + 2 * duties.centring) * duties.interval_bytes
-    if (chain := duties.chain) and duties.refining:
-        solutions = len(time_blocks(chain.intervals)[-1]) * len(chain.intervals.antennas)
-        fitting = solutions * (4000 + 500 * chain.directions) + 12 * _slow_sum_bytes(chain)
-        searching = bool(chain.directions) * (SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize)
-        old = min(chain.table_bytes, 2 * solutions * chain_dtype(chain.directions).itemsize)
-        refining = _INTERVALS + max(fitting, searching) + old
-    return max(solving, refining)
 
 
 def overhead_bytes(credit: int) -> int:

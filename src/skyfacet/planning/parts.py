@@ -163,7 +163,7 @@ def _resources_left(
     """Return the resources less the gridders' memory that weighting, subtracting, gains or a
     spectrum will use. `span` is the widest chunk's, as a share of its highest frequency.
     """
-    share = 0.35 * duties.subtracting + 0.1 * (duties.weighting + duties.correcting)
+    share = 0.35 * duties.subtracting + sum(each.SHARE_OF_ROOM for each in duties.needs)
     share = 1 - share_of_room * (1 - share) / max(duties.image_sets(span), duties.stores / 2)
     room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
     return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))

@@ -270,9 +270,10 @@ class _LayoutSearch:
         self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
-        self._fixed += memory.duty_bytes(faceting.image, chunks, self._duties)
-        self._terms = memory.term_bytes(groups.footprints, self._duties)
-        self._fixed += memory.calibration_bytes(chunks, self._duties, self._terms)
+        self._fixed += memory.duty_bytes(faceting.image, groups.largest, self._duties)
+        needs = self._duties.needs
+        self._terms = max((each.term_bytes(groups.largest) for each in needs), default=0)
+        self._finishing = max((each.finishing_bytes() for each in needs), default=0)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
         # With few channels, a row's coordinates take more memory than its samples.
         # Each sub-band has a geometry and subgrid images of its own, and so has a model.
@@ -327,7 +328,7 @@ class _LayoutSearch:
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
-        overhead += memory.solver_bytes(self._duties)
+        overhead += self._finishing
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
 
         working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
@@ -560,10 +561,8 @@ def too_little_memory_error(
     ]
     more_nodes = "add nodes, " if enough.gridder_memory == given.gridder_memory else ""
     what, less = f"An image of {image.size:,} pixels", "a smaller image"
-    if intervals := duties.solving:
-        gigabytes = len(intervals) * duties.interval_bytes / 1e9
-        what += f", with {gigabytes:,.1f} GB of sums for {len(intervals):,} intervals of gains,"
-        less = f"fewer intervals or {less}"
+    for cause, remedy in filter(None, (each.part_in_refusal() for each in duties.needs)):
+        what, less = f"{what}, with {cause},", f"{remedy} or {less}"
     return (TooLittleMemoryError if more_nodes else GridderMemoryError)(
         f"{what} is too large for the memory of this cluster: "
         f"give {' and '.join(raises)}, {more_nodes}or ask for {less}.",

@@ -1,20 +1,17 @@
 """The inputs of planning: the workers, the accuracy, and the extra work that a pass does."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
-from typing import Self
+from typing import ClassVar, NamedTuple, Self
 
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.parts import HeldBytes
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import (
-    MAX_BANDPASS_BINS,
-    MAX_OUTSIDE,
-    Refinement,
-    SolutionIntervals,
-)
-from skyfacet.science.calibration.gain_sums import interval_bytes
-from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
 _SMALL_FACETS = 1.3
@@ -30,35 +27,51 @@ class WorkerResources:
     facet_memory: int
 
 
-@dataclass(frozen=True)
-class ChainSize:
-    """The dimensions of a chain of gains, which set the memory for applying and refining it."""
+class LargestChunk(NamedTuple):
+    """Upper bounds on the size of any one of a pass's chunks."""
 
-    intervals: SolutionIntervals
-    directions: int  # the most that it may come to have, inside and outside the image
+    rows: int = 0
+    channels: int = 0
+    samples: int = 0
+    span: float = 0.0  # of its frequencies, as a share of the highest
 
-    @classmethod
-    def of(
-        cls,
-        intervals: SolutionIntervals,
-        refinements: Iterable[Refinement],
-        start: Self | None = None,
-    ) -> Self:
-        """Return the size that a chain can reach by these refinements, from one of size `start`."""
-        refinements = list(refinements)
-        inside = max((each.directions for each in refinements), default=0)
-        regions = len({region.name for each in refinements for region in each.regions})
-        searches = regions or any(each.search for each in refinements)
-        return cls(
-            intervals,
-            (start.directions if start else 0) + inside + regions + bool(searches) * MAX_OUTSIDE,
-        )
+    def including(self, footprints: NDArray[np.void]) -> "LargestChunk":
+        """Return the bounds that hold for the chunks with these footprints too."""
+        rows, channels, spans = (footprints[name] for name in ("rows", "channels", "span"))
+        samples = np.multiply(rows, channels, dtype=np.int64).clip(max=LARGEST_CHUNK)
+        pairs = zip((rows, channels, samples, spans), self, strict=True)
+        return LargestChunk(*(sizes.max(initial=known).item() for sizes, known in pairs))
 
-    @property
-    def table_bytes(self) -> int:
-        """The most bytes of the stored table, with its bandpass."""
-        bandpass = 8 * MAX_BANDPASS_BINS * len(self.intervals.antennas)
-        return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
+
+class OperationMemory:
+    """Upper bounds, in bytes, on what an operation needs besides the transform.
+
+    An operation that needs any has a subclass in its own module. A plan serves several operations,
+    so it has room for the sum of their needs on a gridder, and for the greatest of each other need.
+    """
+
+    SHARE_OF_ROOM: ClassVar[float] = 0.0
+    """About how much of a gridder it takes, for choosing which chunks to cut into parts."""
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        """Return what a gridder holds: its caches, and its scratch for one chunk."""
+        return 0
+
+    def term_bytes(self, chunk: LargestChunk) -> int:
+        """Return what each row of each chunk adds to a unit's result."""
+        return 0
+
+    def shard_bytes(self, facets: int) -> int:
+        """Return the size of one facet's sums, if there are so many facets."""
+        return 0
+
+    def finishing_bytes(self) -> int:
+        """Return the scratch with which a facet worker turns sums into the result."""
+        return 0
+
+    def part_in_refusal(self) -> tuple[str, str] | None:
+        """Return words for what takes its memory and for how to ask for less, if a user can."""
+        return None
 
 
 @dataclass(frozen=True)
@@ -67,15 +80,11 @@ class ExtraPassWork:
     more memory.
     """
 
-    weighting: bool = False  # or summing the density for it
+    needs: tuple[OperationMemory, ...] = ()  # of weighting, and of applying and solving for gains
     subtracting: bool = False  # a model, from the data that it inverts
-    correcting: bool = False  # the data, by a table of gains
-    solving: SolutionIntervals | None = None  # for gains, against the model that it subtracts
     imaging: bool = True  # False if it only solves
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
-    centring: bool = False  # the sky, as it solves
-    chain: ChainSize | None = None  # of the gains that it applies, if they are a whole chain
-    refining: bool = False  # that chain
+    refining: bool = False  # a chain of gains, for which no unit may part a bundle
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
     sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
@@ -84,6 +93,11 @@ class ExtraPassWork:
     # it. Plans for those turn it on. See journal/bugs/source-outside-the-image.md.
     antialiasing: bool = False  # outside sources that are too faint for it to notice
     finer_accuracy: float = 1.0  # for which to choose its kernel, if its result all but cancels
+
+    def needing(self, *needs: OperationMemory | None) -> Self:
+        """Return the same with these needs too, each in place of any other of its class."""
+        by_class = {type(each): each for each in (*self.needs, *needs) if each}
+        return replace(self, needs=tuple(by_class.values()))
 
     def with_spectrum(self, terms: int, edges: Sequence[float]) -> Self:
         """Return the same with a model of so many terms, and sub-bands with these edges in Hz."""
@@ -117,13 +131,6 @@ class ExtraPassWork:
     def lattice_copies(self) -> int:
         """How many copies of the lattices of rays each of those stores has."""
         return 1 + (self.subtracting and self.sub_bands == 1)
-
-    @property
-    def interval_bytes(self) -> int:
-        """The bytes of one solution interval's sums in a gain solve, or 0 if the pass does not
-        solve.
-        """
-        return interval_bytes(len(self.solving.antennas), self.centring) if self.solving else 0
 
 
 @dataclass(frozen=True)

@@ -227,7 +227,7 @@ def _plan(
     images nor solves, and may have no `duties` at all. It alone fills flagged rows.
     """
     weights_only = partial(source.chunk, visibilities=False)
-    chunk = weights_only if duties and (duties.imaging or duties.solving) else None
+    chunk = weights_only if duties and (duties.imaging or duties.needs) else None
     drained = all_drains(context.catalog)
     live = [n for n in live_nodes(context.catalog) if n.can_work and n.name not in drained]
     known = [] if cluster else _known_nodes(context)

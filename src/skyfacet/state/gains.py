@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import MissingObjectError, NotFoundError
-from skyfacet.planning.memory import CHAIN_CACHE_BYTES, GAIN_CACHE_BYTES
 from skyfacet.science.calibration import Flag, GainSolveSetup, Span
 from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.chain import BandpassBins
@@ -31,6 +30,12 @@ from skyfacet.state.sources import WholeSource, whole_source
 from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
+
+GAIN_CACHE_BYTES = 32 * 2**20
+"""The memory in which a gridder caches tiles of a table of gains."""
+
+CHAIN_CACHE_BYTES = 512 * 2**20
+"""The most for a chain of gains, which is larger by its slopes and its directions."""
 
 
 def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, StoredGains]:

@@ -71,10 +71,11 @@ def install() -> None:
 
 def plan_as_if_large() -> None:
     """Give a small run many units or loads, and several facets to clean, as a large run has."""
-    from skyfacet.planning import cleaning, regrouping, units
+    from skyfacet.operations import cleaning_memory
+    from skyfacet.planning import regrouping, units
 
     units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.001, 5
-    cleaning.MIN_FACET = 16
+    cleaning_memory.MIN_FACET = 16
     regrouping._MIN_LOAD_BYTES = 2**19
 
 

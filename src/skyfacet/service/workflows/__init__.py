@@ -1,7 +1,5 @@
 """From a user's request to its workflow, with a module for each kind."""
 
-from dataclasses import replace
-
 from skyfacet.api.schemas import (
     NewInvert,
     NewPredict,
@@ -33,7 +31,7 @@ def build_workflow(
     model = builder.find_model(new.subtract, new) if new.subtract else None
     found = builder.find_gains(new.gains)
     gains = builder.documents.gains(found) if found else None
-    duties = replace(duties_of(new), chain=builder.chain_size(found))
+    duties = duties_of(new).needing(builder.chain_size(found))
     if new.cleaning:
         return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
     return image_workflow(builder, new, inputs, duties, model, gains)

@@ -25,8 +25,11 @@ from skyfacet.data.sky import (
 )
 from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.operations.base import Dataset, Input, Precision
+from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.invert import CorrectingMemory
+from skyfacet.operations.refine_memory import ChainSize
 from skyfacet.operations.solve import Solver
-from skyfacet.planning import ChainSize, ExtraPassWork, Plan, WorkerResources
+from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
 from skyfacet.planning.faceting import FINE_KERNELS, FINEST_ACCURACY
 from skyfacet.science.calibration import (
     Calibration,
@@ -64,11 +67,9 @@ def duties_of(new: PlanRequest) -> ExtraPassWork:
     """Return what an invert's heaviest step must do besides gridding: weight, subtract
     or correct.
     """
-    return ExtraPassWork(
-        weighting=new.weighting != NATURAL,
-        subtracting=new.subtract is not None,
-        correcting=new.gains is not None,
-        antialiasing=True,
+    return ExtraPassWork(subtracting=new.subtract is not None, antialiasing=True).needing(
+        WeighingMemory() if new.weighting != NATURAL else None,
+        CorrectingMemory() if new.gains is not None else None,
     )
 
 

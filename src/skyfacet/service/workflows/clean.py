@@ -8,8 +8,8 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Input
+from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import ExtraPassWork, Plan
-from skyfacet.planning.cleaning import for_cleaning
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count

@@ -8,7 +8,10 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.errors import BadInputError
-from skyfacet.planning import ChainSize, ExtraPassWork, Plan
+from skyfacet.operations.invert import CorrectingMemory
+from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.solve import SolvingMemory
+from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.science.calibration import (
     GainSolveSetup,
     Refinement,
@@ -196,17 +199,14 @@ def _stages(
         solver = refiner or starter
         assert solver
         stages.append(SelfcalStage(str(number), cycle, solver, starter if refines else None))
-    duties = replace(
-        duties_of(new),
-        correcting=True,
-        centring=any(each.centred for each in plain),
-        chain=chain,
-        refining=any(each.solver.refinement for each in stages),
-    )
+    duties = duties_of(new).needing(CorrectingMemory(), chain)
+    if chain and any(each.solver.refinement for each in stages):
+        duties = replace(duties, refining=True).needing(RefiningMemory(chain))
     if plain:
         finest = max((each.intervals for each in plain), key=len)
         bands = max((each.intervals.bands for each in plain), key=len)
-        duties = replace(duties, solving=replace(finest, bands=bands))
+        centring = any(each.centred for each in plain)
+        duties = duties.needing(SolvingMemory(replace(finest, bands=bands), centring))
     return stages, duties
 
 

@@ -7,7 +7,10 @@ from skyfacet.api.schemas import (
     PlanRequest,
 )
 from skyfacet.errors import BadInputError
-from skyfacet.planning import ChainSize, ExtraPassWork
+from skyfacet.operations.invert import CorrectingMemory
+from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.solve import SolvingMemory
+from skyfacet.planning import ExtraPassWork
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, needs_pixels_error, term_count
 from skyfacet.workflows import Calibrate
@@ -30,18 +33,14 @@ def solve_workflow(builder: WorkflowBuilder, new: NewSolve) -> Calibrate:
     solving = builder.solve_setup(new.calibration)
     found = builder.find_gains(new.gains, model.geometry if new.refinements else None)
     gains = builder.documents.gains(found) if found else None
-    duties = ExtraPassWork(
-        subtracting=True,
-        correcting=bool(gains),
-        solving=solving.intervals,
-        imaging=new.residual,
-        terms=term_count(model),
-        chain=builder.chain_size(found),
-    )
+    duties = ExtraPassWork(subtracting=True, imaging=new.residual, terms=term_count(model))
+    known, correcting = builder.chain_size(found), CorrectingMemory() if gains else None
+    duties = duties.needing(SolvingMemory(solving.intervals), correcting, known)
     solver, refiners = builder.solver(solving), []
     if new.refinements:
-        size = ChainSize.of(solving.intervals, new.refinements, duties.chain)
-        duties = replace(duties, correcting=True, chain=size, refining=True)
+        size = ChainSize.of(solving.intervals, new.refinements, known)
+        duties = replace(duties, refining=True)
+        duties = duties.needing(CorrectingMemory(), size, RefiningMemory(size))
         refiners = [
             replace(solver, refinement=each, table_bytes=size.table_bytes)
             for each in new.refinements

@@ -1,0 +1,107 @@
+"""The memory for applying a chain of gains, and for its refinement in `refine`."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Self
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.operations.invert import INTERVAL_AXES_BYTES
+from skyfacet.planning.memory import MIB
+from skyfacet.planning.request import LargestChunk, OperationMemory
+from skyfacet.science.calibration import (
+    MAX_BANDPASS_BINS,
+    MAX_OUTSIDE,
+    Refinement,
+    SolutionIntervals,
+)
+from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
+from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
+from skyfacet.science.calibration.outside import SAMPLE, SAMPLES
+from skyfacet.state.gains import CHAIN_CACHE_BYTES
+
+SEARCH_BYTES = 256 * MIB
+"""The memory for the coarse image in which sources outside the image are looked for."""
+
+_SMALL_SUMS = 16 * MIB  # a refinement's sums that every unit can hold whole
+
+
+@dataclass(frozen=True)
+class ChainSize(OperationMemory):
+    """The dimensions of a chain of gains, and so the memory for applying it."""
+
+    intervals: SolutionIntervals
+    directions: int  # the most that it may come to have, inside and outside the image
+
+    @classmethod
+    def of(
+        cls,
+        intervals: SolutionIntervals,
+        refinements: Iterable[Refinement],
+        start: Self | None = None,
+    ) -> Self:
+        """Return the size that a chain can reach by these refinements, from one of size `start`."""
+        refinements = list(refinements)
+        inside = max((each.directions for each in refinements), default=0)
+        regions = len({region.name for each in refinements for region in each.regions})
+        searches = regions or any(each.search for each in refinements)
+        return cls(
+            intervals,
+            (start.directions if start else 0) + inside + regions + bool(searches) * MAX_OUTSIDE,
+        )
+
+    @property
+    def table_bytes(self) -> int:
+        """The most bytes of the stored table, with its bandpass."""
+        bandpass = 8 * MAX_BANDPASS_BINS * len(self.intervals.antennas)
+        return self.intervals.solutions * chain_dtype(self.directions).itemsize + bandpass
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        block = min(chunk.samples, BLOCK_SAMPLES) * (96 + 16 * self.directions)
+        return block + min(self.table_bytes, CHAIN_CACHE_BYTES)
+
+
+@dataclass(frozen=True)
+class RefiningMemory(OperationMemory):
+    """The memory for refining a chain, besides that for applying it."""
+
+    chain: ChainSize
+
+    def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
+        outbox = 4 * (self._slow_bytes + self._has_small_sums * self._fast_bytes)
+        along_rows = self._solution_bytes * (chunk.rows + 8 * min(chunk.rows, BLOCK_ROWS))
+        return outbox + along_rows + 4 * self.chain.intervals.solutions
+
+    def term_bytes(self, chunk: LargestChunk) -> int:
+        return 0 if self._has_small_sums else 2 * (8 + self._solution_bytes)  # for two antennas
+
+    def shard_bytes(self, facets: int) -> int:
+        intervals = self.chain.intervals
+        times = sum(map(len, blocks_of_shard(intervals, 0, facets)))
+        each = 2 * self._fast_bytes // len(intervals)
+        return (times + len(time_blocks(intervals)) // facets) * each
+
+    def finishing_bytes(self) -> int:
+        """That is for one block of intervals, with what only the last facet holds."""
+        intervals, directions = self.chain.intervals, self.chain.directions
+        solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
+        fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
+        searching = bool(directions) * (SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize)
+        old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
+        return INTERVAL_AXES_BYTES + max(fitting, searching) + old
+
+    @property
+    def _solution_bytes(self) -> int:
+        return 4 * columns_for(self.chain.directions)
+
+    @property
+    def _fast_bytes(self) -> int:
+        """The bytes of a unit's sums, if it touched every solution."""
+        return self.chain.intervals.solutions * self._solution_bytes
+
+    @property
+    def _has_small_sums(self) -> bool:
+        return self._fast_bytes <= _SMALL_SUMS
+
+    @property
+    def _slow_bytes(self) -> int:
+        return 24 * MAX_BANDPASS_BINS * len(self.chain.intervals.antennas)
