@@ -255,3 +255,46 @@ def test_our_own_file_gives_the_whole_fields_gains_wherever_it_was_solved(tmp_pa
     table = ChainTable(solving.intervals, with_direction, bins, None, directions)
     write_h5parm(tmp_path / "g.h5", table, (CENTRE[0] + 0.01, CENTRE[1]), CHANNELS, "run")
     np.testing.assert_allclose(read(tmp_path / "g.h5")[1], 2, 1e-6)
+
+
+@pytest.mark.parametrize("chain", [False, True])
+def test_one_nights_band_is_flagged_at_the_other_nights_times(tmp_path, chain):
+    nights = np.array([5e9, 5e9 + 1e5])
+    contents = [
+        Contents((WINDOWS[n],), (t, t), (t,), CONTENTS.antennas) for n, t in enumerate(nights)
+    ]
+    solving = GainSolveSetup.of(Calibration(), contents)
+    info = SimpleNamespace(solving=solving, product="gains", tiles=2, chain=None)
+    table = fetch_gain_table(SimpleNamespace(gain_tile=lambda *_, **__: row(0).tobytes()), "", info)
+    if chain:
+        table = ChainTable(solving.intervals, row, BandpassBins(solving.bins))
+        table.coverage = solving.coverage
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, CHANNELS[:2], "run", nights)
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    gains = file.gains(nights, CHANNELS[:2].ravel(), np.ones(2, int), "X")
+    np.testing.assert_allclose(gains, 2 * np.eye(2).repeat(4, axis=1), 1e-6)
+
+
+def test_an_averaged_copy_of_a_trimmed_window_gets_no_gains_from_one_that_overlaps_it(tmp_path):
+    channels = 1e9 + 1e6 * (np.arange(16) + np.array([[0], [8]]))
+    windows = tuple(Window(n, tuple(own.tolist()), (1e6,) * 16) for n, own in enumerate(channels))
+    contents = replace(CONTENTS, windows=windows)
+    solving = GainSolveSetup.of(Calibration(), [contents], Selection(channels=(2, 14)))
+    table = GainTable(solving.intervals, row)
+    table.solved_spans, table.limits = solving.solved_spans, solving.limits
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, channels, "run")
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    averaged = channels[0].reshape(8, 2).mean(axis=1)
+    [gains] = file.gains(np.array([5e9]), averaged, np.arange(1), "X")
+    assert (gains != 0).tolist() == [False, *[True] * 6, False]
+    copy = replace(CONTENTS, windows=(Window(0, tuple(averaged.tolist()), (2e6,) * 8),))
+    assert [solving.covers(copy, Selection(channels=(1, stop))) for stop in (7, 8)] == [True, False]
+
+
+def test_our_own_lone_solution_is_refused_for_a_neighbouring_band(tmp_path):
+    solving = GainSolveSetup.of(Calibration(), [replace(CONTENTS, windows=WINDOWS[:1])])
+    write_h5parm(tmp_path / "g.h5", GainTable(solving.intervals, row), CENTRE, CHANNELS[:1], "run")
+    file, used = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE), np.ones(4, bool)
+    file.check_coverage(CHANNELS[0] + 4e5, used, np.arange(3))
+    with pytest.raises(BadInputError, match="1020 to 1023 MHz"):
+        file.check_coverage(CHANNELS[1], used, np.arange(3))

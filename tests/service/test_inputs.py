@@ -11,12 +11,18 @@ from skyfacet.client.wording import selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
+from skyfacet.science.calibration import Calibration
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.service import admission
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.simulate import Simulation
+from skyfacet.state.gains import covers
 from skyfacet.state.runs import Runs
 from skyfacet.store import read
 from skyfacet.workflows import workflow_of
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
 from tests.support.service import NEW, SIMULATION, SMALL
 
 IMAGE = SIMULATION.image
@@ -156,3 +162,17 @@ def test_a_run_says_when_it_may_subtract_a_line_or_images_in_the_feeds_frame(ser
     assert "spectral line" in said(subtract=model, channels_out=2)
     assert "spectral line" in said(subtract=model, selection=Selection(channels=(3, 5)))
     assert "parallactic angle" in said(stokes="IQ")
+
+
+def test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order(service, tmp_path):
+    for name, order in (("solved", [0, 1]), ("other", [1, 0])):
+        path = build(tmp_path / f"{name}.ms", [PLAIN, Setup(2 * PLAIN.frequencies)], rows=20)
+        with edit(path) as main:
+            main.putcol("DATA_DESC_ID", np.repeat(order, 10))
+        service.client.ingest(path, name)
+    context = Context(service.catalog, service.store, Limits())
+    builder = WorkflowBuilder(context, "run", planner=None)
+    builder.observation, other = map(context.observations.get, ("solved", "other"))
+    solving = builder.solve_setup(Calibration())
+    assert covers(solving, context.source(builder.observation), Selection())
+    assert not covers(solving, context.source(other), Selection())

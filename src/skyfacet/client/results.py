@@ -160,7 +160,7 @@ class RemoteImage:
 def fetch_gain_table(api: Api, run: str, info: GainsInfo) -> GainTable:
     table = _fetch_solutions(api, run, info)
     table.solved_spans = info.solving.solved_spans
-    table.limits = info.solving.limits
+    table.limits, table.coverage = info.solving.limits, info.solving.coverage
     table.known_channels = info.solving.bin_ends if info.solving.unchecked else ()
     return table
 

@@ -41,6 +41,7 @@ _CENTRE = "POINTING"
 _HAS_MARGINS = "skyfacet_has_margins"  # no dump that was solved on is nearly midway between times
 _UNSOLVED = "skyfacet_unsolved_windows"  # their spans, since a solved one may share a frequency
 _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solved channels
+_WHOLE = "skyfacet_whole_windows"  # the spans of all, by which an averaged copy is recognised
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
 _WINDOWS = "skyfacet_windows"  # the edges of those of the data, which one solution may span
 _WIDEST_BAND = 2.0  # the factor in frequency over which a lone solution may hold, to each side
@@ -88,8 +89,10 @@ def write_h5parm(
     times = _times(table.intervals.times, np.unique(dumps))
     channels = np.unique(np.hstack(windows))
     solved = np.isin(channels, np.hstack([each[table.was_solved(each)] for each in windows]))
-    frequencies = _frequencies(table, channels, solved, len(times) * len(names) * len(sources))
-    solved = solved[_nearest(channels, frequencies)]
+    during, held = _coverage(table, times, channels)
+    held &= solved
+    frequencies = _frequencies(table, channels, held, len(times) * len(names) * len(sources))
+    held = held[:, _nearest(channels, frequencies)]
     axes = {"time": times, "freq": frequencies, "ant": antennas["name"], "dir": sources["name"]}
     shape = tuple(map(len, axes.values()))
     room = 20 * math.prod(shape) + 2 * sum(each.nbytes for each in axes.values()) + 2**20
@@ -99,6 +102,7 @@ def write_h5parm(
         solutions = file.create_group("sol000")
         solutions.attrs["h5parm_version"] = np.bytes_("1.0")
         notes = {_UNSOLVED: table.limits.unsolved, _TRIMMED: table.limits.trimmed}
+        notes |= {_WHOLE: table.limits.known}
         for name, note in (*notes.items(), (_KNOWN, table.known_channels)):
             if note:
                 solutions[name] = np.array(note)
@@ -115,7 +119,7 @@ def write_h5parm(
         for own in (slice(first, first + step) for first in range(0, len(times), step)):
             places = [None, *range(len(table.directions))]
             gains = np.stack([table.evaluate(times[own], frequencies, k) for k in places], axis=-1)
-            good = (gains != 0) & solved[:, None, None]
+            good = (gains != 0) & (during[own] @ held)[..., None, None]
             gains = np.where(good, gains, 1).astype(np.complex128)
             for kind, values in (("amplitude", np.abs(gains)), ("phase", np.angle(gains))):
                 solutions[f"{kind}000/val"][own] = values
@@ -177,16 +181,32 @@ def _times(intervals: Sequence[Span], dumps: Floats) -> Floats:
     return _samples_of(sorted([*intervals, *((run[0], run[-1]) for run in runs if len(run))]))
 
 
+def _coverage(
+    table: GainTable, times: Floats, channels: Floats
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return where each part of the solved data lies, as [time, part] and [part, channel]."""
+    if not (parts := [each for each in table.coverage if each.windows]):
+        return np.ones((len(times), 1), bool), np.ones((1, len(channels)), bool)
+    intervals = np.transpose(table.intervals.times)
+    first, last = intervals[:, find_spans(intervals, times)]  # any other time has no gains anyway
+    during = [np.any([(a <= last) & (first <= b) for a, b in each.times], axis=0) for each in parts]
+    held = [find_spans(np.transpose(each.windows), channels) >= 0 for each in parts]
+    return np.transpose(during), np.array(held)
+
+
 def _frequencies(
-    table: GainTable, channels: Floats, solved: NDArray[np.bool_], gains_in_each: int
+    table: GainTable, channels: Floats, held: NDArray[np.bool_], gains_in_each: int
 ) -> Floats:
-    """Choose the frequency axis: every channel for gains that vary smoothly, if there is room."""
-    bands = table.intervals.bands
-    if solved.all() and not isinstance(table, ChainTable):
+    """Choose the frequency axis: every channel for gains that vary smoothly, if there is room.
+
+    `held` is [part, channel]: whether each part of the data had that channel solved on.
+    """
+    bands, solved = table.intervals.bands, held.any(axis=0)
+    if held.all() and not isinstance(table, ChainTable):
         return _samples_of(bands)
     # A reader takes the nearest solution, so channels that have none need flagged ones nearby.
     labels = np.where(solved, find_spans(np.transpose(bands), channels), -1)
-    runs = np.split(channels, np.flatnonzero(np.diff(labels)) + 1)
+    runs = np.split(channels, np.flatnonzero(np.diff([labels, *held]).any(axis=0)) + 1)
     if not isinstance(table, ChainTable):
         return _samples_of([(run[0], run[-1]) for run in runs])
     own = channels[solved]
@@ -313,11 +333,14 @@ class H5parm:
             if wanted:
                 raise self._refusal(f"has nothing named {min(wanted)}", "check the name")
             self._terms = [self._term(each, direction) for each in tables]
-            unsolved, trimmed = (
-                np.asarray(solutions.get(name, ())).tolist() for name in (_UNSOLVED, _TRIMMED)
+            unsolved, trimmed, spans = (
+                np.asarray(solutions.get(name, ())).tolist()
+                for name in (_UNSOLVED, _TRIMMED, _WHOLE)
             )
             self._limits = WindowLimits(
-                [*map(tuple, unsolved)], [(tuple(whole), tuple(part)) for whole, part in trimmed]
+                [*map(tuple, unsolved)],
+                [(tuple(whole), tuple(part)) for whole, part in trimmed],
+                [*map(tuple, spans)],
             )
             self._known = np.asarray(solutions.get(_KNOWN, ()))
 

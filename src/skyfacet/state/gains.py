@@ -64,7 +64,8 @@ def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
         with suppress(MissingObjectError):  # the gains outlive their observation
             contents = [whole_source(store, each).contents for each in solved.originals]
             solving = solving.limited(contents, solved.selection) if is_selected else solving
-            return solving.with_coverage(contents, solved.selection)
+            data = ((each, solved.selection) for each in contents)
+            return solving if solving.coverage else solving.with_coverage(data)
     if is_selected:
         chose_windows = solved.selection.windows is not None or solved.selection.channels
         is_oldest = not solving.windows  # which came in with `unsolved_windows`
@@ -75,24 +76,27 @@ def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
 
 
 def covers(solving: GainSolveSetup, source: WholeSource, selection: Selection) -> bool:
-    """Return whether a solve has gains for all that is selected of an observation.
-
-    One that joins several files may have each of its windows at only some of its times.
-    """
-    contents, spans = source.contents, dict[int, Span]()
-    if (is_covered := solving.covers(contents, selection)) or not solving.coverage:
+    """Return whether a solve has gains for all that is selected of an observation."""
+    if (is_covered := solving.covers(source.contents, selection)) or not solving.coverage:
         return is_covered
+    return all(solving.covers(source.contents, each) for each in as_recorded(source, selection))
+
+
+def as_recorded(source: WholeSource, selection: Selection) -> list[Selection]:
+    """Split a selection so that each window has only the times from its first sample to its last.
+
+    An observation that joins several files may have each of its windows at only some of its times.
+    """
+    spans, alike = dict[int, Span](), dict[Span, list[int]]()
     for page in source.summaries():
         for window in np.unique(page["window"]).tolist():
-            times = [*page["times"][page["window"] == window].ravel(), *spans.get(window, ())]
-            spans[window] = float(np.min(times)), float(np.max(times))
-    start, end = selection.times_of(contents)
-    chosen = {window: (max(a, start), min(b, end)) for window, (a, b) in spans.items()}
-    return all(
-        solving.covers(contents, replace(selection, windows=(window,), times=times))
-        for window, times in chosen.items()
-        if window in (selection.windows or spans) and times[0] <= times[1]
-    )
+            times = np.append(page["times"][page["window"] == window], spans.get(window, ()))
+            spans[window] = float(times.min()), float(times.max())
+    start, end = selection.times_of(source.contents)
+    for window, (first, last) in sorted(spans.items()):
+        if window in (selection.windows or spans) and max(first, start) <= min(last, end):
+            alike.setdefault((max(first, start), min(last, end)), []).append(window)
+    return [replace(selection, windows=tuple(own), times=times) for times, own in alike.items()]
 
 
 def intervals_per_tile(solving: GainSolveSetup) -> int:

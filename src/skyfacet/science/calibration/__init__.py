@@ -173,19 +173,32 @@ class SolutionIntervals:
 class WindowLimits:
     """The channels that a solve left out, by window, since another window may overlap them.
 
-    A window is known by its whole span, since its number varies by file.
+    A window is known by its whole span, since its number varies by file. A copy that was averaged
+    or cut has nearly that span.
     """
 
     unsolved: Sequence[Span] = ()  # the windows that were left out whole
     trimmed: Sequence[tuple[Span, Span]] = ()  # the others that lost channels, and what they kept
+    known: Sequence[Span] = ()  # every window of the data, if that was noted
 
     def allow(self, window: Sequence[float]) -> list[bool]:
         """Return whether each channel of a whole window, given in Hz, may be given gains."""
-        whole = min(window), max(window)
+        whole = self._original_of(window)
         kept = [part for each, part in self.trimmed if each == whole]
         if not kept:
             return [whole not in self.unsolved] * len(window)
         return [any(low <= channel <= high for low, high in kept) for channel in window]
+
+    def _original_of(self, window: Sequence[float]) -> Span:
+        """Return the span of the known window that this one was made from, or else its own."""
+        own = low, high = min(window), max(window)
+
+        def distance(span: Span) -> float:
+            return max(abs(span[0] - low), abs(span[1] - high))
+
+        nearest = min(self.known, key=distance, default=own)
+        step = (high - low) / max(len(window) - 1, 1)
+        return nearest if distance(nearest) <= max(step, (nearest[1] - nearest[0]) / 4) else own
 
 
 @dataclass(frozen=True)
@@ -215,8 +228,10 @@ class GainSolveSetup:
     trimmed_windows: tuple[tuple[Span, Span], ...] = ()
     """The whole span of each window that was solved on only in part, with the span of that part."""
     coverage: tuple[Coverage, ...] = ()
-    """What was solved on, if its observations differ both in their times and in their channels."""
+    """What was solved on, if its windows differ both in their times and in their channels."""
     weight_scale: float = 1.0  # by which the solve multiplies every weight: see `weight_scale_for`
+    whole_windows: tuple[Span, ...] = ()
+    """The whole span of every window, if any was left out or trimmed."""
 
     @classmethod
     def of(
@@ -240,14 +255,18 @@ class GainSolveSetup:
             raise _too_many_intervals_error()
         bins, windows = _bandpass_bins(contents, selection), _selected_spans(contents, selection)
         solving = cls(calibration, intervals, bins=bins, windows=windows)
-        return solving.limited(contents, selection).with_coverage(contents, selection)
+        return solving.limited(contents, selection).with_coverage((e, selection) for e in contents)
 
-    def with_coverage(self, contents: Sequence[Contents], selection: Selection) -> Self:
-        """Return this solve with a note of which channels it has at which times."""
-        alike = dict[tuple[Span, ...], list[Contents]]()
-        for each in contents:
-            alike.setdefault(self.intervals.times_with(each, selection), []).append(each)
-        parts = [Coverage(t, _selected_spans(own, selection)) for t, own in alike.items() if t]
+    def with_coverage(self, data: Iterable[tuple[Contents, Selection]]) -> Self:
+        """Return this solve with a note of which channels it has at which times.
+
+        Each part of the `data` has all its selected channels at all its selected times.
+        """
+        alike = dict[tuple[Span, ...], list[Span]]()
+        for contents, selection in data:
+            spans = alike.setdefault(self.intervals.times_with(contents, selection), [])
+            spans += _selected_spans([contents], selection)
+        parts = [Coverage(times, _joined(spans)) for times, spans in alike.items() if times]
         differ = len({each.windows for each in parts}) > 1
         return replace(self, coverage=tuple(parts) if differ else ())
 
@@ -257,11 +276,17 @@ class GainSolveSetup:
         windows = {whole for whole, _ in _selected_parts(contents, EVERYTHING)}
         unsolved = sorted(windows - {whole for whole, _ in parts})
         trimmed = sorted(each for each in parts if (each[0], each[0]) not in parts)
-        return replace(self, unsolved_windows=tuple(unsolved), trimmed_windows=tuple(trimmed))
+        whole = tuple(sorted(windows)) if unsolved or trimmed else ()
+        return replace(
+            self,
+            unsolved_windows=tuple(unsolved),
+            trimmed_windows=tuple(trimmed),
+            whole_windows=whole,
+        )
 
     @property
     def limits(self) -> WindowLimits:
-        return WindowLimits(self.unsolved_windows, self.trimmed_windows)
+        return WindowLimits(self.unsolved_windows, self.trimmed_windows, self.whole_windows)
 
     def for_data(self, contents: Contents) -> Self:
         """Return this solve with a note of the windows of some data that it may have left out.

@@ -11,7 +11,14 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
-from skyfacet.science.calibration import Flag, SolutionIntervals, Span, WindowLimits, _loops
+from skyfacet.science.calibration import (
+    Coverage,
+    Flag,
+    SolutionIntervals,
+    Span,
+    WindowLimits,
+    _loops,
+)
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
@@ -134,6 +141,8 @@ class GainTable:
     """The frequencies that were solved on, in Hz, if they are known better than by the bands."""
     limits = WindowLimits()
     """The channels that have no gains, even where they overlap a window that has."""
+    coverage: Sequence[Coverage] = ()
+    """Which frequencies were solved on at which times, if not all of them at all times."""
     known_channels: Sequence[float] = ()
     """Where those limits are not known, some frequencies of each window that has gains."""
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import cached_property
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from skyfacet.api.schemas import (
     RunOptions,
 )
 from skyfacet.data.contents import Contents
+from skyfacet.data.selection import Selection
 from skyfacet.data.sky import (
     NEARLY_CENTRED,
     Direction,
@@ -44,7 +46,7 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.artifacts import StoredGains, StoredImage
-from skyfacet.state.gains import covers, gains_of, setup_of
+from skyfacet.state.gains import as_recorded, covers, gains_of, setup_of
 from skyfacet.state.records import Observation, Run, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.store import checksum, read
@@ -315,9 +317,20 @@ class WorkflowBuilder:
     def solve_setup(self, calibration: Calibration) -> GainSolveSetup:
         """Return the solution intervals that cover the selected data."""
         solving = GainSolveSetup.of(calibration, self.contents(), self.observation.selection)
-        accepted = self.observation.accepted
+        solving, accepted = solving.with_coverage(self._recorded), self.observation.accepted
         mean_weight = float(accepted.weight_sum / max(accepted.visibilities, 1))
         return replace(solving, weight_scale=weight_scale_for(mean_weight))
+
+    @cached_property
+    def _recorded(self) -> list[tuple[Contents, Selection]]:
+        """The selected data, in parts whose windows were recorded over the same times."""
+        parts, selection = [], self.observation.selection
+        for each in self.observation.originals:
+            source = self.context.source(each)
+            is_one_part = each.streamed or len(source.contents.windows) == 1
+            own = [selection] if is_one_part else as_recorded(source, selection)
+            parts += [(source.contents, part) for part in own]
+        return parts
 
     def solver(self, solving: GainSolveSetup) -> Solver:
         size = solving.intervals.solutions * solution_dtype(solving.centred).itemsize
