@@ -86,3 +86,11 @@ def test_a_run_keeps_the_pointing_that_it_was_told_and_an_export_may_give_anothe
     )
     power = AiryBeam(13.5)(np.array(0.0), np.array(20 * PIXEL), HERTZ).mean()
     assert power < 0.9 and (told, centred) == pytest.approx((seen, seen / power), rel=0.02)
+
+
+def test_a_region_that_holds_no_source_is_named(shell):
+    observe(shell.folder, 0.0, 20 * PIXEL)
+    ra, dec = np.degrees([CENTRE[0], CENTRE[1] + 0.2])
+    (shell.folder / "a.reg").write_text(f"fk5\npoint({ra},{dec}) # text={{blank}}\n")
+    said = shell.run("solve a.ms --model sky.txt --refine 3 --regions a.reg")
+    assert "got no gains of their own: blank" in said

@@ -110,3 +110,9 @@ def test_flags_overrule_the_cycles_in_a_file(place, flags):
 def test_a_bad_file_gets_one_sentence(place, text, hint):
     (place[1].folder / "bad.toml").write_text(text)
     assert hint in place[1].refusal("invert obs --detach --settings bad.toml")
+
+
+def test_a_file_with_a_byte_order_mark_is_read(place):
+    (place[1].folder / "marked.toml").write_text('priority = "low"\r\n', "utf-8-sig")
+    _, request = submitted(place, f"invert obs {SKY} --settings marked.toml")
+    assert request["options"]["priority"] == "low"

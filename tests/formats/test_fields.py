@@ -301,6 +301,8 @@ def offset_feeds(path, telescope, *offsets):
 
 def test_one_of_askaps_beams_is_centred_where_its_own_feed_looked(path):
     offset_feeds(path, "ASKAP", (0.01, 0.0), (0.0, 0.02))
+    west = 1.0 - 0.01 / np.cos(0.5), -0.5
+    assert open_chunked_file(path).pointing.direction == pytest.approx(west, abs=1e-4)
     with edit(path) as main:
         main.putcol("FEED1", np.ones(40, int))
     pointing = open_chunked_file(path).pointing

@@ -258,3 +258,19 @@ def test_every_form_of_a_list_gives_the_same_source(tmp_path, form):
     assert model_named(str(tmp_path / "other.txt")).sources == read_source_list(
         tmp_path / "plain.txt"
     )
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (FORMAT.replace("I\n", "I, Q\n") + ROW.replace("2.0", "2.0, #DIV/0!"), "Line 2 .*#DIV/0!"),
+        (FORMAT + ROW.replace("2.0", ""), "Line 2 .* no flux"),
+        (FORMAT + ROW.replace("2.0", "\N{MINUS SIGN}2"), "u22122' is not a number"),
+        ((FORMAT + ROW).replace(",", ";"), "semicolons"),
+        ("My sources\n" + FORMAT + ROW, 'first line begins "Format ="'),
+    ],
+)
+def test_what_a_spreadsheet_has_spoilt_is_refused_by_its_cause(tmp_path, text, message):
+    (tmp_path / "sky.csv").write_text(text, "utf-8")
+    with pytest.raises(BadInputError, match=message):
+        model_named(tmp_path / "sky.csv")

@@ -176,3 +176,13 @@ def test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order
     solving = builder.solve_setup(Calibration())
     assert covers(solving, context.source(builder.observation), Selection())
     assert not covers(solving, context.source(other), Selection())
+
+
+def test_files_that_share_only_their_phase_centre_are_not_cleaned_together(service, tmp_path):
+    service.add_node()
+    paths = [build(tmp_path / f"{n}.ms", [Setup(n * PLAIN.frequencies)], rows=20) for n in (1, 2)]
+    with edit(paths[1], "FIELD") as fields:
+        fields.putcell("REFERENCE_DIR", 0, np.array([[1.0, -0.497]]))
+    service.client.ingest(paths, "both")
+    with pytest.raises(BadInputError, match=r"files of both point 10\.3 arcminutes apart"):
+        service.client.invert("both", IMAGE, cleaning=Cleaning(niter=10))

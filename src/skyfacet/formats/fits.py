@@ -217,8 +217,12 @@ class FitsModel:
         except BadInputError:
             raise
         except (OSError, EOFError, KeyError, TypeError, ValueError) as error:
+            other = ', or a source list whose first line begins "Format ="' * (
+                self._role == "model"
+            )
             raise self._refusal(
-                "is not a FITS image, or is truncated or damaged", "give a complete FITS file"
+                "is not a FITS image, or is truncated or damaged",
+                f"give a complete FITS file{other}",
             ) from error
 
     def _width_and_height(self, shape: tuple[int, ...]) -> tuple[int, int]:

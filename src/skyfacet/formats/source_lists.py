@@ -14,7 +14,8 @@ from skyfacet.errors import BadInputError
 _FORMAT = re.compile(r"format\s*=\s*(.*)|#\s*\((.*)\)\s*=\s*format\s*", re.IGNORECASE)
 _FORMAT_IN_COMMENT = re.compile(r"#\s*format\s*=\s*(.*\bra\b.*)()", re.IGNORECASE)
 _ENCLOSED = r"""\[[^\]]*\]|'[^']*'|"[^"]*\""""
-_BEFORE_COMMENT = re.compile(rf"(?:{_ENCLOSED}|[^#]|(?<![\s,])#(?=[^,\s]*,))*")
+_SPREADSHEET_ERROR = r"#(?:N/A|[A-Z/0]+[!?])(?=\s*(?:,|$))"
+_BEFORE_COMMENT = re.compile(rf"(?:{_ENCLOSED}|[^#]|{_SPREADSHEET_ERROR}|(?<![\s,])#(?=[^,\s]*,))*")
 _UNTIL_COMMA = re.compile(rf"((?:{_ENCLOSED}|[^,])*),?")
 _UNTIL_SPACE = re.compile(rf"\s*((?:{_ENCLOSED}|[^,\s])*)\s*,?")
 _COLUMN = re.compile(
@@ -95,6 +96,8 @@ def _columns(text: str, path: Path) -> list[_Column]:
     """Return the columns of a format, unless one would be misread."""
     parts = _COLUMN.findall(_without_comment(text).strip())[:-1]  # the last match is empty
     names = [name.lower() for name, *_ in parts]
+    if any(";" in name for name in names):
+        raise BadInputError(f"{path} has semicolons between its columns: save it with commas.")
     for name, (written, *_) in zip(names, parts, strict=True):
         if name not in _COLUMNS and not _NUMBERED_TERM.fullmatch(name):
             raise BadInputError(
@@ -163,6 +166,8 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
     ra, dec = (sky_angle(cells.get(name, ""), hours=name == "ra") for name in ("ra", "dec"))
     if ra is None or dec is None or not (math.isfinite(ra) and abs(dec) <= math.pi / 2):
         raise ValueError("its Ra and Dec are not like 12:30:49.4 and +12.23.28.0, or 187.7deg")
+    if not any(map(cells.get, "iquv")):
+        raise ValueError("it has no flux")
     if number("rotationmeasure") or number("polarizedfraction"):
         raise ValueError("rotation measures are not supported")
     stokes, text = _column_of_terms(cells)
@@ -188,7 +193,7 @@ def _source(cells: Mapping[str, str]) -> ListedSource:
 
 
 def _without_comment(line: str) -> str:
-    """Cut a line at its first # that is neither quoted nor within a name."""
+    """Cut a line at its first # that is not quoted, within a name, or a spreadsheet's error."""
     return str(_BEFORE_COMMENT.findall(line)[0]) if "#" in line else line
 
 
@@ -208,6 +213,10 @@ def _bare(text: str) -> str:
 
 
 def _finite(text: str) -> float:
-    if not math.isfinite(value := float(text)):
+    try:
+        value = float(text)
+    except ValueError:
+        raise ValueError(f"{text[:20]!a} is not a number like -1234.5") from None
+    if not math.isfinite(value):
         raise ValueError(f"it has the number {text}")
     return value
