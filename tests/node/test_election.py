@@ -214,6 +214,12 @@ def test_standbys_have_redis_and_have_joined_and_are_not_changed_needlessly():
     assert choose_standbys(("a", "gone"), heirs, Leader(7, "d", "")) == ("a", "c")
 
 
+def test_standbys_are_outside_the_leaders_rack():
+    racks = {"a": "r2", "b": "r3", "c": "r1", "d": "r1", "e": "r1"}
+    heirs = [node(name, 7, has_redis=True, rack=rack) for name, rack in racks.items()]
+    assert choose_standbys(("c", "d"), heirs, Leader(7, "e", "")) == ("a", "b")
+
+
 def test_a_node_that_has_just_come_back_fills_a_spare_place_and_displaces_nobody():
     leader, ready = Leader(7, "a", ""), [node(name, 7, has_redis=True) for name in "bc"]
     silent, barred = node("w", 6, has_redis=True), node("x", 7, has_redis=True, may_lead=False)
@@ -222,7 +228,7 @@ def test_a_node_that_has_just_come_back_fills_a_spare_place_and_displaces_nobody
         assert choose_standbys(("y",), [back, *ready], leader) == ("b", "c")
 
 
-def node(name: str, epoch: int, **fields: bool) -> Node:
+def node(name: str, epoch: int, **fields: bool | str) -> Node:
     return Node(name, "host", 1, 1, 1, 1, None, 0.0, epoch, **fields)
 
 

@@ -194,6 +194,7 @@ class NodeInfo(ResponseBody):
     facet_memory: int
     url: str | None
     leader: bool
+    rack: str | None = Field(default=None, description="As given to `skyfacet node --rack`.")
     state: NodeState = "active"
     alive: bool = Field(default=True, description="Whether it has reported lately.")
     reaches_store: bool = True

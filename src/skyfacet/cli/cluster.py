@@ -183,6 +183,9 @@ def node(
         str | None,
         typer.Option(help="The address that others use. Default: the one towards the catalog."),
     ] = None,
+    rack: Annotated[
+        str | None, typer.Option(help="Its machine's rack. The leader's standbys are in others.")
+    ] = None,
     port_base: Annotated[
         int, typer.Option(help="The node listens on ports from here to here + cores + 19.")
     ] = 7400,
@@ -243,6 +246,7 @@ def node(
             gridder_memory=gridder_cap,
             facet_memory=facet_cap,
             may_lead=lead,
+            rack=rack,
             tls=Tls.checked(tls_cert, tls_key, host),
         )
     )

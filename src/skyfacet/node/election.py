@@ -211,15 +211,17 @@ def choose_standbys(
 ) -> tuple[str, ...]:
     """Return the nodes that are to replicate the head's state, keeping the `present` ones.
 
-    Nodes with no workers come first, and then the last by name, which are the last to get facets.
+    Nodes outside the leader's rack come first, then those with no workers, and then the last by
+    name, which are the last to get facets.
 
     A node that has just come back fills a spare place at once. It needs several seconds to join
     Ray and to reach the store again, and can copy the state meanwhile.
     """
+    rack = next((node.rack for node in heirs if node.name == leader.node), None)
 
-    def rank(node: Node) -> tuple[bool, bool, bool, str]:
+    def rank(node: Node) -> tuple[bool, bool, bool, bool, str]:
         is_ready = node.epoch == leader.epoch and node.reaches_store
-        return is_ready, node.name in present, not node.cores, node.name
+        return is_ready, node.rack != rack, node.name in present, not node.cores, node.name
 
     others = (n for n in heirs if n.may_lead and n.has_redis and n.name != leader.node)
     able = sorted((n for n in others if n.epoch in (0, leader.epoch)), key=rank, reverse=True)

@@ -261,6 +261,7 @@ class Membership:
         return Node(
             name=node.name,
             host=node.host,
+            rack=node.rack,
             pid=os.getpid(),
             cores=node.cores,
             gridder_memory=node.gridder_memory,

@@ -69,12 +69,15 @@ class NodeSettings:
     may_lead: bool = True
     tls: Tls | None = None
     api_port_is_reserved: bool = False  # by whoever started the node
+    rack: str | None = None
 
     def __post_init__(self) -> None:
         if not _NAME.fullmatch(self.name):
             raise BadInputError(
                 f"Name the node with up to 63 letters, digits, dots and dashes, not {self.name!r}."
             )
+        if self.rack is not None:
+            check_rack_name(self.rack)
 
     @property
     def url(self) -> str | None:
@@ -97,6 +100,13 @@ class NodeSettings:
     def redis(self) -> str:
         """The `host:port` at which this node's Redis listens, if it has one."""
         return f"{self.host}:{self.ports.redis}"
+
+
+def check_rack_name(name: str) -> None:
+    if not _NAME.fullmatch(name):
+        raise BadInputError(
+            f"Name the rack with up to 63 letters, digits, dots and dashes, not {name!r}."
+        )
 
 
 def ray_auth_token() -> str:

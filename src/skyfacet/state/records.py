@@ -122,6 +122,7 @@ class Node:
     memory_available: int = 0
     load: float = 0.0  # of the machine, over the last minute
     failed_starts: int = 0  # workers that it awaits, whose processes died while they were starting
+    rack: str | None = None
 
     @property
     def can_work(self) -> bool:
