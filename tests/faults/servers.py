@@ -16,7 +16,7 @@ import psutil
 from skyfacet.node.tether import command_that_dies_with_parent
 from tests.faults.network import CLIENTS, Host
 from tests.support.clusters import await_end, signal_all, tree
-from tests.support.servers import REPOSITORY
+from tests.support.servers import REPOSITORY, wait_until
 
 _parent = ThreadPoolExecutor(1, "parent")
 """A tethered process dies with the thread that started it, so a lasting thread starts all."""
@@ -76,6 +76,14 @@ def kill(processes: list[psutil.Process]) -> None:
     signal_all(processes, signal.SIGSTOP)
     signal_all(processes, signal.SIGKILL)
     await_end(processes)
+
+
+def stop(servers: list[Server]) -> None:
+    """As a service manager does."""
+    for server in servers:
+        for serve in server.processes()[:1]:
+            serve.terminate()
+    wait_until(lambda: not any(server.processes() for server in servers))
 
 
 @contextmanager

@@ -60,9 +60,18 @@ def wait_for_more(acknowledged: list[Ref]) -> None:
 
 
 def is_whole_without(ceph: Ceph, lost: int) -> bool:
-    """Whether every placement group is clean on the OSDs that remain."""
+    """Whether every placement group is clean on the OSDs that remain, or complete on them all."""
     groups = ceph.admin.manager_command("pg dump", dumpcontents=["pgs_brief"])["pg_stats"]
-    return all("clean" in group["state"] and lost not in group["acting"] for group in groups)
+    left = {number for number, states in ceph.osd_states().items() if "up" in states}
+    at_rest = {"active", "undersized", "degraded"}  # the index has a fourth copy
+    return all(
+        lost not in group["acting"]
+        and (
+            "clean" in group["state"]
+            or (set(group["acting"]) == left and set(group["state"].split("+")) <= at_rest)
+        )
+        for group in groups
+    )
 
 
 @pytest.mark.parametrize(("redundancy", "machines"), [("3", 5), ("2+2", 6)])
@@ -146,7 +155,7 @@ def test_a_slow_machine_is_fenced_and_let_back_and_deadlines_hold(tmp_path):
 
 
 def test_a_client_with_one_request_hears_that_its_osd_is_down_before_the_deadline(tmp_path):
-    with Ceph(tmp_path) as ceph, ThreadPoolExecutor() as threads:
+    with Ceph(tmp_path, osds=4) as ceph, ThreadPoolExecutor() as threads:
         keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses
         store = CephStore(monitors, "skyfacet", "", "skyfacet", keyring, timeout=9)
         store.put("key", b"x")
@@ -176,6 +185,7 @@ def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_pat
         assert store.health().servers_down == 0
 
 
+@pytest.mark.usefixtures("hasty_writer")  # which needs no monitor to choose a name
 def test_a_store_whose_monitors_are_away_cannot_be_overfilled(tmp_path, monkeypatch):
     with Ceph(tmp_path) as ceph:
         keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import signal
 from contextlib import ExitStack, nullcontext, suppress
 from unittest.mock import Mock
 
@@ -15,7 +16,9 @@ from skyfacet.site.ceph_site import CephSite, bucket_name
 from skyfacet.site.disks import Disk, Verdict
 from skyfacet.state.backends import open_store
 from skyfacet.store import Ref, find_damage, write
-from tests.support.ceph import Ceph
+from skyfacet.store.ceph_maps import ClusterMaps
+from skyfacet.store.rados import Pool
+from tests.support.ceph import Ceph, plain_store
 from tests.support.servers import Server, wait_until
 
 
@@ -49,6 +52,7 @@ def assert_all_kept(ceph: Ceph, refs: list[Ref]) -> None:
     wait_until(lambda: list(find_damage(open_store(ceph.url), refs)) == [])
 
 
+@pytest.mark.usefixtures("hasty_writer")
 def test_an_old_osd_cannot_help_a_lagging_one_to_forget(tmp_path):
     with Ceph(tmp_path) as ceph:
         old, lagging, informed = ceph.osds
@@ -76,6 +80,7 @@ def test_an_old_osd_cannot_help_a_lagging_one_to_forget(tmp_path):
 
 
 @pytest.mark.parametrize("lagging_one", ["kill", "stop"])
+@pytest.mark.usefixtures("hasty_writer")
 def test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forget(
     tmp_path, lagging_one
 ):
@@ -96,6 +101,7 @@ def test_an_osds_snapshot_from_after_the_last_count_cannot_help_another_to_forge
         assert old.has_logged(f"were up with it: osd.{ceph.number_of(informed)} on")
 
 
+@pytest.mark.usefixtures("hasty_writer")
 def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_it_starts(tmp_path):
     with Ceph(tmp_path) as ceph:
         old, lagging, informed = ceph.osds
@@ -124,12 +130,9 @@ def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_stalls_as_i
         assert list(find_damage(open_store(ceph.url), refs)) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
-)
 def test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_fails_as_it_comes_up(tmp_path):
-    with Ceph(tmp_path) as ceph:
-        old, lagging, informed = ceph.osds
+    with Ceph(tmp_path, osds=4) as ceph:
+        old, lagging, informed, _ = ceph.osds
         command = ceph.admin.monitor_command
         lagging.stop()
         wait_until(lambda: not is_up(ceph, lagging))
@@ -169,6 +172,7 @@ def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code(tmp_path):
 
 
 @pytest.mark.parametrize("is_rolled_back", [True, False])
+@pytest.mark.usefixtures("hasty_writer")
 def test_an_osds_last_snapshot_cannot_undo_the_writes_of_a_code_that_lacks_a_part(
     tmp_path, is_rolled_back
 ):
@@ -234,13 +238,34 @@ def test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback
     assert old(short, filling, sure) == {0}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/snapshot-after-the-last-count.md"
-)
-def test_a_write_that_is_not_yet_called_final_shows_a_rollback():
-    """No rule can pass both this and the case above in which the power failed during the write."""
-    short, unsure = Log(5, (5, 1), (5, 1)), Log(5, (5, 2), (5, 1))
-    assert forgetful({osd: {"1.0": unsure if osd else short} for osd in range(4)}, 2) == {0}
+def test_a_coded_stripe_is_final_as_soon_as_its_writer_goes_on(tmp_path, monkeypatch):
+    """The power fails at that moment, and one disk goes back to before the stripe."""
+    with Ceph(tmp_path, osds=4, redundancy="2+2") as ceph:
+        store, data, touch, touched = plain_store(ceph, "a"), os.urandom(9000), Pool.touch, Mock()
+        daemons = [each for osd in ceph.osds for each in psutil.Process(osd.process.pid).children()]
+
+        def cut_power(*_) -> bool:
+            for daemon in daemons:
+                os.kill(daemon.pid, signal.SIGSTOP)
+            return True
+
+        put_objects(ceph)
+        ceph.admin.monitor_command("osd set", key="nodown")  # they all end at once
+        monkeypatch.setattr(ClusterMaps, "is_current", cut_power)
+        monkeypatch.setattr(Pool, "touch", lambda pool, name: (touch(pool, name), touched(name)))
+        monkeypatch.setattr("skyfacet.store.ceph._set_entry", set_entry := Mock())
+        with ceph.osds[0].last_moments_lost():
+            store.put("last", data)
+            for osd in ceph.osds:
+                osd.kill()
+        for osd in ceph.osds:
+            osd.start()
+        ceph.wait_until_whole()
+        found = memoryview(bytearray(len(data)))
+        [stripe] = set_entry.call_args.args[2].stripes("a/last")
+        ceph.admin.pool(ceph.site.pool).read_into(stripe, 0, found)
+        assert found == data
+        touched.assert_called_once_with(stripe)  # without which it survives only by luck
 
 
 @pytest.mark.parametrize("remedy", ["an empty disk", "the runbook's command"])
@@ -289,12 +314,18 @@ def test_osds_do_not_serve_under_three_monitors_that_were_rolled_back_together(t
         assert osd.has_logged("The monitor's disk is older") and not disk_of(osd).record.condemned
 
 
-def test_one_late_count_does_not_make_several_monitors_look_rolled_back(tmp_path, monkeypatch):
+@pytest.mark.parametrize("counts", [("100", "90"), ("100", "90", "100"), ("90", "100", "100")])
+def test_one_late_count_does_not_make_several_monitors_look_rolled_back(
+    tmp_path, monkeypatch, counts
+):
     monkeypatch.chdir(tmp_path)
     (tmp_path / "data").mkdir()
     (tmp_path / "data/fsid").write_text("an-osd")
     Disk.of_ceph(tmp_path).count_up(witnessed=100)
-    keys = {"skyfacet/count/an-osd": "100", "skyfacet/count/an-osd/again": "90"}
+    keys = {
+        f"skyfacet/count/an-osd{end}": n
+        for end, n in zip(("", "/again", "/third"), counts, strict=False)
+    }
     site, admin = CephSite(list("abc"), list("abc"), 2), Mock(monitor_command=lambda *_, **__: keys)
     assert not OsdLauncher(site, "a", admin)._monitor_has_forgotten()
 
@@ -311,9 +342,10 @@ def test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back(tmp_path):
         assert osd.has_logged("The monitor's disk is older") and not disk_of(osd).record.condemned
 
 
-@pytest.mark.parametrize("request_number", range(20, 26))
-def test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback(
-    tmp_path, monkeypatch, request_number
+@pytest.mark.parametrize("request_number", range(20, 28))
+@pytest.mark.parametrize("monitors", ["a", "abc"])
+def test_a_count_that_is_sent_again_cannot_hide_the_monitors_rollback(
+    tmp_path, monkeypatch, monitors, request_number
 ):
     keys, snapshot, requests = dict[str, str](), dict[str, str](), itertools.count()
 
@@ -330,7 +362,7 @@ def test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback(
     monkeypatch.chdir(tmp_path)
     (tmp_path / "data").mkdir()
     (tmp_path / "data/fsid").write_text("an-osd")
-    site, admin = CephSite(["a"], ["a", "b", "c"], 2), Mock(monitor_command=monitor_command)
+    site, admin = CephSite(list(monitors), list("abc"), 2), Mock(monitor_command=monitor_command)
     admission, ended = Mock(review=lambda _: False), Mock(wait=lambda _: False)
     OsdLauncher(site, "a", admin)._keep_count(admission, ended)
     assert next(requests) > request_number

@@ -15,6 +15,7 @@ class Cluster:
     def __init__(self) -> None:
         self.now, self.keys, self.is_fenced = 0, {KEY: "540"}, True
         self.state, self.has_manager = "active+undersized+degraded", True
+        self.pools, self.racks = list[dict](), list[dict]()
 
     def monitor_command(self, command: str, key: str = "", val: str = "", **_):
         self.is_fenced &= command != "osd unset-group"
@@ -22,8 +23,8 @@ class Cluster:
         osds = [{"osd": i, "up": 1, "in": 1, "up_from": 1, "state": []} for i in range(3)]
         osds[FENCED] |= {"up": 0, "state": ["noup"] * self.is_fenced}
         return {
-            "osd dump": {"osds": osds},
-            "osd tree": {"nodes": []},
+            "osd dump": {"osds": osds, "pools": self.pools},
+            "osd tree": {"nodes": self.racks},
             "config-key dump": dict(self.keys),
             "status": {
                 "pgmap": {"pgs_by_state": [{"state_name": self.state}]},
@@ -67,6 +68,15 @@ def test_a_fence_ends_at_once_if_a_group_has_too_few_osds(cluster, state):
 def test_a_fence_ends_if_a_group_stops_for_longer_than_fencing_explains(cluster, state):
     cluster.state = state
     assert cluster.seconds_until_lifted() == ceph_watch.SETTLE_SECONDS
+
+
+@pytest.mark.parametrize(
+    ("copies", "rack", "seconds"), [(2, [0, FENCED], 540), (2, [0, 1], 0), (3, [], 0)]
+)
+def test_a_fence_ends_at_once_if_writes_need_its_machine_or_rack(cluster, copies, rack, seconds):
+    cluster.pools = [{"pool_name": "a", "size": copies}, {"pool_name": "a-index", "size": 3}]
+    cluster.racks = [{"id": -1, "type": "rack", "children": rack}]
+    assert cluster.seconds_until_lifted() == seconds
 
 
 def test_a_fence_ends_if_no_manager_can_say_that_objects_are_served(cluster):

@@ -17,10 +17,10 @@ from skyfacet.site import ceph_keys
 from skyfacet.state.backends import open_store
 from skyfacet.store import ceph as backend
 from skyfacet.store import ceph_placement, checksum
-from skyfacet.store.ceph import STRIPE_BYTES, CephStore
+from skyfacet.store.ceph import STRIPE_BYTES
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Osd, Table
 from skyfacet.store.rados import Pool
-from tests.support.ceph import Ceph
+from tests.support.ceph import Ceph, plain_store
 from tests.support.servers import wait_until
 
 ASKING_TWICE = """
@@ -51,12 +51,6 @@ from skyfacet.store.ceph import connect
 connect([sys.argv[1]], "admin", sys.argv[2], 20).osd(0, "version")
 sys.exit(3)
 """
-
-
-def plain_store(ceph: Ceph, prefix: str = "", **options) -> CephStore:
-    keyring, site = ceph_keys.node_keyring(ceph.keys), ceph.site
-    prefix = prefix or uuid.uuid4().hex
-    return CephStore(site.monitor_addresses, site.pool, prefix, "skyfacet", keyring, **options)
 
 
 def stripes(ceph: Ceph, containing: str) -> list[str]:

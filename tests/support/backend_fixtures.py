@@ -6,6 +6,7 @@ import pytest
 
 from skyfacet.catalog.socket_server import serve_catalog
 from skyfacet.state.backends import open_catalog
+from skyfacet.store.ceph_maps import ClusterMap
 from tests.support.ceph import Ceph
 from tests.support.servers import EtcdCluster, S3Service
 
@@ -26,6 +27,12 @@ def s3_service(tmp_path_factory: pytest.TempPathFactory) -> Iterator[S3Service]:
 def ceph(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ceph]:
     with Ceph(tmp_path_factory.mktemp("ceph")) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def hasty_writer(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Take Ceph's word for a write that lacks a copy, as 111f88ec does until it is upgraded."""
+    monkeypatch.setattr(ClusterMap, "copies", lambda known, pool, _: known.pools[pool]["size"])
 
 
 @pytest.fixture(params=["directory", "s3", "ceph"])

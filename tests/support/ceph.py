@@ -2,11 +2,14 @@
 
 import random
 import shutil
+import uuid
 from functools import cached_property
 from pathlib import Path
 from typing import Any
 
+from skyfacet.site import ceph_keys
 from skyfacet.site.ceph_site import CephSite
+from skyfacet.store.ceph import CephStore
 from skyfacet.store.rados import Connection
 from tests.support.servers import Server, make_keys, wait_until
 
@@ -76,3 +79,10 @@ class Ceph:
     def _kill(self) -> None:
         for server in self.servers.values():
             server.kill()
+
+
+def plain_store(ceph: Ceph, prefix: str = "", **options) -> CephStore:
+    """A store that makes no second attempts."""
+    keyring, site = ceph_keys.node_keyring(ceph.keys), ceph.site
+    prefix = prefix or uuid.uuid4().hex
+    return CephStore(site.monitor_addresses, site.pool, prefix, "skyfacet", keyring, **options)

@@ -16,10 +16,10 @@ from tests.support.commands import Shell
 from tests.support.servers import REPOSITORY, Server, fetch, wait_until
 
 _PORTS_OF_A_NODE = 24
-_SITE = """members = {hosts}
-apis = {hosts}
+_SITE = """members = {voters}
+apis = {voters}
 [ceph]
-monitors = {hosts}
+monitors = {voters}
 osds = {hosts}
 disk_gb = 4
 reserve_disk = false
@@ -27,14 +27,17 @@ reserve_disk = false
 
 
 class RunningSite:
-    """A context manager for three storage machines and two nodes, each with its own address."""
+    """A context manager for four storage machines and two nodes, each with its own address.
+
+    The last machine is the spare, and runs only an OSD.
+    """
 
     def __init__(self, root: Path) -> None:
         draw = random.SystemRandom()
         network = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}"
-        self.root, self.hosts = root, [f"{network}.{number}" for number in (1, 2, 3)]
+        self.root, self.hosts = root, [f"{network}.{number}" for number in (1, 2, 3, 4)]
         self.file = root / "site.toml"
-        self.file.write_text(_SITE.format(hosts=self.hosts))
+        self.file.write_text(_SITE.format(hosts=self.hosts, voters=self.hosts[:3]))
         self.run("keys")
         self.site = Site.read(self.file)
         self.keys, self.secrets = self.site.tls, secrets_file.read(self.site.tls)

@@ -84,6 +84,8 @@ def flags(site: Path) -> None:
 @commands.command()
 def status(site: Path) -> None:
     """Say how the catalog and the store are. Exits 0 only if one more machine may be stopped."""
+    from skyfacet.site import layout
+
     found = _open(site)
     members = found.etcd
     voting = [member for member in members if member.has_quorum()]
@@ -98,9 +100,10 @@ def status(site: Path) -> None:
         else:
             print(f"{member.host}: does not answer")
     problems = found.ceph.problems(found.tls) if found.ceph else []
-    for problem in problems:
-        print(problem)
-    sys.exit(agreeing != members or bool(problems))
+    advice = found.ceph.advice(found.tls) if found.ceph else []
+    is_healthy = agreeing == members and not problems
+    print(*problems, *advice, layout.survival(found, is_healthy), sep="\n")
+    sys.exit(not is_healthy)
 
 
 @commands.command()

@@ -13,6 +13,7 @@ import os
 import shutil
 import signal
 import socket
+import statistics
 import subprocess
 import sys
 import threading
@@ -80,7 +81,8 @@ _SETTINGS = {
     "mgr_stats_period": 2,
     **{name: value for name, value in CLIENT_SETTINGS.items() if name.startswith("mon_client")},
     "ms_max_backoff": 1,
-    # Copies are rebuilt without pauses, even after two machines of five are lost.
+    # Copies are rebuilt without pauses, even after a whole rack, or two machines of five, are lost.
+    "mon_osd_down_out_subtree_limit": "root",
     "mon_osd_adjust_down_out_interval": "false",
     "mon_osd_min_in_ratio": 0.5,
     "osd_max_backfills": 4,
@@ -393,13 +395,12 @@ class OsdLauncher:
     def _monitor_has_forgotten(self) -> bool:
         """Whether the monitors lack a count that they confirmed, as if all were rolled back.
 
-        It is kept under two keys, since a request that was under way can change either one. Sent
-        again to a lone monitor, that can hide a rollback. Passed on late by one of several, it can
+        It is kept under three keys, and the middle value counts, since a request that was under
+        way can change any one. Sent again, that would hide a rollback. Passed on late, it would
         feign one.
         """
         counts = self._admin.monitor_command("config-key dump", key=_COUNTS + self._read("fsid"))
-        choose = min if len(self._site.monitors) == 1 else max
-        return choose(map(int, counts.values()), default=UNCOUNTED) < self._witnessed
+        return statistics.median_high(map(int, counts.values() or [UNCOUNTED])) < self._witnessed
 
     def _is_known(self, identity: str) -> bool:
         osds = self._admin.monitor_command("osd dump")["osds"]
@@ -426,10 +427,10 @@ class OsdLauncher:
 
     def _count(self, **changes: object) -> None:
         count, key = self._disk.count_up(**changes), _COUNTS + self._read("fsid")
-        self._admin.monitor_command("config-key set", key=key, val=str(count))
-        if self._monitor_has_forgotten():
-            return
-        self._admin.monitor_command("config-key set", key=f"{key}/again", val=str(count))
+        for name in (key, f"{key}/again", f"{key}/third"):
+            self._admin.monitor_command("config-key set", key=name, val=str(count))
+            if self._monitor_has_forgotten():
+                return
         self._witnessed = count
 
     def _keep_count(self, admission: Admission, ended: threading.Event) -> None:
@@ -565,9 +566,9 @@ def _take_place(admin: Connection, number: int, host: str, site: CephSite) -> No
         if number in here and here <= weightless:
             return  # no other disk took its share, so an operator is removing it
         admin.monitor_command("osd in", ids=[str(number)])  # an earlier disk has come back
-    admin.monitor_command(
-        "osd crush add", id=number, weight=weight, args=["root=default", f"host={bucket}"]
-    )
+    rack = [f"rack={site.rack_buckets[bucket]}"] if site.racks else []
+    place = ["root=default", *rack, f"host={bucket}"]  # a known machine stays where it is
+    admin.monitor_command("osd crush add", id=number, weight=weight, args=place)
     [node] = (node for node in admin.monitor_command("osd tree")["nodes"] if node["name"] == bucket)
     for earlier in set(node["children"]) - {number}:
         admin.monitor_command("osd crush reweight", name=f"osd.{earlier}", weight=0.0)

@@ -7,16 +7,18 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
-from skyfacet.errors import UnavailableError
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.network.certificates import Keys
-from skyfacet.site import ceph_keys, ceph_rotation
+from skyfacet.site import ceph_keys, ceph_racks, ceph_rotation
 from skyfacet.site.etcd import Member
 from skyfacet.store import ceph
+from skyfacet.store.ceph_maps import SAFE_COPIES
 from skyfacet.store.rados import Connection
 
 T = TypeVar("T")
@@ -42,6 +44,12 @@ def osd_hosts(admin: Connection) -> dict[int, str]:
     return {number: machine["name"] for machine in machines for number in machine["children"]}
 
 
+def pool_sizes(admin: Connection) -> dict[str, int]:
+    """Return the number of copies or parts that each pool keeps, by its name."""
+    pools = admin.monitor_command("osd dump")["pools"]
+    return {pool["pool_name"]: pool["size"] for pool in pools}
+
+
 def is_fenced(osd: Mapping[str, Any]) -> bool:
     """Whether this entry of `osd dump` is forbidden to come up."""
     return "noup" in osd["state"]
@@ -63,6 +71,8 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     rebuild_after_seconds: int = 30
     reserve_disk: bool = True
     port: int = 3300
+    racks: dict[str, str] = {}
+    """Each machine's rack, if there are several. `Site.read` fills this in from `[racks]`."""
 
     def __post_init__(self) -> None:
         if not self.monitors:
@@ -78,6 +88,35 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def width(self) -> int:
         """The number of machines that hold a part of each object."""
         return sum(map(int, self.redundancy.split("+")))
+
+    @property
+    def places(self) -> int:
+        """The number of racks with an OSD, or without racks, of machines. Each holds one part."""
+        return len({self.racks.get(host, host) for host in self.osds})
+
+    @property
+    def rack_buckets(self) -> dict[str, str]:
+        """`racks`, in the names by which Ceph knows them."""
+        return {bucket_name(host): f"rack-{rack}" for host, rack in self.racks.items()}
+
+    @property
+    def index_size(self) -> int:
+        """The index survives as many losses as the data, and has a spare copy if there is room.
+
+        Writers cannot choose its objects' names, and so cannot avoid a group that lacks a copy.
+        """
+        copies, _, parity = self.redundancy.partition("+")
+        return min(max(int(parity) + 1 if parity else int(copies), SAFE_COPIES + 1), self.places)
+
+    def lack_of_a_spare(self) -> str:
+        """A sentence if the site cannot write while a machine or rack is away. Otherwise empty."""
+        if self.places > self.width:
+            return ""
+        kind = "rack" if self.racks else "machine"
+        return (
+            f"The store has no spare {kind}, so writes wait while one is away: add a {kind} to "
+            f"`osds`, to make {self.width + 1}."
+        )
 
     @property
     def period(self) -> float:
@@ -111,14 +150,16 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         self, host: str, directory: Path, keys: Keys, members: Sequence[Member]
     ) -> dict[str, list[object]]:
         roles = ["monitor", "manager"] * (host in self.monitors) + ["osd"] * (host in self.osds)
-        common = host, msgspec.json.encode(self).decode(), f"--keys={keys.folder}"
+        own_rack = {host: self.racks[host]} if host in self.racks else {}
+        settings = msgspec.structs.replace(self, racks=own_rack)  # an argument's length is limited
+        common = host, msgspec.json.encode(settings).decode(), f"--keys={keys.folder}"
         return {
             role: ["skyfacet.site.ceph", role, directory / role, *common]
             for role in roles + ["watch"] * bool(roles)
         }
 
     def prepare(self, keys: Keys) -> None:
-        """Make the two pools and the nodes' user. Running it again changes nothing."""
+        """Make the racks, the two pools and the nodes' user, or bring them up to date."""
         admin = _wait_for(lambda: self._take_charge(keys), "Ceph's monitors have no quorum")
         # Ceph refuses a pool with far more placement groups than the OSDs that it has can take.
         enough = max(self.width, math.ceil(len(self.osds) / 2))
@@ -131,13 +172,15 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         groups = self._groups(100 / self.width)
         if parity:
             self._make_code(admin, int(copies), int(parity))
+        self._arrange_racks(admin)
+        if parity:
             code = {"pool_type": "erasure", "erasure_code_profile": self.pool}
-            self._make_pool(admin, self.pool, groups, int(copies) + 1, **code)
+            _make_pool(admin, self.pool, groups, self.width, int(copies) + 1, **code)
         else:
-            self._make_pool(admin, self.pool, groups, 2, size=int(copies))
-        # The index survives as many lost machines as the data do.
-        size = int(parity) + 1 if parity else int(copies)
-        self._make_pool(admin, index, min(self._groups(8), ceph.SHARDS), 2, size=size)
+            _make_pool(admin, self.pool, groups, self.width, 2)
+        # Without a spare copy, a higher `min_size` would stop reads too. Writers then check.
+        least = min(SAFE_COPIES, self.index_size - 1)
+        _make_pool(admin, index, min(self._groups(8), ceph.SHARDS), self.index_size, least)
         pools = ", ".join(f"allow rw pool={pool}" for pool in (self.pool, index))
         user = ceph_keys.node_keyring(keys).read_text()
         user += ceph_keys.capabilities(mon="allow r", osd=pools)
@@ -153,6 +196,7 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             admin.close_when_unused()
             cluster, hosts = admin.monitor_command("osd dump"), osd_hosts(admin)
             voters = {each["name"] for each in admin.monitor_command("mon dump")["mons"]}
+            is_arranged = ceph_racks.is_arranged(admin, self.rack_buckets)
         except OSError:
             return ["Ceph's monitors have no quorum"]
         buckets = set(map(bucket_name, self.osds))
@@ -172,12 +216,28 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             found.append(f"Only {voting} of Ceph's monitors vote")
         if (up := len({hosts[number] for number in reports})) < len(self.osds):
             found.append(f"Only {up} of Ceph's {len(self.osds)} OSDs are up")
+        if cluster["pools"] and not is_arranged:
+            found.append(
+                "Ceph's racks are not those in the site's file: run `skyfacet site prepare`"
+            )
+        racks = self.rack_buckets
+        places = {number: racks.get(hosts[number], hosts[number]) for number in reports}
         try:
-            if lacking := _count_lacking_groups(admin, cluster["pools"], reports):
+            if lacking := _count_lacking(fresh_groups(admin, reports), cluster["pools"], places):
                 found.append(f"{lacking} of Ceph's placement groups lack a copy, or are moving")
         except OSError:
             found.append("Ceph's manager has no fresh report of the copies")
         return found
+
+    def advice(self, keys: Keys) -> list[str]:
+        """A sentence for each reason why writes would wait while a machine or a rack is away."""
+        found = [self.lack_of_a_spare()]
+        with suppress(OSError):
+            admin = self.connect(keys, 5)
+            admin.close_when_unused()
+            if pool_sizes(admin).get(ceph.index_pool(self.pool), math.inf) < self.index_size:
+                found.append("The store's index has no spare copy: run `skyfacet site prepare`.")
+        return list(filter(None, found))
 
     def _take_charge(self, keys: Keys) -> Connection:
         """Connect as the administrator, first telling Ceph of the site's keys if they are new."""
@@ -197,16 +257,35 @@ class CephSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         profile = [f"k={data}", f"m={parity}", f"plugin={plugin}", "stripe_unit=65536"]
         profile.append("crush-failure-domain=host")
         admin.monitor_command("osd erasure-code-profile set", name=self.pool, profile=profile)
+        admin.monitor_command("osd crush rule create-erasure", name=self.pool, profile=self.pool)
 
-    def _make_pool(
-        self, admin: Connection, pool: str, groups: int, min_size: int, **options: Any
-    ) -> None:
-        """A write needs `min_size` machines, so what is acknowledged survives one more loss."""
-        admin.monitor_command(
-            "osd pool create", pool=pool, pg_num=groups, pgp_num=groups, **options
-        )
-        admin.monitor_command("osd pool set", pool=pool, var="min_size", val=str(min_size))
-        admin.monitor_command("osd pool application enable", pool=pool, app="skyfacet")
+    def _arrange_racks(self, admin: Connection) -> None:
+        if not self.racks and "rack" in ceph_racks.separated(admin):
+            raise BadInputError("Ceph keeps its copies in separate racks: list them under [racks].")
+        widest = max(pool_sizes(admin).values(), default=0)
+        if self.racks and self.places < widest:
+            raise BadInputError(
+                f"A pool has {widest} copies or parts: spread the osds over as many racks or more."
+            )
+
+        def is_done() -> bool:
+            ceph_racks.arrange(admin, self.rack_buckets)
+            return ceph_racks.is_arranged(admin, self.rack_buckets)
+
+        _wait_for(is_done, "Ceph has not taken the racks")
+
+
+def _make_pool(
+    admin: Connection, pool: str, groups: int, size: int, min_size: int, **code: Any
+) -> None:
+    """Make a pool of `size` copies or parts, which serves with `min_size`. Neither is lowered."""
+    command = partial(admin.monitor_command, pool=pool)
+    command("osd pool create", pg_num=groups, pgp_num=groups, **code or {"size": size})
+    found = command("osd pool get", var="all")
+    if found["size"] < size:
+        command("osd pool set", var="size", val=str(size))
+    command("osd pool set", var="min_size", val=str(max(min_size, found["min_size"])))
+    command("osd pool application enable", app="skyfacet")
 
 
 def _votes(admin: Connection, host: str) -> bool:
@@ -239,15 +318,21 @@ def fresh_groups(admin: Connection, reports: Mapping[int, int]) -> list[dict[str
     return admin.manager_command("pg dump", dumpcontents=["pgs_brief"]).get("pg_stats", [])
 
 
-def _count_lacking_groups(
-    admin: Connection, pools: Sequence[Mapping[str, Any]], reports: Mapping[int, int]
+def _count_lacking(
+    groups: Sequence[Mapping[str, Any]],
+    pools: Sequence[Mapping[str, Any]],
+    places: Mapping[int, str],
 ) -> int:
-    """Count the placement groups that these reports do not show to be whole on their OSDs."""
+    """Count the placement groups that are not clean, with each copy in a place of its own.
+
+    `places` has the rack, or else the machine, of each OSD that has just answered.
+    """
     sizes = {str(pool["pool"]): pool["size"] for pool in pools}
     whole = sum(
         set(group["state"].split("+")) - _HARMLESS == _CLEAN
-        and len(reports.keys() & group["acting"]) == sizes.get(group["pgid"].partition(".")[0])
-        for group in fresh_groups(admin, reports)
+        and len({places[osd] for osd in group["acting"] if osd in places})
+        == sizes.get(group["pgid"].partition(".")[0])
+        for group in groups
     )
     return sum(pool["pg_num"] for pool in pools) - whole
 

@@ -14,7 +14,7 @@ import statistics
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any
@@ -24,7 +24,7 @@ import msgspec
 import psutil
 
 from skyfacet.network.certificates import Keys
-from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts
+from skyfacet.site.ceph_site import CephSite, bucket_name, is_fenced, osd_hosts, pool_sizes
 from skyfacet.store.ceph import LOST_OBJECT, index_pool
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, Osd, Table
 from skyfacet.store.rados import Connection
@@ -199,7 +199,7 @@ def _is_busy(admin: Connection, bucket: str | None) -> bool:
 
 def fence(admin: Connection, number: int) -> None:
     """Keep an OSD down, if every object can be read and written without it."""
-    if not _may_fence(admin):
+    if not _may_fence(admin) or not _can_write_without(admin, {number}):
         return
     admin.manager_command("osd ok-to-stop", ids=[str(number)])  # raises if it is not
     seconds = _fence_lengths(admin).get(number, FIRST_FENCE_SECONDS)
@@ -216,6 +216,22 @@ def _may_fence(admin: Connection) -> bool:
     osds = admin.monitor_command("osd dump")["osds"]
     missing = any(osd["in"] and (is_fenced(osd) or not osd["up"]) for osd in osds)
     return not missing and sum(map(is_fenced, osds)) < max(2, len(osds) // 10)
+
+
+def _can_write_without(admin: Connection, numbers: Collection[int]) -> bool:
+    """Whether the other OSDs that are up lie in enough racks, or machines, to hold every copy."""
+    cluster, nodes = admin.monitor_command("osd dump"), admin.monitor_command("osd tree")["nodes"]
+    parents = {
+        child: node["id"]
+        for node in nodes
+        if node["type"] in ("host", "rack")
+        for child in node["children"]
+    }
+    places = {osd["osd"] for osd in cluster["osds"] if osd["up"] and osd["osd"] not in numbers}
+    for _ in ("machines", "racks"):
+        places = {parents.get(each, each) for each in places}
+    sizes = pool_sizes(admin)
+    return all(len(places) >= size for pool, size in sizes.items() if index_pool(pool) in sizes)
 
 
 class Fences:
@@ -238,7 +254,7 @@ class Fences:
         needed = missing[1:] if set(missing) <= set(fenced) else missing
         if not fenced:
             self._last_served = now
-        elif self._some_objects_wait(now):
+        elif self._some_objects_wait(now) or not _can_write_without(self._admin, fenced):
             needed = fenced
         states = [(number, number in fenced) for number in {*lengths, *fenced}]
         self._since = {state: self._since.get(state, now) for state in states}

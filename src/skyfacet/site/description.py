@@ -22,7 +22,7 @@ from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.network.certificates import Authority, Keys
 from skyfacet.node.processes import python_module
 from skyfacet.node.tether import command_that_dies_with_parent
-from skyfacet.site import ceph_keys, secrets_file
+from skyfacet.site import ceph_keys, layout, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
 
@@ -38,6 +38,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     etcd_port: int = 2379
     ceph: CephSite | None = None
     """None if the store is run by others."""
+    racks: dict[str, list[str]] = {}
 
     def __post_init__(self) -> None:
         if not self.members:
@@ -48,12 +49,12 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         try:
             tables = msgspec.toml.decode(path.read_text("utf-8-sig"))
             if "seaweed" in tables:
-                raise BadInputError(
-                    f"{path} names SeaweedFS, which Skyfacet no longer runs: copy the store with "
+                raise ValueError(
+                    "It names SeaweedFS, which Skyfacet no longer runs: copy the store with "
                     'the earlier release, as "Leaving SeaweedFS" in docs/runbook.md says.'
                 )
-            site = msgspec.convert(tables, cls)
-        except (OSError, UnicodeError, msgspec.DecodeError) as error:
+            site = layout.checked(msgspec.convert(tables, cls))
+        except (OSError, ValueError, msgspec.DecodeError) as error:
             raise BadInputError(f"{path}: {error}") from None
         return msgspec.structs.replace(site, keys=str(path.absolute().parent / site.keys))
 
@@ -125,6 +126,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         launchers = self.launchers(host, directory.absolute())
         if not launchers:
             raise BadInputError(f"The site's file gives {host} no server to run.")
+        if bootstrap and self.ceph and self.ceph.lack_of_a_spare():
+            raise BadInputError(self.ceph.lack_of_a_spare())
         claim = self._claim(host)
         directory.mkdir(parents=True, exist_ok=True)
         directory.chmod(0o700)

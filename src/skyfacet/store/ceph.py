@@ -12,7 +12,8 @@ delete cancels the key's uploads in the same step that removes KEY, and a put se
 upload has not been cancelled, so KEY never names a stripe that a delete has removed.
 
 The index is there because Ceph can list a pool only as a whole. It also leaves a writer free to
-choose its stripes' names: see `ceph_placement`.
+choose its stripes' names: see `ceph_placement`. It takes only names whose placement groups have
+every copy, and a put returns only once that is proved: see `ceph_maps`.
 """
 
 import copy
@@ -43,6 +44,7 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.store import Bytes, Health, check_key, needs_putting, ref_to
+from skyfacet.store.ceph_maps import SAFE_COPIES, ClusterMap, ClusterMaps
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
 from skyfacet.store.rados import Connection
 
@@ -94,6 +96,7 @@ CLIENT_SETTINGS = {
 
 _STRIPES_AT_ONCE = 4
 _SHARDS_AT_ONCE = 16
+_KEY_WAS_NOT_SET = errno.ENOSPC, errno.EDQUOT, errno.ECANCELED, errno.ENOENT
 
 
 class _IndexEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -108,6 +111,10 @@ class _IndexEntry(msgspec.Struct, frozen=True, array_like=True):
     stripe_bytes: int = 0
     numbers: list[int] = []
     cancelled: bool = False
+
+    def record(self, key: str) -> str:
+        """The name of its upload's entry."""
+        return f"{key}#{self.upload}"
 
     def stripes(self, key: str) -> list[str]:
         return [f"{_stem(key, self.upload)}{number}" for number in self.numbers]
@@ -152,7 +159,7 @@ class _Session:
     """
 
     def __init__(self, connection: Connection, pool: str) -> None:
-        self.connection = connection
+        self.connection, self.maps = connection, ClusterMaps(connection)
         self.answered = time.monotonic()  # when a request last succeeded
         self.index, self.data = connection.pool(index_pool(pool)), connection.pool(pool)
 
@@ -193,7 +200,6 @@ class CephStore:
         self._writing: dict[str, tuple[str, list[int]]] = {}  # by stripe: its key, and its OSDs
         self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
         self._lost: set[str] = set()  # stripes that have been found under `LOST_OBJECT`
-        self._room_expires = 0.0
         self._is_alternative = False
 
     def alternative(self) -> Self:
@@ -212,11 +218,12 @@ class CephStore:
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))
         with self._session() as session:
-            self._require_room(session)
+            known = self._require_room(session)
             if size <= MAX_INLINE_BYTES:
-                _set_entry(session, key, _encode(_IndexEntry(size, b"".join(views))), {}, replaces)
+                _set_entry(session, key, _IndexEntry(size, b"".join(views)), replaces)
             else:
-                self._put_stripes(session, key, views, size, replaces)
+                self._put_stripes(session, known, key, views, replaces)
+            self._confirm_entry(session, known, key)
         self._entries.pop(key, None)
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
@@ -322,23 +329,21 @@ class CephStore:
                 raise SuspectObjectError(key) from None
         raise DamagedError(f"Ceph has no sound copy of {key}: restore it or make it again.")
 
-    def _require_room(self, session: _Session) -> None:
-        """Raise unless the monitors have lately said that neither pool is full.
+    def _require_room(self, session: _Session) -> ClusterMap:
+        """Return a map that the monitors have lately confirmed, in which neither pool is full.
 
         Only their quorum can declare a disk full, and an OSD whose disk fills completely never
         starts again. So nothing is put without them. A second attempt always asks, because the
         first may be waiting for room.
         """
-        if (asked := time.monotonic()) < self._room_expires and not self._is_alternative:
-            return
-        try:
-            pools = session.connection.monitor_command("osd pool ls", detail="detail")
-        except TimeoutError:  # the session is kept, since it may still read from the OSDs
-            raise OSError(errno.EAGAIN, "Its monitors have no quorum") from None
-        ours = (each for each in pools if each["pool_name"] in (self._pool, index_pool(self._pool)))
-        if any("full" in each["flags_names"].split(",") for each in ours):
-            raise OSError(errno.ENOSPC, "It is full")
-        self._room_expires = asked + self._fresh_seconds
+        for max_age in (0.0 if self._is_alternative else self._fresh_seconds, 0.0):
+            known = session.maps.current(max_age)
+            if not (known.is_full(self._pool) or known.is_full(index_pool(self._pool))):
+                return known
+        raise OSError(errno.ENOSPC, "It is full")
+
+    def _deadline(self) -> float:
+        return time.monotonic() + self._cluster[-1]
 
     @property
     def _fresh_seconds(self) -> float:
@@ -347,35 +352,95 @@ class CephStore:
     def _put_stripes(
         self,
         session: _Session,
+        known: ClusterMap,
         key: str,
         views: list[memoryview],
-        size: int,
         replaces: Callable[[], bool],
     ) -> None:
+        """Upload an object, and again under other names if a group loses a copy meanwhile."""
+        deadline = None
+        while True:
+            entry = self._name_stripes(session, known, key, sum(map(len, views)))
+            if entry:
+                uploads = {entry.record(key): entry}
+                session.index.update(_shard(key), {entry.record(key): _encode(entry)})
+                try:
+                    if self._write_stripes(session, known, key, entry, views):
+                        return _set_entry(session, key, entry, replaces)
+                except OSError as error:
+                    if error.errno in _KEY_WAS_NOT_SET:
+                        _delete_superseded_uploads(session, key, uploads)
+                    raise
+                _delete_superseded_uploads(session, key, uploads)
+            deadline = deadline or self._deadline()
+            known = session.maps.after(known, deadline)
+
+    def _name_stripes(
+        self, session: _Session, known: ClusterMap, key: str, size: int
+    ) -> _IndexEntry | None:
+        """Return the entry of a new upload whose groups are all whole, if there are such groups."""
         placement, upload = self._current_placement(session), secrets.token_hex(8)
         held_up = list(self._writing.values()) if self._is_alternative else []
         avoid = {osd for other, osds in held_up if other == key for osd in osds}
-        starts, drawn = range(0, size, STRIPE_BYTES), itertools.count()
-        numbers = [placement.choose(_stem(key, upload), drawn, avoid) for _ in starts]
-        entry = _IndexEntry(size, b"", upload, STRIPE_BYTES, numbers)
-        record, value = f"{key}#{upload}", _encode(entry)
+        numbers, drawn, is_whole = [], itertools.count(), partial(known.is_whole, self._pool)
+        for _ in range(0, size, STRIPE_BYTES):
+            number = placement.choose(_stem(key, upload), drawn, avoid, is_whole)
+            if number is None:
+                return None
+            numbers.append(number)
+        return _IndexEntry(size, b"", upload, STRIPE_BYTES, numbers)
 
-        def write(stripe: tuple[str, int]) -> None:
-            name, start = stripe
-            self._writing[name] = key, placement.osds_of(name)
+    def _write_stripes(
+        self,
+        session: _Session,
+        known: ClusterMap,
+        key: str,
+        entry: _IndexEntry,
+        views: list[memoryview],
+    ) -> bool:
+        """Write the stripes that were named under a map. Return whether every copy has them."""
+        names = entry.stripes(key)
+
+        def write(place: int) -> None:
+            name = names[place]
+            self._writing[name] = key, self._placement.osds_of(name)
             try:
-                session.data.write(name, _slice_buffers(views, start, STRIPE_BYTES))
+                session.data.write(name, _slice_buffers(views, place * STRIPE_BYTES, STRIPE_BYTES))
+                if known.is_coded(self._pool):
+                    session.data.touch(name)  # or one rolled-back part could undo the others
             finally:
                 del self._writing[name]
 
-        session.index.update(_shard(key), {record: value})
-        try:
-            _map_concurrently(write, zip(entry.stripes(key), starts, strict=True), _STRIPES_AT_ONCE)
-            _set_entry(session, key, value, {record: value}, replaces)
-        except OSError as error:
-            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.ECANCELED):  # so KEY was not set
-                _delete_superseded_uploads(session, key, {record: entry})
-            raise
+        def confirm(name: str) -> bool:
+            return session.maps.write_in_one_epoch(
+                partial(session.data.touch, name),
+                lambda latest: latest.is_whole(self._pool, name),
+                self._deadline(),
+            )
+
+        _map_concurrently(write, range(len(names)), _STRIPES_AT_ONCE)
+        if session.maps.is_current(known):
+            return True
+        return all(_map_concurrently(confirm, names, _STRIPES_AT_ONCE))
+
+    def _confirm_entry(self, session: _Session, known: ClusterMap, key: str) -> None:
+        """Return once enough copies of the index hold an entry that was set since `known`.
+
+        Ceph sees to that if the index has a spare copy, and so can have a high enough `min_size`.
+        """
+        pool, shard, deadline = index_pool(self._pool), _shard(key), self._deadline()
+        needed = min(SAFE_COPIES, known.pools[pool]["size"])
+        if known.pools[pool]["min_size"] >= needed:
+            return
+
+        def has_copies(latest: ClusterMap) -> bool:
+            return latest.copies(pool, shard) >= needed
+
+        if has_copies(known) and session.maps.is_current(known):
+            return
+        touch = partial(session.index.touch, shard)
+        while not session.maps.write_in_one_epoch(touch, has_copies, deadline):
+            known = session.maps.after(known, deadline)
 
     def _remember(self, key: str, entry: _IndexEntry) -> None:
         if len(self._entries) >= MAX_REMEMBERED_ENTRIES:
@@ -477,13 +542,11 @@ def _group_states(status: Mapping[str, Any]) -> list[set[str]]:
 
 
 def _set_entry(
-    session: _Session,
-    key: str,
-    value: bytes,
-    expect: dict[str, bytes],
-    replaces: Callable[[], bool],
+    session: _Session, key: str, entry: _IndexEntry, replaces: Callable[[], bool]
 ) -> None:
     """Set an object's entry in the index, if it has none or `replaces()`."""
+    value = _encode(entry)
+    expect = {entry.record(key): value} if entry.upload else {}
     try:
         session.index.update(_shard(key), {key: value}, (), expect | {key: b""})
     except OSError as error:
@@ -491,6 +554,8 @@ def _set_entry(
             raise
         if replaces():
             session.index.update(_shard(key), {key: value}, (), expect)
+        else:  # the put that set it may have reached too few copies
+            session.index.touch(_shard(key))
 
 
 def _delete_superseded_uploads(

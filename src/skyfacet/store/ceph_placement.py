@@ -9,7 +9,7 @@ as safely, on other machines.
 """
 
 import socket
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import cache
 
 import msgspec
@@ -20,8 +20,8 @@ from skyfacet.store.rados import name_hash
 TABLE_OBJECT, TABLE_ENTRY = "placement", "table"
 """Where, in the index pool, the site's launcher publishes a `Table`."""
 
-_AVOIDED_COST, _CROWDED_COST, _REMOTE_COST = 100, 2, 1
-_MAX_TRIES = 4096
+_LACKING_COST, _AVOIDED_COST, _CROWDED_COST, _REMOTE_COST = 10_000, 100, 2, 1
+_MAX_TRIES, _MAX_REFUSALS = 4096, 256
 
 
 class Osd(msgspec.Struct, frozen=True, array_like=True):
@@ -54,20 +54,36 @@ class ObjectNameChooser:
         self._members = np.array([[*osds, *[-1] * (width - len(osds))] for osds in self._groups])
         crowded = [number for number, osd in table.osds.items() if osd.crowded]
         self._costs = _CROWDED_COST * np.isin(self._members, crowded).sum(axis=1)
+        self._costs += _LACKING_COST * ~np.isin(self._members, list(table.osds)).all(axis=1)
         if local_writes:
             self._costs += _REMOTE_COST * ~np.isin(self._members[:, 0], local)
 
     def osds_of(self, name: str) -> list[int]:
         return self._groups[self._group_of(name)]
 
-    def choose(self, stem: str, numbers: Iterator[int], avoid: Collection[int] = ()) -> int:
+    def choose(
+        self,
+        stem: str,
+        numbers: Iterator[int],
+        avoid: Collection[int] = (),
+        is_whole: Callable[[str], bool] = lambda _: True,
+    ) -> int | None:
         """Try numbers until `stem` and the number make an object's name that Ceph places well.
 
         The best holds fewest of the OSDs to `avoid`, then fewest crowded ones, then is local.
+        Return None if no name is found whose group `is_whole`.
         """
-        costs = self._costs
+        costs = self._costs.copy()
         if avoid:
-            costs = costs + _AVOIDED_COST * np.isin(self._members, list(avoid)).sum(axis=1)
+            costs += _AVOIDED_COST * np.isin(self._members, list(avoid)).sum(axis=1)
+        for _ in range(_MAX_REFUSALS):
+            number = self._find_cheap(stem, numbers, costs)
+            if is_whole(f"{stem}{number}"):
+                return number
+            costs[self._group_of(f"{stem}{number}")] += 2 * _LACKING_COST
+        return None
+
+    def _find_cheap(self, stem: str, numbers: Iterator[int], costs: np.ndarray) -> int:
         # Several groups are always good enough, or one would take all of this machine's writes.
         enough = np.partition(costs, rank := min(3, len(costs) - 1))[rank]
         for _ in range(_MAX_TRIES):

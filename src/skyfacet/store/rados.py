@@ -39,6 +39,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "conf_set": (c_int, [_HANDLE, _TEXT, _TEXT]),
     "connect": (c_int, [_HANDLE]),
     "shutdown": (None, [_HANDLE]),
+    "wait_for_latest_osdmap": (c_int, [_HANDLE]),
     "mon_command": (c_int, [_HANDLE, *_COMMAND]),
     "mon_command_target": (c_int, [_HANDLE, _TEXT, *_COMMAND]),
     "osd_command": (c_int, [_HANDLE, c_int, *_COMMAND]),
@@ -59,6 +60,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "write_op_set_flags": (None, [_HANDLE, c_int]),
     "write_op_write_full": (None, [_HANDLE, c_void_p, _SIZE]),
     "write_op_create": (None, [_HANDLE, c_int, _TEXT]),
+    "write_op_assert_exists": (None, [_HANDLE]),
+    "write_op_setxattr": (None, [_HANDLE, _TEXT, _TEXT, _SIZE]),
     "write_op_remove": (None, [_HANDLE]),
     "write_op_omap_cmp": (None, [_HANDLE, _TEXT, c_uint8, _TEXT, _SIZE, _OUT]),
     "write_op_omap_set": (None, [_HANDLE, _TEXTS, _TEXTS, _SIZES, _SIZE]),
@@ -78,6 +81,7 @@ class Connection:
         `settings` are Ceph's options, and must include `mon_host` and a `keyring`.
         """
         self._handle, self._pools, self._closing = c_void_p(), list[c_void_p](), threading.Lock()
+        self._seconds = seconds
         _check(_library().rados_create(byref(self._handle), user.encode()))
         deadlines = "client_mount_timeout", "rados_mon_op_timeout", "rados_osd_op_timeout"
         try:
@@ -98,6 +102,18 @@ class Connection:
         _check(_library().rados_ioctx_create(self._handle, name.encode(), byref(handle)), name)
         self._pools.append(handle)
         return Pool(handle, self)
+
+    def fetch_latest_map(self) -> None:
+        """Make later requests carry the monitors' present map, which an OSD must then have too."""
+        codes = [-errno.ETIMEDOUT]
+
+        def fetch() -> None:
+            codes.append(_library().rados_wait_for_latest_osdmap(self._handle))
+
+        thread = threading.Thread(target=fetch, daemon=True)  # since this call has no deadline
+        thread.start()
+        thread.join(self._seconds)
+        _check(codes[-1])
 
     def monitor_command(self, prefix: str, data: bytes = b"", **arguments: object) -> Any:
         """Send a command to Ceph's monitors. Return its decoded JSON, or else its bytes."""
@@ -150,13 +166,23 @@ class Pool:
         self._handle, self._connection = handle, connection  # which must outlive the handle
 
     def write(self, name: str, data: memoryview) -> None:
-        """Replace the object's bytes atomically. They are on every copy's disk on return.
+        """Replace the object's bytes atomically. On return they are on each copy that is up.
 
         Unlike the other changes, this waits while the pool or the primary's disk is full.
         """
         with self._write_operation(name, flags=0) as operation:
             _library().rados_write_op_write_full(operation, _address(data), len(data))
             _library().rados_write_op_set_flags(operation, _DO_NOT_CACHE)
+
+    def touch(self, name: str) -> None:
+        """Write one byte beside an object, which must exist.
+
+        Ceph first brings the object to each OSD that serves its group. With a code, those then note
+        that the earlier writes are final, and Ceph can no longer take them for unfinished.
+        """
+        with self._write_operation(name) as operation:
+            _library().rados_write_op_assert_exists(operation)
+            _library().rados_write_op_setxattr(operation, b"touched", b"1", 1)
 
     def remove(self, name: str) -> None:
         """Remove the object, if it is there."""

@@ -1,0 +1,27 @@
+# Racks
+
+## The problem
+
+Every machine lay directly under the root of Ceph's map, so Ceph kept copies on different machines, but often in one rack. `crushtool` showed
+what that means for 500 machines: losing 20 at once lost every copy of some data in 59% of random draws, and losing 40 always did.
+Nor did anything keep two of three members, or monitors, out of one rack.
+
+## The design
+
+`[racks]` in the site's file names each rack's machines. `site/layout.py` refuses a file in which a rack has half of the voters, or in which there are fewer
+racks than copies. `site prepare` makes Ceph's map agree with the file (`site/ceph_racks.py`). `site status` counts a placement group as whole only if its
+OSDs are in different racks, so it fails until an existing site's data have moved.
+
+| question | options | choice |
+|---|---|---|
+| How does an existing site gain racks? | One `osd crush move` for each machine, and then a new rule. Or one edit of the whole map | The edit. Each of 500 moves would remap data again, and a command that was cut short would leave half a tree. The edit names the map's version, so it cannot undo the joining of an OSD. The moves were not tried |
+| How often may a rule draw? | Ceph's 50, or 100 for a code | 1,000. If a group needs every rack, and one rack has a twenty-fifth of the weight, 50 draws miss it in about one group of eight (computed). Tests with 125 and 205 machines in racks of 40 hold this |
+| Who rebuilds a lost rack? | By default Ceph never gives up a whole rack | `mon_osd_down_out_subtree_limit=root` |
+| May reads go on with a rack and a machine away? | Lower `min_size` | No: Ceph would then accept a write on one disk. `prepare` never lowers it |
+| What does a node do with `--rack`? | | The leader prefers standbys in other racks, so that the loss of its own does not force a cold start |
+
+Buckets keep their numbers in the edit, because Ceph's placement and the flags that hold an OSD down depend on them.
+The code's profile still says `crush-failure-domain=host`, since Ceph will not change a profile that is in use. Only the rule matters.
+
+`tests/site/test_racks.py` gives `crushtool` the edited map of 500 machines in racks of 40. Of 16,384 groups with three copies, four copies or a 4+2 code,
+none has two OSDs in one rack, where the flat map has over 3,000 such groups. No machine has 1.5 times the mean load.
