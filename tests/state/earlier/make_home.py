@@ -1,7 +1,7 @@
 """Write the home and the files that `test_earlier_homes.py` opens, with the code that is installed.
 
-`30df955.tar.xz` was made by `python -m tests.state.earlier.make_home FOLDER` at that commit. Keep
-it as it is, and add another archive when the format changes.
+`111f88ec.tar.xz` was made by running this file in a checkout of that commit, and `30df955.tar.xz`
+by a shorter version of it. Keep them as they are, and add another archive when the format changes.
 """
 
 import json
@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from unittest.mock import patch
 
-from skyfacet.api.schemas import NewInvert, NewObservation, NewSelfcal, RunOptions
+from skyfacet.api.schemas import NewInvert, NewObservation, NewPredict, NewSelfcal, RunOptions
 from skyfacet.api.user_schemas import UserSettings
 from skyfacet.client import Client
 from skyfacet.planning import units
@@ -27,6 +27,7 @@ from skyfacet.state.users import CLUSTER
 from tests.support.clusters import local_cluster, wait_for
 from tests.support.commands import Shell
 from tests.support.holds import Holds
+from tests.support.selfcal import GAIN_ERRORS
 
 TINY = {"antennas": 10, "dumps": 4, "channels": 4, "size": 64, "field": 0.5}
 LONG = {"antennas": 24, "dumps": 40, "channels": 256, "size": 64, "field": 0.5}
@@ -39,22 +40,36 @@ def fill(folder: Path) -> None:
         sets = " ".join(f"--set {name}={value}" for name, value in TINY.items())
         shell.run(f"simulate demo --name simulated --ms obs.ms --model model.fits {sets}")
         shell.run("ingest obs.ms --name obs")
+        errors = " ".join(f"--set {name}={value}" for name, value in GAIN_ERRORS.items())
+        shell.run(f"simulate demo --name errors {sets} {errors} --set antennas=30")
         image = "--size 64 --scale 28.125asec --facets 4"
         for name, line in {
             "invert": f"invert obs {image} --weight uniform",
             "clean": f"invert obs {image} --niter 50 --nmiter 2",
             "selfcal": f"selfcal obs {image}",
+            "cycled": f"selfcal errors {image}",
             "predict": "predict obs --model model.fits",
             "regroup": "regroup obs --name copy",
+            "solve": "solve obs --model model.fits",
         }.items():
             runs[name] = shell.run(f"{line} --detach").strip()
             client.wait(runs[name])
             if "--size" in line:
                 shell.run(f"export {runs[name]} -o {name}.fits")
+        applied = f"--gains {runs['cycled']} --subtract {runs['cycled']}"
+        shell.run(f"invert errors {image} {applied} -o applied.fits")
         shutil.copytree(folder / "obs.ms", folder / "exported.ms")
         shell.run(f"export {runs['selfcal']} --to-ms exported.ms")
-        runs["queued"] = shell.run(f"selfcal obs {image} --detach").strip()
-        client.pause(runs["queued"])
+        shell.run("drain node0 --force --wait")
+        for name, line in {
+            "queued": f"selfcal obs {image}",
+            "queued-branch": f"selfcal errors {image} --from {runs['cycled']}:1",
+            "queued-solve": "solve obs --model model.fits",
+            "queued-regroup": "regroup obs --name second-copy",
+        }.items():
+            runs[name] = shell.run(f"{line} --detach").strip()
+            client.pause(runs[name])
+        shell.run("undrain node0")
 
         tiny = Simulation("demo", 1, **TINY)
         new = NewObservation(owner="ann", pointing=tiny.pointing, fingerprint="source")
@@ -62,16 +77,24 @@ def fill(folder: Path) -> None:
         client.users.add("ann", UserSettings())
         token = client.users.issue("ann").token
 
-        client.simulate("standin", "long", seed=1, options=LONG, streamed=True)
+        for name, changes in {
+            "long": {},
+            "wide": {"antennas": 9, "dumps": 4, "channels": 1024},
+            "short": {"antennas": 16, "dumps": 4, "channels": 128},
+        }.items():
+            client.simulate("standin", name, seed=1, options=LONG | changes, streamed=True)
         geometry, holds = Simulation("standin", 1, **LONG).image, Holds(home)
         options = RunOptions(checkpoint_seconds=0.2, facets=4, subgrids=256)
         model = client.wait(client.invert("long", geometry, cleaning=Cleaning(niter=20)).id).id
         context = Context(cluster.catalog, open_store(home / "store"), Limits(), None)
         request = {"owner": "ann", "observation": "long", "image": geometry, "options": options}
+        predict = {"owner": "ann", "observation": "short", "model": model, "options": options}
         for name, new, passes in [
             ("paused-invert", NewInvert(**request), 0),
             ("paused-residual", NewInvert(**request, subtract=model), 0),
-            ("paused-selfcal", NewSelfcal(**request), 8),
+            ("paused-selfcal", NewSelfcal(**request | {"observation": "wide"}), 8),
+            ("paused-clean", NewInvert(**request, cleaning=Cleaning(niter=500, nmiter=3)), 3),
+            ("paused-predict", NewPredict(**predict), 0),
         ]:
             with holds.gated(name), patch.multiple(units, SHORTEST_UNIT=1e-4, UNITS_PER_GRIDDER=30):
                 admission.submit(context, name, new, CLUSTER)
