@@ -1,126 +1,143 @@
-"""A self-calibration whose steps on record are another version's begins again."""
+"""A run that an earlier version planned begins again. `test_earlier_homes.py` has real ones."""
 
-from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
-from skyfacet.errors import ConflictError
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.service import replanning
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
 from skyfacet.state.artifacts import Manifest, StoredImage
-from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.commits import FencedRun, StepEndedError
+from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.records import Run
-from skyfacet.state.runs import Runs
+from skyfacet.state.runs import Runs, catalog_changes_for
 from skyfacet.state.users import User
 from skyfacet.store import write
-from skyfacet.workflows import complete_step, new_submission
-from skyfacet.workflows.base import RunDocuments
-from skyfacet.workflows.clean import Cleaner
-from tests.support.plans import new_epoch, observe, plan_of
+from skyfacet.workflows import complete_step
+from tests.support.plans import new_epoch
 from tests.support.selfcal import STEP_FIGURES
-from tests.workflows.test_comparison import begun
-from tests.workflows.test_refining import REFINED
-
-PLAN = plan_of(units=2)
-NO_ERRORS = STEP_FIGURES | REFINED | {"phase_rms": 1, "phase_significance": 1, "threshold": 1}
+from tests.support.service import SIMULATION, Service, running_service
 
 
 class Driven:
-    """A self-calibration of data that need no gains, whose steps each store one tile."""
+    """A run that cleans, whose steps each store one tile."""
 
-    def __init__(self, folder, is_thinned: bool = False, **rules: bool) -> None:
-        self.runs = Runs(open_catalog(f"sqlite:///{folder}/catalog"), open_store(f"{folder}/store"))
-        observation, documents = observe(self.runs.catalog, self.runs.store), RunDocuments("run")
-        data = documents.dataset(observation, PLAN)
-        thinned = documents.dataset(observation, PLAN, thin=True) if is_thinned else None
-        workflow = begun("whole", data=data, thinned=thinned, **rules).workflow
-        fields = {"owner": "tester", "observation": observation, "checkpoint_seconds": 60}
-        self.runs.submit(new_submission(workflow, documents, kind="selfcal", **fields))
-        self.fence, self.tiles = new_epoch(self.runs.catalog), []
+    def __init__(self, service: Service) -> None:
+        self.service, self.runs = service, Runs(service.catalog, service.store)
+        cleaning = Cleaning(niter=10**6, nmiter=4)
+        self.id = service.client.invert("obs", SIMULATION.image, cleaning=cleaning).id
+        self.tiles = []
 
     @property
     def run(self) -> Run:
-        return self.runs.get("run")
+        return self.runs.get(self.id)
+
+    def fenced(self) -> FencedRun:
+        return FencedRun(self.runs, self.run, self.runs.catalog.get("leader").version)
 
     def end_step(self) -> None:
-        fenced, sky = FencedRun(self.runs, self.run, self.fence), self.run.observation
-        self.tiles.append(write(self.runs.store, f"runs/run/tiles/{len(self.tiles)}", b"tile"))
-        image = StoredImage(PLAN.layout.image, sky.pointing, 64, "float32", (self.tiles[-1],))
+        fenced, sky = self.fenced(), self.run.observation
+        fenced.start()
+        self.tiles.append(write(fenced.store, f"runs/{self.id}/tiles/{len(self.tiles)}", b"tile"))
+        image = StoredImage(SIMULATION.image, sky.pointing, 128, "float32", (self.tiles[-1],))
         manifest = fenced.write_manifest(Manifest(sky.accepted, (sky.accepted,), image))
-        fenced.delete(complete_step(fenced, manifest, NO_ERRORS))
+        fenced.delete(complete_step(fenced, manifest, STEP_FIGURES))
 
-    def until(self, name: str) -> None:
-        while self.run.step.name != name:
-            self.end_step()
+    def rewrite(self, **changes) -> None:
+        self.runs.catalog.commit({}, *catalog_changes_for(replace(self.run, **changes)))
 
-
-@contextmanager
-def as_30df955():
-    """Leave out the step with which cleaning alone now begins."""
-    run = Cleaner.run
-
-    def without(cleaner, candidate, name, *rest):
-        is_new = name == "residual-uncalibrated-0"
-        return candidate if is_new else run(cleaner, candidate, name, *rest)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Cleaner, "run", without)
-        yield
+    def begin_again(self, fenced: FencedRun | None = None) -> bool:
+        context = Context(self.runs.catalog, self.runs.store, Limits())
+        return replanning.begin_again(context, fenced or self.fenced())
 
 
 @pytest.fixture
-def upgraded(tmp_path) -> Driven:
-    driven = Driven(tmp_path)
-    with as_30df955():
-        driven.until("residual-uncalibrated-1")
-    return driven
+def old(tmp_path):
+    """A run of format 3 that has finished three steps."""
+    with running_service(tmp_path) as service:
+        service.add_node()
+        service.simulate()
+        new_epoch(service.catalog)
+        driven = Driven(service)
+        for _ in range(3):
+            driven.end_step()
+        assert not driven.run.must_begin_again
+        driven.rewrite(format=0)
+        yield driven
 
 
-def test_it_ends_with_the_steps_of_a_new_run_and_never_overstates_its_progress(upgraded, tmp_path):
-    (tmp_path / "new").mkdir()
-    new, before = Driven(tmp_path / "new"), upgraded.run
-    records = upgraded.runs.catalog.scan("steps/")
-    upgraded.end_step()
+def test_it_ends_with_the_steps_of_a_new_run_and_never_overstates_its_progress(old):
+    new, before = Driven(old.service), old.run
+    records, queue = old.runs.catalog.scan("steps/"), old.runs.waiting()
+    assert before.progress > 0 and before.reported_progress is None
+    assert old.begin_again() and old.runs.waiting() == queue
     while new.run.state != "complete":
-        ours, theirs = upgraded.run, new.run
+        ours, theirs = old.run, new.run
         assert [(s.name, s.share) for s in ours.steps] == [(s.name, s.share) for s in theirs.steps]
         regained = theirs.progress >= before.progress
         assert ours.reported_progress == (theirs.progress if regained else None)
         assert ours.agenda.held_bytes == theirs.agenda.held_bytes + before.agenda.held_bytes
-        upgraded.end_step(), new.end_step()
-    first, *rest = upgraded.run.warnings
+        old.end_step(), new.end_step()
+    first, *rest = old.run.warnings
     assert "has begun again" in first and tuple(rest) == new.run.warnings
-    assert (upgraded.run.state, upgraded.run.products) == ("complete", new.run.products)
-    assert records.items() < upgraded.runs.catalog.scan("steps/").items()
-    assert upgraded.runs.all() == [upgraded.run]
+    earlier = [f"earlier-{name}" for name in before.products]
+    assert (old.run.state, old.run.products) == ("complete", earlier + new.run.products)
+    assert records.items() < old.runs.catalog.scan("steps/").items()
+    assert old.runs.all() == [old.run, new.run]
 
 
-def test_a_late_commit_of_an_abandoned_step_changes_nothing(upgraded):
-    late = FencedRun(upgraded.runs, upgraded.run, upgraded.fence)
-    upgraded.end_step()
-    while upgraded.run.steps_done <= late.run.steps_done:
-        with pytest.raises(StepEndedError):
-            late.warn("It is late.")
-        upgraded.end_step()
+def test_a_late_commit_of_the_earlier_version_changes_nothing(old):
+    late = old.fenced()
+    new_epoch(old.runs.catalog)
+    with pytest.raises(DeposedError):
+        old.begin_again(late)
+    old.begin_again()
+    with pytest.raises(DeposedError):
+        late.warn("It is late.")
 
 
-def test_the_abandoned_results_last_as_long_as_the_run(upgraded):
-    """A branch may be waiting to copy them."""
-    upgraded.end_step()
-    runs, tiles = upgraded.runs, {each.key for each in upgraded.tiles}
-    while upgraded.run.state != "complete":
-        upgraded.end_step()
-    runs.sweep("run")
-    stored = set(runs.store.keys("runs/run/"))
-    assert tiles < stored == {each.key for each in runs.referenced_objects(upgraded.run)}
-    deletion = Deletion(runs.catalog, runs.store)
-    deletion.delete_run("run", User("tester"))
-    runs.delete_objects(runs.catalog.get("trash/runs/run/").value)
-    assert not list(runs.store.keys("runs/run/"))
+def test_the_abandoned_results_last_as_long_as_the_run(old):
+    old.begin_again()
+    runs, tiles, folder = old.runs, {each.key for each in old.tiles}, f"runs/{old.id}/"
+    assert runs.manifest(old.run, "dirty") == runs.manifest(old.run, "earlier-dirty")
+    while old.run.state != "complete":
+        old.end_step()
+    assert runs.manifest(old.run, "dirty") != runs.manifest(old.run, "earlier-dirty")
+    runs.sweep(old.id)
+    stored = set(runs.store.keys(folder))
+    assert tiles < stored == {each.key for each in runs.referenced_objects(old.run)}
+    Deletion(runs.catalog, runs.store).delete_run(old.id, User("tester"))
+    runs.delete_objects(runs.catalog.get(f"trash/{folder}").value)
+    assert not list(runs.store.keys(folder))
 
 
-def test_it_begins_again_only_once(upgraded):
-    upgraded.end_step()
-    upgraded.until("residual-uncalibrated-1")
-    with as_30df955(), pytest.raises(ConflictError, match="Another version"):
-        upgraded.end_step()
+def test_it_begins_again_once_for_each_upgrade(old):
+    products, repeated = old.run.products, old.fenced()
+    old.begin_again()
+    once = old.run
+    old.begin_again(repeated)
+    assert old.run == once
+    for _ in range(3):
+        old.end_step()
+    old.rewrite(format=0)
+    old.begin_again()
+    assert old.run.products == [f"{'earlier-' * n}{name}" for n in (2, 1) for name in products]
+
+
+def test_it_waits_while_the_nodes_that_are_back_lack_the_memory(old):
+    old.service.add_node(memory=2**20)
+    assert not old.begin_again() and old.run.state == "running"
+    assert "memory" in old.runs.live(old.id).waiting_for
+    old.service.add_node()
+    assert old.begin_again() and old.runs.live(old.id) is None
+
+
+@pytest.mark.parametrize("change", [{"withdrawn": True}, {"stokes": ["V"]}])
+def test_a_request_that_this_version_refuses_fails_and_keeps_its_products(old, change):
+    before = old.run
+    old.rewrite(provenance=replace(before.provenance, settings=before.provenance.settings | change))
+    assert old.begin_again()
+    assert (old.run.state, old.run.products) == ("failed", before.products)
+    assert "was upgraded" in old.run.error

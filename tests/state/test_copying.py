@@ -23,7 +23,7 @@ class Site:
     """A catalog and its store, as commit 30df955 left them, with runs of every kind."""
 
     def __init__(self, folder):
-        self.shell, self.url = unpack(folder), str(folder / "home/store")
+        self.shell, self.url = unpack(folder, "30df955"), str(folder / "home/store")
         self.flags = f"--catalog sqlite://{folder}/home/catalog.sqlite --store {self.url}"
         self.catalog, self.store = open_catalog(self.flags.split()[1]), open_store(self.url)
 

@@ -3,9 +3,10 @@
 import json
 import shutil
 import tarfile
-from contextlib import ExitStack
+from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import pytest
 from astropy.io import fits
 
@@ -14,7 +15,7 @@ from skyfacet.api.schemas import NewInvert, NewObservation
 from skyfacet.client import Client
 from skyfacet.errors import BadInputError
 from skyfacet.simulate import Simulation
-from skyfacet.state.backends import open_catalog
+from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.versions import FORMAT_VERSION, require_known_format
 from tests.state.earlier.make_home import TINY
@@ -24,20 +25,35 @@ from tests.support.commands import Shell
 IMAGE = "--size 64 --scale 28.125asec"
 
 
-def unpack(folder: Path) -> Shell:
-    with tarfile.open(Path(__file__).with_name("earlier") / "30df955.tar.xz") as archive:
+def unpack(folder: Path, commit: str) -> Shell:
+    with tarfile.open(Path(__file__).with_name("earlier") / f"{commit}.tar.xz") as archive:
         archive.extractall(folder, filter="data")
     return Shell(folder / "home", folder)
 
 
-@pytest.fixture(scope="module")
-def earlier(tmp_path_factory):
-    """A shell in the folder of 30df955, a client of a cluster there, and what was made."""
-    shell = unpack(folder := tmp_path_factory.mktemp("earlier"))
-    with ExitStack() as stack:
-        stack.enter_context(local_cluster(folder / "home", nodes=1, cores_per_node=2))
-        client = stack.enter_context(Client(home=folder / "home"))
+@contextmanager
+def opened(folder: Path, commit: str):
+    """Yield a shell in what a commit left, a client of a cluster there, and its notes."""
+    shell, home = unpack(folder, commit), folder / "home"
+    with local_cluster(home, nodes=1, cores_per_node=2), Client(home=home) as client:
         yield shell, client, json.loads((folder / "made.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def format_2(tmp_path_factory):
+    with opened(tmp_path_factory.mktemp("earlier"), "30df955") as found:
+        yield found
+
+
+@pytest.fixture(scope="module")
+def format_3(tmp_path_factory):
+    with opened(tmp_path_factory.mktemp("earlier"), "111f88ec") as found:
+        yield found
+
+
+@pytest.fixture(params=["format_2", "format_3"])
+def earlier(request):
+    return request.getfixturevalue(request.param)
 
 
 def difference(shell: Shell, one: str, other: str) -> float:
@@ -76,6 +92,7 @@ def test_a_paused_pass_goes_on_from_its_checkpoints(earlier, run):
     client = earlier[1]
     before = client.status(run)
     assert 0 < before.progress < 1
+    assert client.submit(run, NewInvert(**before.provenance.settings)).paused
     client.resume(run)
     client.submit(f"{run}-afresh", NewInvert(**before.provenance.settings))
     assert not client.wait(run).warnings
@@ -83,11 +100,70 @@ def test_a_paused_pass_goes_on_from_its_checkpoints(earlier, run):
     assert reference.error(client.image(run), afresh) < 1e-6
 
 
-def test_self_calibrations_that_were_going_complete(earlier):
+def test_a_thinned_self_calibration_begins_again_and_keeps_its_products(earlier):
+    client, run = earlier[1], "paused-selfcal"
+    before = client.status(run)
+    assert before.progress is None and any(step.thin for step in before.steps)
+    images = {name: client.image(run, name) for name in before.products}
+    after = client.wait(client.resume(run).id)
+    assert after.state == "complete" and "has begun again" in after.warnings[0]
+    assert len(images) > 2 and client.verify(run) == []
+    for name, image in images.items():
+        assert np.array_equal(client.image(run, f"earlier-{name}"), image, equal_nan=True)
+
+
+def test_every_run_that_was_queued_completes(earlier):
     _, client, made = earlier
-    for run in ("paused-selfcal", made["runs"]["queued"]):
+    queued = [id for name, id in made["runs"].items() if name.startswith("queued")]
+    for run in queued:
         client.resume(run)
-        assert client.wait(run).state == "complete"
+    assert {client.wait(run).state for run in queued} == {"complete"}
+
+
+def test_a_clean_that_begins_again_gives_the_image_of_a_new_one(format_3):
+    shell, client, _ = format_3
+    client.submit("afresh", NewInvert(**client.resume("paused-clean").provenance.settings))
+    for run in ("paused-clean", "afresh"):
+        shell.run(f"export {client.wait(run).id} -o {run}.fits")
+    assert difference(shell, "paused-clean.fits", "afresh.fits") < 1e-6
+
+
+def test_a_paused_predict_keeps_the_chunks_that_it_had_given_out(format_3):
+    client, run = format_3[1], "paused-predict"
+    given = {index: client.predicted_chunk(run, index) for index in client.predicted(run)}
+    assert given and 0 < client.resume(run).progress < 1
+    assert not client.wait(run).warnings and client.verify(run) == []
+    for index, chunk in given.items():
+        assert np.array_equal(client.predicted_chunk(run, index).visibilities, chunk.visibilities)
+
+
+def test_a_complete_self_calibration_still_gives_its_gains_and_its_model(format_3):
+    shell, _, made = format_3
+    run = made["runs"]["cycled"]
+    shell.run(f"invert errors {IMAGE} --gains {run} --subtract {run} -o applied-again.fits")
+    shell.run(f"invert errors {IMAGE} --gains {run} -o corrected.fits")
+    now, then, whole = (
+        fits.getdata(shell.folder / f"{name}.fits")
+        for name in ("applied-again", "applied", "corrected")
+    )
+    assert np.abs(now - then).max() < 1e-6 * whole.max()
+    for name in ("cycled", "solve"):
+        shell.run(f"export {made['runs'][name]} --gains {name}.h5")
+
+
+def test_a_store_is_copied_to_another_and_used_there(tmp_path, s3_service):
+    """These are the steps of "Leaving SeaweedFS" in docs/runbook.md."""
+    shell, home = unpack(tmp_path, "111f88ec"), tmp_path / "home"
+    catalog, bucket = f"sqlite://{home}/catalog.sqlite", s3_service.url_of("of-111f88ec")
+    folder, old = open_store(home / "store"), open_store(bucket)
+    for key in folder.keys(""):
+        old.put(key, folder.get(key))
+    shutil.rmtree(home / "store")
+    shell.run(f"copy --catalog {catalog} --store {bucket} --to {home}/store")
+    shell.run(f"scrub --catalog {catalog} --store {home}/store --trust-store --read-all")
+    shell.run(f"invert obs {IMAGE} --weight uniform -o again.fits")
+    assert difference(shell, "again.fits", "invert.fits") < 1e-6
+    assert int(open_catalog(catalog).get("format").value) == FORMAT_VERSION
 
 
 def test_a_user_finishes_an_ingest_and_the_store_is_whole(earlier):

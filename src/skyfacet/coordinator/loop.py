@@ -28,6 +28,7 @@ from skyfacet.coordinator.passes.base import (
     retry_until_available,
 )
 from skyfacet.coordinator.patrol import CheckpointPatrol
+from skyfacet.coordinator.replanner import Replanner
 from skyfacet.coordinator.run_queue import (
     RETRY_SECONDS,
     Delay,
@@ -89,10 +90,16 @@ class Coordinator:
     """The one process that admits runs, hands out their work and commits their results."""
 
     def __init__(
-        self, runs: Runs, runtime: Runtime, node: str, fence: int, heartbeat: Path | None
+        self,
+        runs: Runs,
+        runtime: Runtime,
+        node: str,
+        fence: int,
+        heartbeat: Path | None,
+        replanner: Replanner | None = None,
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
-        self._runtime, self._node = runtime, node
+        self._runtime, self._node, self._replanner = runtime, node, replanner
         self._tasks, spawn = asyncio.TaskGroup(), self._spawn
         self._clock = clock = PauseAwareClock()
         self._sharing = sharing = ClusterSharingPolicy(QueueState(), clock.now())
@@ -113,7 +120,9 @@ class Coordinator:
             judge.blame,
             judge.store_watch,
         )
-        self._steps = StepRunner(runs, context, queue, staffing, self._housing, dispatcher, judge)
+        self._steps = StepRunner(
+            runs, context, queue, staffing, self._housing, dispatcher, judge, self._begin_again
+        )
 
     async def run(self) -> None:
         """Coordinate the cluster until an exception, such as `DeposedError`, ends this
@@ -147,6 +156,13 @@ class Coordinator:
 
     def _start_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> asyncio.Task[None]:
         return self._spawn(self._steps.run_step(id, entry, delay))
+
+    async def _begin_again(self, id: str) -> None:
+        """Have an earlier version's run planned afresh, once it is wanted and has gridders."""
+        while self._sharing.tickets[id].paused or not self._dispatcher.has_gridder(0):
+            await asyncio.sleep(TICK_SECONDS)
+        assert self._replanner
+        await self._replanner.begin_again(id)
 
     def _worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
         self._staffing.worker_lost(worker, is_facet_worker)

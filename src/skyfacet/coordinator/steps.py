@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -66,10 +67,11 @@ class StepRunner:
         housing: FacetHousing,
         dispatcher: UnitDispatcher,
         judge: FailureJudge,
+        begin_again: Callable[[str], Awaitable[None]],
     ) -> None:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
         self._housing, self._dispatcher, self._judge = housing, dispatcher, judge
-        self._fleet, self._clock = context.fleet, context.clock
+        self._fleet, self._clock, self._begin_again = context.fleet, context.clock, begin_again
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
         """Carry out one run's step, catching its errors, which would end this coordinator and the
@@ -95,6 +97,9 @@ class StepRunner:
             fenced = FencedRun(
                 self._runs, await retry_until_available(self._runs.get, id), self._fleet.fence
             )
+            if fenced.run.must_begin_again:
+                self._queue.enqueue(id, delay=partial(self._begin_again, id))
+                return
             delay = None
             try:
                 await self._succeed_or_fail(fenced, entry)

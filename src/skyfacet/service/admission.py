@@ -5,6 +5,8 @@ from dataclasses import replace
 from functools import partial
 from typing import Any
 
+from pydantic import ValidationError
+
 from skyfacet import __version__
 from skyfacet.api.schemas import (
     NewRegroup,
@@ -52,7 +54,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     with suppress(NotFoundError):
         return _require_same_request(context.runs.get(id), new)
     require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    submission = context.run_in_child_process(partial(_build_submission, context, id, new))
+    submission = context.run_in_child_process(partial(build_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
@@ -84,7 +86,9 @@ def _submit_regrouping(
     return context.runs.submit(submission, reservation)
 
 
-def _build_submission(context: Context, id: str, new: NewRun) -> Submission:
+def build_submission(context: Context, id: str, new: NewRun) -> Submission:
+    """Check a request and plan its run. This stores nothing."""
+
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
         plan, resources = _plan(context, new.options, *arguments)
         if len(plan.parts) > _MANY_PARTS and _CUT_CHUNKS not in builder.warnings:
@@ -269,6 +273,8 @@ def _resources(nodes: list[Node]) -> WorkerResources:
 
 
 def _require_same_request(run: Run, new: NewRun) -> Run:
-    if run.provenance.settings != new.model_dump(mode="json"):
-        raise ConflictError(f"There is already another run {run.id}: choose a new id.")
-    return run
+    with suppress(ValidationError):  # parsed, since an upgrade may have added options
+        stored = type(new).model_validate(run.provenance.settings)
+        if new.model_dump(mode="json") in (run.provenance.settings, stored.model_dump(mode="json")):
+            return run
+    raise ConflictError(f"There is already another run {run.id}: choose a new id.")

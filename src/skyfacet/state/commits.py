@@ -32,6 +32,7 @@ from skyfacet.errors import (
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.records import (
+    EARLIER,
     AbandonedSteps,
     Agenda,
     Checkpoint,
@@ -46,6 +47,7 @@ from skyfacet.state.records import (
 from skyfacet.state.runs import (
     ACTIVE,
     Runs,
+    Submission,
     catalog_changes_for,
     count_mismatches,
     receipt_key,
@@ -53,7 +55,7 @@ from skyfacet.state.runs import (
     with_final_state,
     write_document,
 )
-from skyfacet.store import Ref, delete_many, read
+from skyfacet.store import Ref, delete_many, read, write
 
 MAX_RECEIPTS = MAX_KEYS - 2
 """The most receipts in one commit, which must also expect the leader's record and the run's."""
@@ -64,9 +66,10 @@ ADMINS_RESERVE = 0.5
 NEARLY_COMPLETE = 0.999
 MAX_WARNINGS = 100
 
+_KEPT_ON_BEGINNING_AGAIN = "submitted", "started", "state", "priority", "paused", "progress"
 _BEGUN_AGAIN = (
-    "Another version of Skyfacet began this run with other steps, so it has begun again from its "
-    "first step."
+    "Skyfacet was upgraded, so this run has begun again. Each product that it had finished is kept "
+    f"as {EARLIER}NAME."
 )
 _NO_ROOM = "The catalog was nearly full, so the run had to wait for room: delete old predictions."
 
@@ -254,25 +257,33 @@ class FencedRun:
                 return [ref for ref in self._runs.referenced_objects(before) if ref not in kept]
         return list(refs_in(before.checkpoints))
 
-    def begin_again(self, finished: Step, first: Agenda) -> list[Ref]:
-        """End the step, set all the run's steps aside, and go back to its `first` agenda.
+    def begin_again(self, submission: Submission) -> None:
+        """Set an earlier version's steps aside, and go on as the new run of `submission` would.
 
-        Its progress is not reported until it has been regained. Returns objects for `delete`.
+        The run keeps its place in the queue. Its progress is withheld until it has been regained.
         """
-        before, old = self.run, self.run.agenda
-        results = [(s.name, s.manifest) for s in (*old.steps[:-1], finished) if s.manifest]
-        expired = tuple(ref for name, ref in results if name in old.expired)
-        manifests = tuple(ref for _, ref in results)
-        abandoned = AbandonedSteps(self._step + 1, manifests, expired, old.held_bytes)
-        agenda = replace(first, abandoned=abandoned, held_bytes=old.held_bytes)
+        before, new = self.run, submission.run
+        for ref, document in submission.documents.items():
+            write(self.store, ref.key, document)
 
         def change(run: Run) -> Run:
-            still_true = tuple(each for each in run.warnings if each not in old.warnings)
-            run = replace(run, agenda=agenda, checkpoints={}, warnings=still_true)
-            return _with_saved_share(_with_warnings(run, [_BEGUN_AGAIN, *agenda.warnings]), 0)
+            if not run.must_begin_again:
+                return run
+            old = run.agenda
+            expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
+            abandoned = AbandonedSteps(old.step_number, (), tuple(expired), old.held_bytes)
+            run = replace(
+                new,
+                agenda=replace(new.agenda, abandoned=abandoned, held_bytes=old.held_bytes),
+                stored_bytes=new.stored_bytes + old.held_bytes,
+                warnings=tuple(each for each in run.warnings if each not in old.warnings),
+                **{name: getattr(run, name) for name in _KEPT_ON_BEGINNING_AGAIN},
+            )
+            notice = [_BEGUN_AGAIN] if run.started else []
+            return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
-        self._commit(change, {step_key(before.id, self._step): encode(finished)})
-        return list(refs_in(before.checkpoints))
+        self._commit(change, ends_wait=True)
+        self.delete(refs_in(before.checkpoints))
 
     def warn(self, warning: str) -> None:
         """Add a sentence to the run's warnings, unless it is there already."""

@@ -46,6 +46,7 @@ from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError, UnreadableError
 from skyfacet.state.artifacts import ArtifactKind
+from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Bytes, Ref
 
 log = logging.getLogger(__name__)
@@ -59,6 +60,9 @@ Priority = Literal["low", "normal", "high", "urgent"]
 
 THIN_DIRTY = "thin-dirty"
 """The name of the dirty image of thinned data."""
+
+EARLIER = "earlier-"
+"""What is put before the name of a step that was finished before its run began again."""
 
 VISIBILITY_BYTES = 8
 """The bytes that a predicted visibility counts for against a quota."""
@@ -242,13 +246,13 @@ class Forecast(NamedTuple):
 
 @dataclass(frozen=True)
 class AbandonedSteps:
-    """The steps that another version took, before a run had to begin again. Nothing builds on them.
+    """The steps that a run had finished when an upgrade made it begin again.
 
-    Their results are kept with the run, since a branch may be waiting to copy them.
+    Nothing builds on them, but their results stay readable, as `earlier-NAME`.
     """
 
     count: int = 0  # their records come before those of the run's present steps
-    manifests: tuple[Ref, ...] = ()
+    steps: tuple[Step, ...] = ()  # read from those records, and not stored here
     expired: tuple[Ref, ...] = ()  # those of them whose images have been deleted
     held_bytes: int = 0
 
@@ -271,29 +275,6 @@ class Agenda:
     def step_number(self) -> int:
         """The number of the step under way, among all that the run has ever taken."""
         return self.abandoned.count + self.done
-
-    def with_sample_named(self) -> "Agenda":
-        """Rename the dirty image of a sample, which earlier versions called that of the data."""
-        every: list[Step | Forecast] = [*self.steps, *self.forecast]
-        if not any(each.thin and each.name == "dirty" for each in every):
-            return self
-
-        def new(name: str) -> str:
-            return THIN_DIRTY if name == "dirty" else name
-
-        return replace(
-            self,
-            steps=tuple(
-                replace(
-                    step, name=new(step.name), inputs={k: new(v) for k, v in step.inputs.items()}
-                )
-                for step in self.steps
-            ),
-            forecast=tuple(each._replace(name=new(each.name)) for each in self.forecast),
-            discarded=tuple(map(new, self.discarded)),
-            expired=tuple(map(new, self.expired)),
-            aliases={alias: new(name) for alias, name in self.aliases.items()},
-        )
 
 
 @dataclass(frozen=True)
@@ -333,10 +314,16 @@ class Run:
     statistics: dict[str, float] = field(default_factory=dict)  # timings and peak memory, of `step`
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
     dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids
+    format: int = 0  # of the version that planned it. Those before format 4 did not say.
 
     @property
     def steps(self) -> tuple[Step, ...]:
         return self.agenda.steps
+
+    @property
+    def steps_ever(self) -> tuple[Step, ...]:
+        """The steps that the run has abandoned, followed by its present ones."""
+        return *self.agenda.abandoned.steps, *self.steps
 
     @property
     def steps_done(self) -> int:
@@ -368,8 +355,18 @@ class Run:
 
     @property
     def reported_progress(self) -> float | None:
-        """The run's progress, or None while the store has lost part of what was reported."""
-        return None if self.lost_progress > _ROUNDING else self.progress
+        """The run's progress, or None while part of what was reported must be done again."""
+        lost = self.progress if self.must_begin_again else self.lost_progress
+        return None if lost > _ROUNDING else self.progress
+
+    @property
+    def must_begin_again(self) -> bool:
+        """Whether it has yet to end, and chooses its steps by the rules of an earlier version.
+
+        The steps of a plain invert, a predict or a regrouping depend on no rule, so those go on.
+        """
+        chooses = self.kind in ("solve", "selfcal") or self.cleans
+        return self.format < FORMAT_VERSION and self.state in ("queued", "running") and chooses
 
     @property
     def cleans(self) -> bool:
@@ -381,26 +378,34 @@ class Run:
 
         Each plane but an image's first is named NAME:PLANE.
         """
-        kept = (
-            each for each in self.finished_with("image") if each.name not in self.agenda.expired
-        )
+        kept = (each for each in self.finished_with("image") if not self.has_expired(each.name))
         return [f"{s.name}:{plane}" if plane else s.name for s in kept for plane in range(s.planes)]
 
     def finished_with(self, artifact: ArtifactKind) -> list[Step]:
         """Return the steps that have finished, and have made this kind of artifact."""
-        return [each for each in self.steps[: self.steps_done] if artifact in each.makes]
+        finished = *self.agenda.abandoned.steps, *self.steps[: self.steps_done]
+        return [each for each in finished if artifact in each.makes]
+
+    def has_expired(self, step: str) -> bool:
+        """Return whether the image of the step of this name has been deleted."""
+        if step.startswith(EARLIER):
+            return self.result_of(step) in self.agenda.abandoned.expired
+        return step in self.agenda.expired
 
     def resolve_product(self, name: str) -> str:
         """Resolve a product's name, which may be an alias, to the name of a step.
 
         In a predict or a solve, the general names mean the latest step, unless a step has one.
+        An abandoned step keeps its old name too, until the run has made that one again.
         """
         if self.kind in ("predict", "solve"):
             is_step = any(each.name == name for each in self.all_steps)
             general = ("image", "gains", "residual") if self.kind == "solve" else ("image",)
             return self.step.name if name in general and not is_step else name
         step, colon, plane = name.partition(":")
-        return self.agenda.aliases.get(step, step) + colon + plane
+        step = self.agenda.aliases.get(step, step)
+        is_abandoned = not self.result_of(step) and self.result_of(EARLIER + step)
+        return (EARLIER + step if is_abandoned else step) + colon + plane
 
     def overall_progress(self, part: float) -> float:
         """Return the whole run's progress, from 0 to 1, when `part` of the current step is done."""
@@ -408,7 +413,7 @@ class Run:
 
     def result_of(self, step: str | None) -> Ref | None:
         """Return the manifest of the step of this name, if it has finished."""
-        return next((each.manifest for each in self.steps if each.name == step), None)
+        return next((each.manifest for each in self.steps_ever if each.name == step), None)
 
 
 @dataclass(frozen=True)

@@ -23,13 +23,14 @@ from skyfacet.errors import (
     UnreadableError,
 )
 from skyfacet.planning import Plan
-from skyfacet.state import chunk_objects
+from skyfacet.state import chunk_objects, migration
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
+    EARLIER,
     VISIBILITY_BYTES,
     Agenda,
     LivePassProgress,
@@ -138,7 +139,9 @@ def catalog_changes_for(run: Run) -> tuple[dict[str, bytes], list[str]]:
 
     Its earlier steps are not among them, because each has been put under its own key.
     """
-    put = {f"runs/{run.id}": encode(replace(run, agenda=replace(run.agenda, steps=(run.step,))))}
+    abandoned = replace(run.agenda.abandoned, steps=())
+    agenda = replace(run.agenda, steps=(run.step,), abandoned=abandoned)
+    put = {f"runs/{run.id}": encode(replace(run, agenda=agenda))}
     if run.state in ACTIVE:
         return put, []
     put |= {f"sweep/{run.id}": b"", f"recent/{run.id}": put[f"runs/{run.id}"]}
@@ -243,6 +246,20 @@ def _decode_steps(entries: Mapping[str, Entry], id: str, numbers: range) -> tupl
     if not all(key in entries for key in keys):
         raise _StepsGoneError(f"There is no run {id}: `skyfacet runs` lists them.")
     return tuple(decode(Step, entries[key].value) for key in keys)
+
+
+def _with_abandoned_renamed(agenda: Agenda) -> Agenda:
+    """Give each abandoned step a name of its own, however often the run has begun again."""
+    if not agenda.abandoned.steps:
+        return agenda
+    steps = dict[str, Step]()
+    for step in reversed(agenda.abandoned.steps):
+        name = EARLIER + step.name
+        while name in steps:
+            name = EARLIER + name
+        steps[name] = replace(step, name=name)
+    abandoned = replace(agenda.abandoned, steps=tuple(reversed(steps.values())))
+    return replace(agenda, abandoned=abandoned)
 
 
 class Runs:
@@ -360,11 +377,13 @@ class Runs:
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
         run = decode(Run, record)
-        agenda = run.agenda
-        if numbers := range(agenda.abandoned.count, agenda.step_number - bool(run.step.manifest)):
+        agenda, count = run.agenda, run.agenda.abandoned.count
+        if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)
-            agenda = replace(agenda, steps=(*read(run.id, numbers), run.step))
-        return replace(run, agenda=agenda.with_sample_named())
+            found = read(run.id, numbers)
+            abandoned = replace(agenda.abandoned, steps=found[:count])
+            agenda = replace(agenda, steps=(*found[count:], run.step), abandoned=abandoned)
+        return replace(run, agenda=_with_abandoned_renamed(migration.with_sample_named(agenda)))
 
     def _read_earlier_steps(self, id: str, numbers: range) -> tuple[Step, ...]:
         """Read a run's finished steps from the catalog.
@@ -461,7 +480,8 @@ class Runs:
         See `Run.products`. The first plane comes with the others behind it.
         """
         name, _, plane = run.resolve_product(product).partition(":")
-        planes = {each.name: getattr(each, "planes", 1) for each in run.all_steps}
+        planes = {each.name: 1 for each in run.agenda.forecast}
+        planes |= {each.name: each.planes for each in run.steps_ever}
         if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
             names = ", ".join(each.name for each in run.all_steps if each.kind != "density")
             raise NotFoundError(f"Run {run.id} has no product {product}: choose from {names}.")
@@ -474,7 +494,7 @@ class Runs:
         if (ref := run.result_of(step)) is None:
             raise _no_result(run)
         manifest = decode(Manifest, read(self.store, ref))
-        return replace(manifest, image=None) if step in run.agenda.expired else manifest
+        return replace(manifest, image=None) if run.has_expired(step) else manifest
 
     def predicting_step(self, run: Run) -> Step:
         """Return the run's latest step that makes visibilities."""
@@ -517,10 +537,10 @@ class Runs:
 
     def verify(self, run: Run) -> list[str]:
         """Read every result back, and check the counts. Returns a sentence for each problem."""
-        found = {step.name: list(self._verify(run, step)) for step in run.steps}
+        found = {step.name: list(self._verify(run, step)) for step in run.steps_ever}
         now = self.get(run.id)  # what was deleted or has expired meanwhile is not damaged
         for step in now.steps:
-            if step.name in now.agenda.expired and found.get(step.name):
+            if now.has_expired(step.name) and found.get(step.name):
                 found[step.name] = list(self._verify(now, step))
         problems = [problem for each in found.values() for problem in each]
         return list(dict.fromkeys([*problems, *self._verify_own_objects(now)]))
@@ -566,8 +586,8 @@ class Runs:
         This is the one rule for keeping things. A commit frees what is no longer reachable, a sweep
         deletes what never was, and deleting a run deletes all that is.
         """
-        named = [ref for step in run.steps for ref in self._artifacts(run, step)]
-        named += [*self._abandoned_artifacts(run), *refs_in(run)]
+        named = [ref for step in run.steps_ever for ref in self._artifacts(run, step)]
+        named += refs_in(run)
         return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
 
     def needed_objects(self, run: Run) -> list[Ref]:
@@ -601,12 +621,6 @@ class Runs:
             yield from indices
         if step.manifest:
             yield from refs_in(self._manifest(run, step.name))
-
-    def _abandoned_artifacts(self, run: Run) -> Iterator[Ref]:
-        abandoned = run.agenda.abandoned
-        for ref in abandoned.manifests:
-            found = decode(Manifest, read(self.store, ref))
-            yield from refs_in(replace(found, image=None) if ref in abandoned.expired else found)
 
     def unswept(self) -> list[str]:
         """List the ended runs that may have left unreferenced objects in the store."""
@@ -643,8 +657,7 @@ class Runs:
             delete_many(self.store, (ref.key for ref in refs))
         named = list(refs_in(run))
         with suppress(DamagedError):  # an earlier try has got as far as the manifests
-            named += refs_in([self._manifest(run, s.name) for s in run.steps if s.manifest])
-            named += self._abandoned_artifacts(run)
+            named += refs_in([self._manifest(run, s.name) for s in run.steps_ever if s.manifest])
         own = [ref.key for ref in named if ref.key.startswith(folder(run.id))]
         documents = {ref.key for ref in refs_in(run)}
         delete_many(self.store, (key for key in own if key not in documents))

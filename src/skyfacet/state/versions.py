@@ -7,11 +7,12 @@ from contextlib import suppress
 from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.errors import BadInputError
 
-FORMAT_VERSION = 3
-"""The format that this code writes. Raise it with any change that the last version would misread.
+FORMAT_VERSION = 4
+"""The format that this code writes. Raise it with any change that the last version would misread,
+and with any change to the steps of a run that cleans or solves.
 
-Formats 1 and 2 had no number in the catalog. Format 2 is read as it is. Format 1 is refused, and
-can be copied into this format: see `conversion`.
+Formats 1 (748e812) and 2 (30df955) had no number in the catalog. Formats 2 and 3 (111f88ec) are
+opened in place: see `migration`. Format 1 is refused, and can be copied: see `conversion`.
 """
 
 _KEY = "format"
@@ -38,9 +39,11 @@ def require_known_format(catalog: Catalog) -> None:
 
 
 def record_format(catalog: Catalog) -> None:
-    """Give a catalog that this code can read, and that has no format number, the present one."""
-    if catalog.get(_KEY) is None:
-        catalog.commit({_KEY: ABSENT}, {_KEY: str(FORMAT_VERSION).encode()})
+    """Give a catalog of an earlier format the present number, so that earlier code refuses it."""
+    entry = catalog.get(_KEY)
+    if entry is None or (entry.value.isdigit() and int(entry.value) < FORMAT_VERSION):
+        expected = entry.version if entry else ABSENT
+        catalog.commit({_KEY: expected}, {_KEY: str(FORMAT_VERSION).encode()})
 
 
 def begin_conversion(catalog: Catalog, source: str) -> None:

@@ -14,8 +14,9 @@ from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.records import QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
+from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import OtherStepsError, RunDocuments, Workflow
+from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.image import Image
@@ -36,7 +37,8 @@ def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -
     agenda = workflow.agenda(())
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
     writing = (each for each in history.forecast if isinstance(each.operation, Map | Rewrite))
-    run = replace(run, receipts=sum(documents.unit_counts[each.data.plan] for each in writing))
+    receipts = sum(documents.unit_counts[each.data.plan] for each in writing)
+    run = replace(run, receipts=receipts, format=FORMAT_VERSION)
     effort = sum(each.chance * each.effort for each in history.forecast)
     ticket = QueueEntry(
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
@@ -59,18 +61,9 @@ def workflow_of(store: Store, run: Run) -> Workflow:
 def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
     """Commit the step under way, and with it the step that the workflow wants next.
 
-    A run that cleans begins again, once, if another version has taken other steps than this one
-    would. No other workflow's steps have changed, and some give out results that must not change.
-
     Returns:
         The objects that the run no longer names, for `FencedRun.delete`.
     """
     finished = fenced.finished_step(manifest, statistics)
     workflow = workflow_of(fenced.store, fenced.run)
-    try:
-        agenda = workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress)
-    except OtherStepsError:
-        if fenced.run.agenda.abandoned.count or not workflow.may_begin_again:
-            raise
-        return fenced.begin_again(finished, workflow.agenda(()))
-    return fenced.complete(agenda)
+    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress))

@@ -30,10 +30,6 @@ _NOT_YET = Ref("", 0, "")
 _OTHER_VERSION = "Another version of Skyfacet began this run: submit it again."
 
 
-class OtherStepsError(ConflictError):
-    """The steps on record are not those that this version's workflow takes."""
-
-
 @dataclass(eq=False)
 class StepOutcome:
     """One step of a run as its workflow sees it: the operation, and its result if it
@@ -114,7 +110,7 @@ class StepHistory:
             type(operation).__name__,
             series,
         ):
-            raise OtherStepsError(_OTHER_VERSION)
+            raise ConflictError(_OTHER_VERSION)
         self.outcomes.append(outcome := StepOutcome(name, operation, data, series, record))
         if not (record and isinstance(operation, Invert | Average) and operation.precision):
             return outcome
@@ -173,11 +169,6 @@ class Workflow(ABC):
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
-    @property
-    def may_begin_again(self) -> bool:
-        """Whether a run with another version's steps may set them aside, and so be as a new one."""
-        return False
-
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
@@ -186,7 +177,7 @@ class Workflow(ABC):
         history = StepHistory(finished)
         self.steps(history)
         if len(history.outcomes) < len(finished):
-            raise OtherStepsError(_OTHER_VERSION)
+            raise ConflictError(_OTHER_VERSION)
         return history
 
     def agenda(self, finished: Sequence[Step], progress: float = 1.0) -> Agenda:

@@ -41,10 +41,6 @@ class Clean(Workflow):
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that minor cycles join
     inherits_finer: bool = False  # its dirty image is a copy of one that needed a finer kernel
 
-    @property
-    def may_begin_again(self) -> bool:
-        return True
-
     def needs_finer(self, history: StepHistory) -> bool:
         """Return whether the dirty image needed a finer kernel, as every later image then does."""
         return self.inherits_finer or any(each.is_coarse for each in history.outcomes)

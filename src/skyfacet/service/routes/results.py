@@ -56,7 +56,7 @@ def step_named(context: Context, id: str, product: str) -> str:
 
 def unexpired_manifest(context: Context, id: str, product: str) -> Manifest:
     run = context.runs.get(id)
-    if product.partition(":")[0] in run.agenda.expired:
+    if run.has_expired(run.resolve_product(product).partition(":")[0]):
         raise NotFoundError(f"Run {id} no longer keeps {product}: choose from its products.")
     return context.runs.manifest(run, product)
 
