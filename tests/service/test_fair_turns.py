@@ -40,7 +40,7 @@ def test_a_wrong_token_does_not_wait_once_its_connection_has_closed():
         return None, ABSENT
 
     async def flood():
-        callers = Authenticator(SimpleNamespace(find_versioned=find), "token")
+        callers = Authenticator(SimpleNamespace(find_versioned=find), None, "token")
         closed = [asyncio.Event() for _ in range(50)]
         tasks = [asyncio.create_task(callers.identify("Bearer a~b", False, x)) for x in closed]
         for each in closed[4:]:

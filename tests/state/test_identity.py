@@ -4,10 +4,13 @@ import shutil
 from contextlib import suppress
 from itertools import count
 
+import httpx
 import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.errors import MissingObjectError, NotFoundError, UnavailableError
+from skyfacet.service.app import create_app
+from skyfacet.service.server import serving
 from skyfacet.state import identity
 from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.identity import (
@@ -344,7 +347,9 @@ def test_a_restored_catalog_still_knows_its_store(catalog, store_url, marks_sinc
     store.check()
 
 
-def revive_a_token(tmp_path, catalog, *, with_store: bool) -> tuple[Users, str]:
+def revive_a_token(
+    tmp_path, catalog, *, with_store: bool, starts: bool = True
+) -> tuple[Users, str]:
     """Restore the catalog from before a user's removal, and start a node. Returns her token."""
     users, root = Users(catalog), tmp_path / "store"
     users.add(User("eve", admin=True))
@@ -359,8 +364,29 @@ def revive_a_token(tmp_path, catalog, *, with_store: bool) -> tuple[Users, str]:
     for _ in range(3):
         store.mark()
     catalog.commit({}, {key: entry.value for key, entry in backup.items()})
-    open_cluster_store(str(tmp_path / "backup" if with_store else root), catalog).mark(lasting=True)
+    if starts:
+        place = tmp_path / "backup" if with_store else root
+        open_cluster_store(str(place), catalog).mark(lasting=True)
     return users, token
+
+
+def test_a_revived_token_is_never_honoured_though_the_api_starts_first(tmp_path, catalog):
+    users, token = revive_a_token(tmp_path, catalog, with_store=False, starts=False)
+    root, away = tmp_path / "store", tmp_path / "unmounted"
+    with serving(create_app(catalog, open_cluster_store(str(root), catalog), "clusters")) as url:
+
+        def answer(token: str) -> int:
+            headers = {"Authorization": f"Bearer {token}"}
+            return httpx.get(f"{url}/runs", headers=headers, trust_env=False).status_code
+
+        root.rename(away)
+        assert (answer(token), answer("clusters")) == (503, 200)
+        away.rename(root)
+        assert answer(token) == 503
+        open_cluster_store(str(root), catalog).mark(lasting=True)
+        assert answer(token) == 401
+        root.rename(away)
+        assert answer(users.issue("eve", "")[1]) == 200
 
 
 def test_a_catalog_that_the_store_shows_to_be_restored_loses_its_tokens_once(tmp_path, catalog):

@@ -2,17 +2,26 @@
 
 import argparse
 import os
+from contextlib import suppress
+from threading import Thread
 
 from fastapi import FastAPI
 
+from skyfacet.errors import SkyfacetError
 from skyfacet.service.app import create_app
 from skyfacet.service.limits import Limits
 from skyfacet.service.server import serve_in_processes
 from skyfacet.service.traffic import reset_shared_counts
 from skyfacet.state.backends import open_catalog
-from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.identity import IdentifiedStore, open_cluster_store
 from skyfacet.system import allocator
 from skyfacet.system.logs import NODE, log_to_stderr
+
+
+def _read_marks_early(store: IdentifiedStore) -> None:
+    """Read them before any user comes, by when the store may be away."""
+    with suppress(SkyfacetError):
+        store.require_tokens_current()
 
 
 def main() -> None:
@@ -35,6 +44,7 @@ def main() -> None:
     def make_app() -> FastAPI:
         catalog = open_catalog(arguments.catalog)
         store = open_cluster_store(arguments.store, catalog, local_writes=True)
+        Thread(target=_read_marks_early, args=[store], daemon=True).start()
         limits = Limits().shared_by(arguments.processes)
         urls = arguments.catalog, arguments.store
         start_secret = os.getenv("SKYFACET_START_SECRET")

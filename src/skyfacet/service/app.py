@@ -98,7 +98,7 @@ def create_app(
     app.include_router(results.opinions_router)
     app.state.opinions = SecondOpinions(catalog, token, node)
     answer_errors_with_problems(app)
-    app.state.callers = Authenticator(Users(catalog), token, start_secret)
+    app.state.callers = Authenticator(Users(catalog), store, token, start_secret)
     app.add_middleware(Gatekeeper, callers=app.state.callers, limits=limits)
     app.state.traffic = RequestCounters()
     app.add_middleware(RequestMeter, traffic=app.state.traffic)

@@ -16,7 +16,9 @@ from skyfacet.catalog import ABSENT
 from skyfacet.errors import UnauthorisedError
 from skyfacet.service.fencing import SenderLeftError
 from skyfacet.service.page_tokens import PageTokens
+from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.users import CLUSTER, Credential, User, Users, name_in
+from skyfacet.store import Store
 
 TRUST_SECONDS = 2.0
 """The seconds for which a cached token lets in reads and uploads, without asking the catalog.
@@ -28,9 +30,11 @@ _LOOKUPS = 4  # at once, for each user; all tokens that are not yet known share 
 class Authenticator:
     """A cache that maps a request's token to its user. It is used only from the event loop."""
 
-    def __init__(self, users: Users, cluster_token: str, start_secret: str | None = None) -> None:
+    def __init__(
+        self, users: Users, store: Store, cluster_token: str, start_secret: str | None = None
+    ) -> None:
         self.page_tokens = PageTokens(start_secret or cluster_token)
-        self._users = users
+        self._users, self._store = users, store
         self._cluster_token = cluster_token.encode()
         self._known: dict[str, tuple[User, int, float]] = {}  # its version, and when it was read
         self._turns = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(_LOOKUPS))
@@ -58,13 +62,17 @@ class Authenticator:
         known = user is not None and user.holds(token)
         if user and known and not afresh and now - asked < TRUST_SECONDS:
             return Credential(user, token, version)
-        find = self._users.find_versioned
         async with _turn_unless(closed, self._turns[name if known else ""]):
-            user, version = await anyio.to_thread.run_sync(find, name, limiter=self._threads)
+            user, version = await anyio.to_thread.run_sync(self._find, name, limiter=self._threads)
         if user is None:
             return None
         self._known[name] = user, version, now
         return Credential(user, token, version) if user.holds(token) else None
+
+    def _find(self, name: str) -> tuple[User | None, int]:
+        if isinstance(self._store, IdentifiedStore):
+            self._store.require_tokens_current()
+        return self._users.find_versioned(name)
 
 
 @asynccontextmanager

@@ -160,6 +160,7 @@ class IdentifiedStore:
         self._store = store
         self._identity = identity
         self._trusted_until = 0.0
+        self._has_ruled_out_restore = False
         self.place = getattr(store, "place", None)
         self._known_place = ""  # from which it may mark the folder
         self._new_place: tuple[str, int, float] | None = None  # with the marks' version then
@@ -176,6 +177,22 @@ class IdentifiedStore:
         self._require_identity()
         self._require_current()
         self._trusted_until = time.monotonic() + RECHECK_SECONDS
+
+    def require_tokens_current(self) -> None:
+        """Raise until the marks have shown that the catalog holds no token that a restore revived.
+
+        A restore needs every node stopped, so once is enough, and a later outage shuts nobody out.
+        """
+        if self._catalog is None or self._has_ruled_out_restore:
+            return
+        self.check()
+        marks = _marks_in(entry := self._catalog.get(_MARK))
+        if marks and self._is_ahead_of(marks) and self._catalog.get(_MARK) == entry:
+            raise UnavailableError(
+                "The catalog has been restored from a backup, so no user's token counts until a "
+                "node has written to the store: ask an admin for a new one."
+            )
+        self._has_ruled_out_restore = True
 
     def mark(self, trust: bool = False, lasting: bool = False) -> bool:
         """Write a new mark and name it, so that every earlier copy of the store is out of date.
@@ -240,7 +257,7 @@ class IdentifiedStore:
         number = _number_of(marks[0]) if marks else 0
         has_latest = bool(marks) and exists(self._store, marks[0])
         is_restored = False
-        if kind == _LASTING or not has_latest:
+        if kind == _LASTING or not (has_latest and self._has_ruled_out_restore):
             if marks and self._is_ahead_of(marks):
                 if self._catalog.get(_MARK) != entry:
                     return False
@@ -265,6 +282,7 @@ class IdentifiedStore:
         kept = _worth_keeping([key, *marks])
         named = {_MARK: " ".join(kept).encode()}
         is_named = self._catalog.commit({_MARK: _version_of(entry)}, named) is not None
+        self._has_ruled_out_restore |= is_named
         spent = [each for each in marks if each not in kept and not each.endswith(_LASTING)]
         delete_many(self._store, spent if is_named else [key])
         return is_named
