@@ -90,8 +90,9 @@ def test_an_old_disk_is_set_aside_whole(disk):
 
 def test_a_record_that_outgrew_its_sector_can_be_read_after_it_shrinks(disk):
     disk.note({2**32 + key: 10**12 for key in range(20)})
-    disk.note_catalog(7, {})
-    assert reopened(disk).record == disk.record
+    (disk.folder / "kv_backend").unlink()
+    disk.note_catalog("1-a")
+    assert reopened(disk).record == disk.record and not disk.record.heard
 
 
 def test_the_record_of_an_earlier_version_is_understood(disk):
@@ -178,7 +179,7 @@ def test_an_old_disk_does_not_guess_whose_counts_it_kept_by_place(disk, heard_of
     disk.note({1: 2011})
     addresses, voter = [("b", 1), ("d", 1)], witness.Witness.__new__(witness.Witness)
     voter._disk, voter._me, voter._others = disk, (0, addresses[0]), {1: addresses[1]}
-    voter._keys = list(map(witness.key_of, addresses))
+    voter._keys, voter._generation = list(map(witness.key_of, addresses)), ""
     voter._askers = SimpleNamespace(map=lambda *_: [witness.Testimony(None, {0: heard_of_me})])
     voter._ask_all()
     assert len(disk.record.heard) == kept and not voter._has_places

@@ -20,6 +20,7 @@ import psutil
 
 from skyfacet.errors import UnavailableError
 from skyfacet.network.certificates import Authority, Keys
+from skyfacet.site import etcd_backup
 from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_store
 
@@ -207,6 +208,7 @@ class EtcdCluster:
             Server(root / f"etcd{i}", ["skyfacet.site.etcd", root / f"etcd{i}", i, *specs])
             for i in range(size)
         ]
+        self.generations = [""] * size  # in each machine's copy of the site's file
         self.addresses = ",".join(member.client for member in self.members)
         self.url = self.url_of("")
 
@@ -222,6 +224,18 @@ class EtcdCluster:
 
     def url_of(self, namespace: str) -> str:
         return etcd_url(self.members, namespace)
+
+    def restore(self, file: Path, index: int, *told: int) -> etcd_backup.Restored:
+        """Restore on one member, and copy its site's file to those `told`, by default to all."""
+        place = self.servers[index].directory, index
+        restored = etcd_backup.restore(file, *place, self.members, self.generations[index])
+        self.give_generation(restored.generation, index, *(told or range(len(self.servers))))
+        return restored
+
+    def give_generation(self, generation: str, *indices: int) -> None:
+        for index in indices:
+            self.generations[index], server = generation, self.servers[index]
+            server.arguments = [*server.arguments, f"--generation={generation}"]  # the last counts
 
     def wait_until_whole(self) -> None:
         wait_until(lambda: all(member.has_quorum() for member in self.members))

@@ -134,15 +134,26 @@ def backup(
 
 @commands.command()
 def restore(site: Path, host: str, directory: Path, file: Path) -> None:
-    """Start the catalog again from the backup in FILE. Run on one member, with the site stopped."""
-    from skyfacet.site import etcd_backup
+    """Start the catalog again from the backup in FILE. Run on one member, with the site stopped.
+
+    It writes a new generation into SITE, which you must then copy to every machine.
+    """
+    from skyfacet.site import etcd_backup, generations
 
     found = _open(site)
     if host not in found.members:
         raise BadInputError(f"{host} is not one of the members in {site}.")
+    if not os.access(site.resolve().parent, os.W_OK):
+        raise BadInputError(
+            f"A restore must rewrite {site}: run it as root, or as that folder's owner."
+        )
     place = directory.absolute() / "etcd", found.members.index(host)
-    admins = etcd_backup.restore(file, *place, found.etcd)
-    print("Restored. Start `serve` on every machine, without --bootstrap or --trust-disk.")
+    generation, admins = etcd_backup.restore(file, *place, found.etcd, found.generation)
+    generations.write_into(site, generation)
+    print(
+        f"Restored, as generation {generation}. Copy {site} to every machine, and then start "
+        "`serve` on each, without --bootstrap or --trust-disk."
+    )
     print(
         "Every user's tokens have been revoked. Their rights are as in the backup, whose admins "
         f"are: {', '.join(admins) or 'none'}. Repeat any later removal before you issue new "

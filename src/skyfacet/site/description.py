@@ -25,6 +25,7 @@ from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, layout, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
+from skyfacet.site.generations import Generation
 
 RESTART_SECONDS = 1.0
 
@@ -36,6 +37,7 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     apis: list[str] = []
     keys: str = "keys"
     etcd_port: int = 2379
+    generation: Generation = ""
     ceph: CephSite | None = None
     """None if the store is run by others."""
     racks: dict[str, list[str]] = {}
@@ -77,7 +79,8 @@ class Site(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         found: dict[str, list[object]] = {}
         if host in self.members:
             place = directory / "etcd", self.members.index(host)
-            found["etcd"] = ["skyfacet.site.etcd", *place, *self.etcd, f"--keys={self.keys}"]
+            options = f"--keys={self.keys}", f"--generation={self.generation}"
+            found["etcd"] = ["skyfacet.site.etcd", *place, *self.etcd, *options]
         if self.ceph:
             found |= self.ceph.launchers(host, directory, self.tls, self.etcd)
         return found

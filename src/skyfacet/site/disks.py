@@ -55,9 +55,8 @@ class Record(msgspec.Struct, frozen=True):
     witnessed: int = UNCOUNTED  # an OSD's: the last count that the monitors confirmed
     founders: int = 0  # a voter's: a checksum of the list of voters, if it founded their cluster
     is_restored: bool = False  # an etcd member's: made from a backup, and not yet on a majority
-    origin: int = 0  # an etcd member's: the first count of the restore that made its catalog
-    follows: int | None = None  # a restored disk's: the origin of its machine's last catalog
-    successor: int = 0  # an etcd member's: the origin of a catalog in use to which it gave way
+    generation: str = ""  # an etcd member's: see `generations`
+    origin: int = 0  # likewise, of a restore that format 3 made, which the site's file cannot name
 
     def heard_by_key(self, keys: Sequence[int]) -> dict[int, int]:
         """Return `heard` by the peers' keys. Earlier versions kept it by their places in `keys`."""
@@ -155,25 +154,19 @@ class Disk:
     def note_founders(self, founders: int) -> None:
         self._save(founders=founders)
 
-    def note_restore(self, origin: int, before: Record) -> None:
-        """Mark a disk that was made from a backup, on a machine whose record was `before`."""
-        held = before.follows if before.is_restored else before.origin
-        self._save(is_restored=True, origin=origin, follows=before.successor or held or 0)
+    def note_restore(self, generation: str) -> None:
+        """Mark a disk that was made from a backup."""
+        self._save(is_restored=True, generation=generation)
 
     def note_majority(self) -> None:
         """Most members have copied the restored catalog."""
         self._save(is_restored=False)
 
-    def note_successor(self, origin: int) -> None:
-        self._save(successor=origin)
-
-    def note_catalog(self, origin: int, heard: Mapping[int, int]) -> None:
-        """Prepare to copy a catalog, whose member has `heard` these counts, by their keys."""
-        with self.held():
-            if origin != self.record.origin:  # counts from two catalogs cannot be compared
-                self._save(origin=origin, follows=None, heard={})
-            self._save(successor=0)
-            self.note({key: count for key, count in heard.items() if 0 < origin < count})
+    def note_catalog(self, generation: str, origin: int = 0) -> None:
+        """Prepare an empty disk for this catalog. Counts from another cannot be compared."""
+        with self.held() as record:
+            if (generation, origin) != (record.generation, record.origin) and not self.has_data():
+                self._save(generation=generation, origin=origin, heard={}, is_restored=False)
 
     @contextmanager
     def held(self) -> Iterator[Record]:

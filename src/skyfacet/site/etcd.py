@@ -163,15 +163,19 @@ class Member:
 class Launcher:
     """Keeps one member's etcd running, on a disk that may be trusted."""
 
-    def __init__(self, directory: Path, index: int, members: Sequence[Member]) -> None:
+    def __init__(
+        self, directory: Path, index: int, members: Sequence[Member], generation: str
+    ) -> None:
         self._me = members[index]
-        self._members = members
+        self._members, self._generation = members, generation
         self._others = [member for member in members if member != self._me]
         self._directory, self._disk = directory, Disk.of_etcd(directory)
         addresses = [(member.host, member.witness_port) for member in members]
         folder = self._disk.folder
         position = None if positions.is_learner(folder) else positions.of_etcd(folder)
-        self.witness = Witness("etcd", index, addresses, self._me.keys, self._disk, position)
+        self.witness = Witness(
+            "etcd", index, addresses, self._me.keys, self._disk, position, generation
+        )
         self._failed_starts = 0
 
     def bootstrap(self) -> None:
@@ -183,7 +187,7 @@ class Launcher:
 
     def run_once(self) -> None:
         """Run etcd until it ends, or return at once if this member must wait."""
-        verdict = self.witness.verdict(self._find_guide, self._others_serve)
+        verdict = self.witness.verdict(self._find_guide)
         say = self.witness.say
         unusable = self._failed_starts >= MAX_FAILED_STARTS
         if verdict is Verdict.UNPROVEN:
@@ -191,17 +195,11 @@ class Launcher:
         if verdict is Verdict.CURRENT and not (unusable and self._find_guide()):
             say("The disk is current, so this member starts from it.")
             self._run([self._me.peer_url], "existing")  # etcd reads the others from its log
-        elif self._disk.is_only_copy:
-            say(
-                "The disk was restored from a backup, but is unusable, or a copy, or behind what "
-                "the others have heard, or they have used a catalog that may be later, so this "
-                "member waits. To serve that backup in place of their catalog, stop `serve` "
-                "everywhere and run `skyfacet site restore` here again. To give it up, stop "
-                f"`serve` here and remove {self._directory}."
-            )
         elif guide := self._find_guide():
             say("The disk is old, empty or unusable: this member rejoins as a learner.")
             self._run(self._rejoin(*guide), "existing")
+        elif self._disk.record.generation != self._generation:
+            say("The disk is of an earlier generation, so it waits for the restored member.")
         else:
             say(
                 f"The disk is {verdict.value}, and the other members have no quorum, so this one "
@@ -231,7 +229,7 @@ class Launcher:
             while server.poll() is None and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
-                if serving and self._disk.record.is_restored and self._has_majority(self._me):
+                if serving and self._disk.record.is_restored and self._has_majority():
                     self._disk.note_majority()
                 time.sleep(RETRY_SECONDS)
             if serving:
@@ -254,13 +252,10 @@ class Launcher:
                 guide[0].call("cluster/member/promote", ID=status["header"]["member_id"])
         return self._me.has_quorum() and self._me.flush_commits()
 
-    def _others_serve(self) -> bool:
-        return any(each.has_quorum() and self._has_majority(each) for each in self._others)
-
-    def _has_majority(self, member: Member) -> bool:
-        """Whether most of the site's members vote in that member's cluster."""
+    def _has_majority(self) -> bool:
+        """Whether most of the site's members vote in this member's cluster."""
         with suppress(httpx.HTTPError):
-            voters = sum(not each.get("isLearner") for each in member.membership().values())
+            voters = sum(not each.get("isLearner") for each in self._me.membership().values())
             return voters > len(self._members) // 2
         return False
 
@@ -275,6 +270,7 @@ def main(
     index: int,
     members: list[str],
     keys: Annotated[Path, typer.Option(help="The folder made by `skyfacet site keys`.")],
+    generation: Annotated[str, typer.Option(help="That of the site's file.")] = "",
     # `serve` passes these two on. cli/site.py says what each gains, why it is off and when to give
     # it. See journal/bugs/old-osd-disk-loses-data.md.
     bootstrap: Annotated[bool, typer.Option(help="Only when making a new cluster.")] = False,
@@ -284,7 +280,8 @@ def main(
     os.umask(0o077)
     logging.basicConfig(format="%(asctime)s %(name)s: %(message)s")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    launcher = Launcher(directory, index, [Member.parse(each, Keys(keys)) for each in members])
+    parsed = [Member.parse(each, Keys(keys)) for each in members]
+    launcher = Launcher(directory, index, parsed, generation)
     with suppress(KeyboardInterrupt):
         if trust_disk:
             launcher.witness.trust_disk()

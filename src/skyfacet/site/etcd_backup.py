@@ -14,11 +14,13 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from skyfacet.catalog import delete_all
 from skyfacet.catalog.etcd import EtcdCatalog
 from skyfacet.errors import ConflictError, DamagedError, UnavailableError
 from skyfacet.network.certificates import Keys, sync
+from skyfacet.site import generations
 from skyfacet.site.disks import Disk
 from skyfacet.site.etcd import Member
 from skyfacet.state.nodes import LEADER, LEASE, NODES, ROSTERS
@@ -27,7 +29,6 @@ from skyfacet.state.users import Users
 from skyfacet.store.memory import MemoryStore
 
 _START_SECONDS = 120.0
-_COUNT_MARGIN = 10**6  # the others may have counted on for eleven days without this member
 
 
 def back_up(members: Sequence[Member], file: Path) -> None:
@@ -64,18 +65,23 @@ def back_up_disk(directory: Path, keys: Keys, file: Path, *, trust_disk: bool = 
             back_up([member], file)
 
 
-def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) -> list[str]:
+class Restored(NamedTuple):
+    generation: str  # which the site's file must now have
+    admins: list[str]  # of the snapshot, some of whom may have lost that right since
+
+
+def restore(
+    file: Path, directory: Path, index: int, members: Sequence[Member], generation: str = ""
+) -> Restored:
     """Make member `index` the only one of a new cluster, which holds the snapshot.
 
     The others join it when they are started. What was in `directory` is kept beside it.
-
-    Returns:
-        The names of the snapshot's admins, some of whom may have lost that right since.
+    `generation` is the one that the site's file has had until now.
     """
     me = members[index]
     if running := [member.host for member in members if member.testimony()]:
         raise ConflictError(f"Stop `serve` on {', '.join(running)} before restoring.")
-    before = Disk.of_etcd(directory).record
+    generation = generations.following(generation, Disk.of_etcd(directory).record.generation)
     directory.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with TemporaryDirectory(dir=directory.parent) as scratch:
         draft = Path(scratch, "etcd")
@@ -87,26 +93,18 @@ def restore(file: Path, directory: Path, index: int, members: Sequence[Member]) 
             catalog = EtcdCatalog([member.client], "skyfacet", member.keys.client_context())
             _note_restore(catalog)
             admins = [user.name for user in Users(catalog).all() if user.admin]
+        disk = Disk.of_etcd(draft)
+        disk.note_restore(generation)
+        disk.adopt(0)
         if directory.exists():
             directory.rename(f"{directory}-before-restore-{time.time_ns()}")
         draft.rename(directory)
-    # Counts rise by one a second, so this is above any that a disk of the old cluster has reached,
-    # and every such disk is found to be old. The clock matters only if this machine's disk is lost
-    # or missed a restore. If it is then too slow, the launcher waits and says so.
-    # A fast clock cannot make this restore replace a later one that is in use: see `restores`.
-    known = max(before.count, before.successor, *before.heard.values())
-    count = time.time_ns() // 10**6
-    if count <= known:  # only then, or this restore would seem later than the next one elsewhere
-        # The count also names the restore, and another machine may know just as much.
-        count = known + _COUNT_MARGIN + secrets.randbelow(_COUNT_MARGIN)
+    sync(directory.parent)
     disk = Disk.of_etcd(directory)
-    disk.note_restore(count, before)
-    disk.adopt(count)
-    disk.note({other: count for other in range(len(members)) if other != index})
     disk.leave_voucher()
     if os.geteuid() == 0 and (owner := directory.parent.stat()).st_uid != 0:
         disk.give_to(owner.st_uid, owner.st_gid)
-    return admins
+    return Restored(generation, admins)
 
 
 def _note_restore(catalog: EtcdCatalog) -> None:

@@ -22,8 +22,8 @@ import msgspec
 
 from skyfacet.network.certificates import Keys
 from skyfacet.site.disks import UNCOUNTED, Disk, Record, Verdict
+from skyfacet.site.generations import number_of
 from skyfacet.site.positions import Position
-from skyfacet.site.restores import Standing, successors
 
 log = logging.getLogger("launcher")
 
@@ -47,11 +47,8 @@ class Testimony(msgspec.Struct, frozen=True):
     position: Position | None = None  # None if no quorum should wait for this voter
     heard_from: dict[int, int] | None = None  # by `key_of`, which no change of the list affects
     founders: int | None = None  # see `Record`. None for an empty disk, or from earlier versions
-    standing: Standing | None = None  # None from earlier versions
-
-    @property
-    def origin(self) -> int:
-        return self.standing.origin if self.standing else 0
+    generation: str = ""  # of its site's file
+    origin: int = 0  # see `Record`
 
     def rules_out(self, founders: int) -> bool:
         """Whether it has a cluster already, which is not the one that these voters are founding."""
@@ -120,6 +117,7 @@ class Witness:
         keys: Keys,
         disk: Disk,
         position: Position | None,
+        generation: str = "",
     ) -> None:
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
@@ -129,7 +127,7 @@ class Witness:
         self._askers = ThreadPoolExecutor(2 * len(addresses))
         self._as_client, self._as_server = keys.client_context(), keys.server_context()
         self._last_said = ""
-        self._may_be_abandoned = disk.is_only_copy  # a restore, until `verdict` has looked
+        self._generation = generation
         socketserver.ThreadingTCPServer.allow_reuse_address = True
         socketserver.ThreadingTCPServer.daemon_threads = True
         server = socketserver.ThreadingTCPServer(addresses[index], self._testify)  # type: ignore[arg-type]
@@ -153,24 +151,19 @@ class Witness:
             time.sleep(RETRY_SECONDS)
         return False
 
-    def verdict(
-        self, others_have_quorum: Callable[[], object], others_serve: Callable[[], bool] = bool
-    ) -> Verdict:
-        """Judge the disk, and log what the voter waits for, if it must wait for the others.
-
-        Others serve if their quorum is a majority of the site, unlike another restored member's.
-        """
-        answers = self._ask_all()
+    def verdict(self, others_have_quorum: Callable[[], object]) -> Verdict:
+        """Judge the disk, and log what the voter waits for, if it must wait."""
+        answers, others = self._ask_by_generation()
+        with self._disk.held() as record:
+            if self._is_of_another_generation(record):
+                return self._verdict_on_generation(record.generation)
+        if self._disk.is_only_copy and not self._may_begin_generation(answers, others):
+            return Verdict.UNPROVEN
         is_vouched_for = self.is_proved or self._disk.take_voucher()
         if is_vouched_for and not self.is_proved and self._disk.is_only_copy:
             # It has never been started, so it is no older for having been moved or given away.
             self._disk.adopt(self._disk.record.count)
             answers = self._ask_all()  # which may condemn it again
-        if self._may_be_abandoned:
-            # The disks that it was to replace cannot start without it, so these serve later data.
-            if others_serve():
-                self._disk.condemn()
-            self._may_be_abandoned = False
         is_complete = is_vouched_for or self._is_complete(answers)
         verdict = self._disk.judge([self._heard_of_me(answers)], is_complete=is_complete)
         if verdict is Verdict.OLD:
@@ -178,8 +171,8 @@ class Witness:
         elif verdict is Verdict.UNPROVEN:
             self.say(
                 f"The disk is {verdict.value}, so it waits for `serve` on {self._silent(answers)}. "
-                "If that runs already, or cannot be started even with an empty disk, see "
-                "`--trust-disk` in docs/runbook.md."
+                "If that runs already, compare the generations in their sites' files. If it cannot "
+                "be started even with an empty disk, see `--trust-disk` in docs/runbook.md."
             )
         elif not (is_vouched_for or self._goes_first(answers) or others_have_quorum()):
             self.say(
@@ -193,37 +186,56 @@ class Witness:
             self.announce()
         return verdict
 
+    def _verdict_on_generation(self, found: str) -> Verdict:
+        """Judge a disk of another generation than the site's file has. Nothing is written to it."""
+        self.is_proved, self._position = False, None
+        if number_of(found) < number_of(self._generation):
+            return Verdict.OLD
+        self.say(
+            f'The disk is of generation "{found}", but the site\'s file has "{self._generation}", '
+            "so this member waits. Copy the file from the machine that was last restored, and "
+            f"restart `serve`. Or to give this disk's restore up, move {self._disk.folder} away."
+        )
+        return Verdict.UNPROVEN
+
+    def _may_begin_generation(self, answers: Collection[int], others: Collection[int]) -> bool:
+        """Tell whether a restored disk may serve, which it would do with no other member's vote."""
+        if others:
+            self.say(
+                f"The site's file has another generation on {self._named(others)}, so this "
+                "restored disk waits. Give every machine the file of the restore that you mean to "
+                "keep, and restart `serve` wherever it changes."
+            )
+            return False
+        if not self.is_proved and len(answers) < len(self._keys) // 2:
+            self.say("This restored disk waits for `serve` on most members, with its site's file.")
+            return False
+        return True
+
     def trust_disk(self) -> None:
-        """Take it that the disk is current, without a proof."""
-        if self._disk.has_data():
+        """Take it that the disk is current, without a proof, if it is of the site's generation."""
+        if self._disk.has_data() and self._disk.record.generation == self._generation:
             self._vouch(1)
 
     def adopt_new_disk(self, guides_count: int = 0) -> None:
         """Count on a disk that has just been made, from beyond the reach of any earlier one.
 
-        It also passes the count of the guide that it copies. If an earlier version gave that no
-        origin, only its count shows which restores its catalog is no older than.
+        It also passes its guide's count, since a restore by format 3 outdated all lower ones.
         """
+        self._disk.note_catalog(self._generation, self._disk.record.origin)
         self._vouch(_COUNT_MARGIN, guides_count)
 
     def guides(self) -> dict[int, Testimony]:
-        """Ask which voters run a catalog that this one may join, and that is not to give way."""
-        answers = self._ask_all()
-        standings = [each.standing for each in answers.values() if each.standing]
-        return {
-            index: each
-            for index, each in answers.items()
-            if each.count is not None
-            and not (each.standing and any(map(each.standing.gives_way_to, standings)))
-        }
+        """Ask which voters run a catalog that this one may join."""
+        return {index: each for index, each in self._ask_all().items() if each.count is not None}
 
     def set_disk_aside(self, guide: Testimony | None = None) -> None:
         """Make way for a copy of what `guide` holds. A disk of another catalog is kept for good."""
         self.is_proved, self._position = False, None
         with self._disk.held() as record:
-            self._disk.set_aside(for_good=guide is not None and guide.origin != record.origin)
-            if guide:
-                self._disk.note_catalog(guide.origin, guide.heard_from or {})
+            catalog = self._generation, guide.origin if guide else 0
+            self._disk.set_aside(for_good=catalog != (record.generation, record.origin))
+            self._disk.note_catalog(*catalog)
 
     @property
     def is_relied_on(self) -> bool:
@@ -258,13 +270,15 @@ class Witness:
 
     def _vouch(self, margin: int, floor: int = 0) -> None:
         heard, record = self._heard_of_me(self._ask_all()), self._disk.record
-        self._disk.adopt(max(record.count, record.origin, heard, floor) + margin)
+        self._disk.adopt(max(record.count, heard, floor) + margin)
         self.is_proved = True
 
     @property
     def _has_places(self) -> bool:
         """Whether the record is an earlier version's, which the first `_ask_all` converts."""
-        return any(key < len(self._keys) for key in self._disk.record.heard)
+        record = self._disk.record
+        is_read = record.generation == self._generation
+        return is_read and any(key < len(self._keys) for key in record.heard)
 
     def _is_complete(self, answers: Mapping[int, Testimony]) -> bool:
         return is_complete(answers.values(), len(self._others) + 1)
@@ -276,64 +290,50 @@ class Witness:
         return max((each.count_of(*self._me) for each in answers.values()), default=UNCOUNTED)
 
     def _silent(self, answers: Mapping[int, Testimony]) -> str:
-        silent = (address for i, address in self._others.items() if i not in answers)
-        return " and ".join(f"{host} (port {port})" for host, port in silent)
+        return self._named([index for index in self._others if index not in answers])
+
+    def _named(self, voters: Collection[int]) -> str:
+        return " and ".join("{} (port {})".format(*self._others[index]) for index in voters)
+
+    def _is_of_another_generation(self, record: Record) -> bool:
+        return record.generation != self._generation and self._disk.has_data()
 
     def _ask_all(self) -> dict[int, Testimony]:
-        """Ask the others, and note their counts."""
-        said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
-        answers = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
-        with self._disk.held() as record:
-            answers = self._weigh_catalogs(answers, record)
-            counts = {
-                i: each.count
-                for i, each in answers.items()
-                if each.count is not None
-                and (not record.origin or each.origin in (0, record.origin))
-            }
-            heard = self._heard_of_me(answers)
-            if self._disk.is_only_copy:
-                counts[self._index] = heard  # which the next restore here must exceed
-                if self._disk.is_behind([heard]):
-                    self._disk.condemn()
-            elif self._has_places and self._disk.is_old([heard]):
-                self._disk.forget_places(len(self._keys))
-            self._disk.note(counts, self._keys)
-        return answers
+        return self._ask_by_generation()[0]
 
-    def _weigh_catalogs(
-        self, answers: dict[int, Testimony], record: Record
-    ) -> dict[int, Testimony]:
-        """Condemn the disk if its catalog must give way, and return the answers that bear on it.
+    def _ask_by_generation(self) -> tuple[dict[int, Testimony], list[int]]:
+        """Ask the others, and note their counts.
 
-        A member of another restore, to which it does not give way, knows nothing of this disk. If
-        that restore seems the earlier, it answers as an empty disk does. Otherwise it may have
-        replaced this catalog, so it must not help to prove the disk, and counts as silent.
+        Returns:
+            The answers from this voter's own catalog, and the voters of another. Those may have
+            replaced it, so they must not help to prove the disk.
         """
-        others = [each.standing for each in answers.values() if each.standing]
-        running = [e.standing for e in answers.values() if e.standing and e.count is not None]
-        if later := successors(self._standing(record), others, running, len(self._keys)):
-            self._disk.condemn()
-            if used := [each.origin for each in others if each.is_in_use and each.origin in later]:
-                self._disk.note_successor(max(used))
-        if not record.origin:
-            return answers
-        heeded = {0, record.origin, *later}
-        return {
-            index: each if each.origin in heeded else Testimony(None, {})
-            for index, each in answers.items()
-            if each.origin in heeded or each.origin < record.origin
-        }
-
-    def _standing(self, record: Record) -> Standing:
-        return Standing.of(record, key_of(self._me[1]), self._keys)
+        said = self._askers.map(lambda at: ask(at, self._as_client), self._others.values())
+        everyone = {i: answer for i, answer in zip(self._others, said, strict=True) if answer}
+        with self._disk.held() as record:
+            origin = record.origin if record.generation == self._generation else 0
+            answers = {
+                index: each
+                for index, each in everyone.items()
+                if each.generation == self._generation and len({origin, each.origin} - {0}) < 2
+            }
+            if not self._is_of_another_generation(record):
+                self._disk.note_catalog(self._generation, origin)
+                if self._has_places and self._disk.is_old([self._heard_of_me(answers)]):
+                    self._disk.forget_places(len(self._keys))
+                counts = {i: each.count for i, each in answers.items() if each.count is not None}
+                self._disk.note(counts, self._keys)
+        return answers, [index for index in everyone if index not in answers]
 
     def _keep_count(self) -> None:
         while True:
             started, was_proved = time.monotonic(), self.is_proved
             try:
-                heard = self._heard_of_me(self._ask_all())
-                if was_proved and self.is_proved and self._disk.is_behind([heard]):
+                answers, others = self._ask_by_generation()
+                heard = self._heard_of_me(answers)
+                if others and self._disk.is_only_copy:
+                    self.is_proved = False
+                elif was_proved and self.is_proved and self._disk.is_behind([heard]):
                     self.is_proved = False
                     self._disk.condemn()
                 elif self.is_proved:
@@ -344,20 +344,21 @@ class Witness:
             time.sleep(max(started + COUNT_SECONDS - time.monotonic(), 0))
 
     def _testify(self, plain: socket.socket, *_: object) -> None:
-        # Without this answer, the disks that a restore was to replace cannot be proved.
-        is_restore_in_doubt = self._may_be_abandoned or (
-            self._disk.record.condemned and self._disk.is_only_copy
-        )
-        if self._has_places or is_restore_in_doubt:
+        is_proved, record = self.is_proved, self._disk.record
+        # If the site's file is out of date, an answer could revive the catalog that was replaced.
+        if self._has_places or (
+            number_of(record.generation) > number_of(self._generation) and self._disk.has_data()
+        ):
             return
         plain.settimeout(WITNESS_SECONDS)
         with suppress(OSError), self._as_server.wrap_socket(plain, server_side=True) as connection:
-            is_proved, record = self.is_proved, self._disk.record
-            heard = record.heard
-            by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
-            count = record.count if is_proved else None
             founders = record.founders if is_proved or self._disk.has_data() else None
-            standing = self._standing(record)
-            testimony = Testimony(count, by_place, self._position, heard, founders, standing)
+            if record.generation == self._generation:
+                heard, count = record.heard, record.count if is_proved else None
+                by_place = {i: heard[key] for i, key in enumerate(self._keys) if key in heard}
+                catalog = self._generation, record.origin
+                testimony = Testimony(count, by_place, self._position, heard, founders, *catalog)
+            else:  # it knows no more of this generation than an empty disk does
+                testimony = Testimony(None, {}, None, {}, founders and 0, self._generation)
             connection.sendall(msgspec.json.encode(testimony))
             connection.recv(1)  # closing first could reset the connection before it is read
