@@ -21,3 +21,10 @@ One client on loopback, 8 MB objects, one at a time: 72 MB/s put and 290 MB/s ge
 etcd paused or dead, gets and listings timed out, rather than reporting objects as absent.
 With one of three volume servers paused, two gets were unaffected and a third failed after 40 s.
 With three masters, each killed in turn, the next put took 20 s, 0.01 s and 20 s.
+
+## Why the launcher was deleted
+
+Four of its bugs stayed open, since a repair or a restore of SeaweedFS's folders could delete the only sound copy, and no launcher could tell. Each guard had needed another.
+Ceph does the same job without them. The S3 client stays, and its tests use one plain SeaweedFS server.
+
+A site leaves by copying its store. `test_a_store_is_copied_to_another_and_used_there` does that with the objects that 111f88ec wrote.

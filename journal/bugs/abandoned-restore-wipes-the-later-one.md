@@ -1,6 +1,6 @@
 # A restore that had been given up replaced the catalog of a later one
 
-Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`, `abandoned-restore-wins-by-its-clock`. State: fixed, at a cost for the second.
+Scripts: `abandoned-restore-wipes-the-later-one`, `second-restore-on-a-new-disk-fails`, `earlier-restore-beats-the-later-one`, `abandoned-restore-wins-by-its-clock`. State: fixed.
 
 Found by: an independent tester of the fixes.
 
@@ -43,6 +43,8 @@ One round needed an operator for the reason below. Another showed that two resto
 **Cost.** A second restore must be made twice if its disk never held the first, as a new disk has not. So `second-restore-on-a-new-disk-fails`, which makes it once, [again finds the site waiting](old-disk-of-an-earlier-restore-wins.md). If two catalogs have each been in use, neither has a running majority, and the later has the earlier clock, the members wait for an operator.
 That takes the loss of most disks as well. Each member keeps one more copy of the catalog after each restore, until it is removed by hand. The record has three more fields and the testimony one, which earlier versions ignore.
 
-**What is left.** Restores that earlier versions made have no origin, and are ordered by their counts. So upgrade every member before you restore.
+**What that left.** Restores that earlier versions made have no origin, and are ordered by their counts. So upgrade every member before you restore.
 If an operator gives up a restore for the very catalog that it was to replace, by `--trust-disk` or by hiding the restored disk, and that disk later starts while the others are down, the restore takes effect.
 Every disk is then as after a restore on a member that had been away. The runbook says to remove that folder, and the replaced catalog is kept.
+
+**The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. A restore that was given up cannot take effect unless most members are given its file: see `tests/site/test_generations.py::test_an_abandoned_restore_never_serves_and_waits_for_the_operator_who`.

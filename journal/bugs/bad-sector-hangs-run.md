@@ -1,6 +1,6 @@
 # One unreadable file was taken for an outage of the whole store
 
-Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. State: partly fixed.
+Scripts: `state/bad-sector-hangs-run`, `second-look/bad-sector-in-a-chunk`. State: fixed, but for a limit that has no remedy.
 
 Found by: the independent review of commit 30df955.
 
@@ -38,7 +38,7 @@ It showed the wait beside an unfound object.
 A third look at the script found no honest way to pass it. A second copy of every chunk would double the store, and an object for each chunk would only suit the script, whose fault would then destroy one chunk and not eight.
 To read the file by another call than the one that the script breaks would be cheating. A real bad sector fails only the ranges on it, and each chunk is read by its own range.
 
-**Why it stays open.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
+**The limit.** A run still waits for such an object on S3, until it is sent again or deleted. A bucket gives the same error for an object whose servers will be back in an hour as for one that is gone, and
 serves the rest in both cases. To fail the run would break the promise that it outlasts an outage. For the same reason it waits on Ceph while an OSD that may have a sound copy is away.
 On S3, sending its chunks again mends a suspect part of a chunk table from its spare copy (`test_a_table_that_keeps_failing_on_s3_is_mended_from_its_spare`). If that is harmed too, the suspect one must be deleted first.
 In a Ceph cluster that Skyfacet did not start, it waits until the chunks are sent again or the administrator marks the object as lost, because a node's key may not ask which objects are unfound.
@@ -48,3 +48,5 @@ No fix is possible on S3. Take two histories, in one of which an object is gone,
 fail in the one and go on in the other. The same holds for a foreign Ceph, which never answers the read. Only a key that may ask its OSDs and manager could tell the two apart, and that is for its administrator to give, not for a node to hold.
 
 Beside an unfound object, another can still be unreadable if different objects have shown bad copies on every OSD of its group. It is then suspect, until the operator gives the first up ([docs/ceph.md](../../docs/ceph.md)). Nothing is lost by the wait.
+
+[The guide](../../docs/storage.md#damage) states that limit.

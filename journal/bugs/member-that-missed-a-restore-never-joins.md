@@ -20,4 +20,6 @@ Nor does anything give way to the copy of a restore that was given up before it 
 
 **Cost.** A member joins only through one whose launcher answers, and asks the launchers once more for that.
 
-**What is left.** A member that missed an earlier version's restore still needs the restorer's disk, or to have its `etcd` folder removed.
+**What that left.** A member that missed an earlier version's restore still needs the restorer's disk, or to have its `etcd` folder removed.
+
+**The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. The test of a member that missed a restore is now in `tests/site/test_generations.py`.

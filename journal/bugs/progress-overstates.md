@@ -1,6 +1,6 @@
 # Progress overstated what was saved after a checkpoint was lost
 
-Scripts: `state/progress-overstates`, `audit/progress-overstates-after-damage`. State: partly fixed.
+Scripts: `state/progress-overstates`, `audit/progress-overstates-after-damage`. State: fixed, but for a limit that has no remedy.
 
 Found by: the independent review of commit 30df955.
 
@@ -20,7 +20,7 @@ finds damaged twice, if other nodes agree. Before that, a paused run overstated 
 The project's two judges had to learn of null, and one campaign failed whenever a watcher met it. They allow it only while work
 that was damaged is being redone, and now also object to a figure that is given meanwhile.
 
-**Why it stays open.** Between the damage to both copies and its discovery, the figure still counts the lost work. That lasts for at most two rounds, each of a minute and 50 s for
+**The limit.** Between the damage to both copies and its discovery, the figure still counts the lost work. That lasts for at most two rounds, each of a minute and 50 s for
 each GB of checkpoints, and the time of the reads. It cannot be nothing. Take two histories that differ only in that both copies rot just after they were last read. Every process has seen the same in both, so
 it gives the same answer, and the contract demands a figure in the one, where the other forbids it. Reading before each answer would only move that last read, and a status of the largest run would read 64 GB or more.
 A cheaper look, at a size or a first byte, misses a flipped bit, which is the damage of both scripts.
@@ -28,3 +28,5 @@ A cheaper look, at a size or a first byte, misses a flipped bit, which is the da
 
 **Review.** An independent review found that the patrol [took a lone leader's word](patrol-trusts-a-lone-leader.md), and fixed that. So the two rounds above count from when a second node can be asked, in a cluster that has one.
 By its reading, a copy that a live pass replaces meanwhile is not discarded, since the record is read again after the copy, and once more in the commit.
+
+[The guide](../../docs/storage.md#damage) states that limit.

@@ -1,6 +1,6 @@
 # A restore brought back removed admins
 
-Scripts: none. State: partly fixed.
+Scripts: none. State: fixed, but for a limit that has no remedy.
 
 Found by: a lead of an independent tester of the operator's tools.
 
@@ -20,5 +20,11 @@ The first replaces two tests of one list of names. One demanded that it held the
 
 **Cost.** After each restore, every user needs a new token. One that is issued before the first node has reached the store is revoked too.
 
-**Why it stays open.** If SQLite's file and the store are put back together, every file is as it was at the time of the backup. A site that was merely stopped at that time, with no removal since, has just the same files, and must keep its tokens.
+**What that left.** If SQLite's file and the store are put back together, every file is as it was at the time of the backup. A site that was merely stopped at that time, with no removal since, has just the same files, and must keep its tokens.
 So nothing can tell the two apart. If the store did not go back, the old tokens still work from the API's start until the node has marked the store. To refuse all users until then would shut them out of a site whose store is away or full.
+
+**The second fix.** An API process answers 503 to every user's token until it has once read the store's marks, and found that they are not ahead of the catalog. A node revokes the tokens before it names a new mark, so there is no gap.
+Each process also looks for later marks before its own first one, which could otherwise hide the restore. The test is `test_a_revived_token_is_never_honoured_though_the_api_starts_first`.
+
+The cost is that an API which starts while the store is away serves only the cluster's token until the store is back. One that has seen the store is not affected.
+Putting back both SQLite and the store remains a limit, which [the runbook](../../docs/runbook.md#restoring-etcd) states.

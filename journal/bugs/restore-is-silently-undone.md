@@ -21,7 +21,9 @@ If it seems old, its launcher waits, says why, and bears no witness, so that the
 
 **Cost.** A launcher's record has the new field `is_restored`. If a restore is abandoned for one on another member, the first one's folder must be removed by hand, as its log says.
 
-**What is left.** A slow clock on a machine that has also lost its record makes the operator restore twice. If that member was started well before the others,
+**What that left.** A slow clock on a machine that has also lost its record makes the operator restore twice. If that member was started well before the others,
 they can form a quorum with the old catalog before it falls silent. `site status` then fails, and the restored disk is kept.
 
 **Review.** An independent tester of the fixes found that this fix [could let an abandoned restore win](abandoned-restore-wipes-the-later-one.md), which is mended. Since then a restored member is silent until it has judged its own disk. The tester also found that a test had lost its demand that no quorum forms, which is back.
+
+**The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. No clock is read, and the old disks form no quorum even if the file is not copied: see `tests/site/test_generations.py::test_the_replaced_catalog_is_not_served_if_the_sites_file`.

@@ -1,6 +1,6 @@
 # Progress went back, unexplained, after the catalog was restored
 
-Scripts: `promises/restore-takes-progress-back`. State: partly fixed.
+Scripts: `promises/restore-takes-progress-back`. State: fixed, but for a limit that has no remedy.
 
 Found by: the independent review of commit 30df955.
 
@@ -17,10 +17,12 @@ fail.
 
 **Cost.** None.
 
-**Why it stays open.** The figure itself still goes back, and no answer can avoid that. Take a backup of the catalog and the store at 25%, and two histories. In one the cluster
+**The limit.** The figure itself still goes back, and no answer can avoid that. Take a backup of the catalog and the store at 25%, and two histories. In one the cluster
 stops at once, and in the other the run is shown at 75% first. Both are then restored, so every byte that any process can read is the same. In the first, the contract demands 25%, because it allows null only while
 reported work is being redone. In the second, 25% goes back.
 
 If only the catalog is restored, the store could keep the highest figure, at the cost of a write before every commit. But a run that was shown as complete would still be unfinished in the restored
 catalog. A figure of 1 would overstate, any less goes back, and the contract allows null only for work that the store has lost. Giving null after every restore, until the run ends, would break that term for each run
 that had reported nothing since the backup, and the script itself compares the two figures as numbers. So the run gives the figure that is true, and says why it is lower.
+
+[The guide](../../docs/runbook.md#restoring-etcd) states that limit.

@@ -1,6 +1,6 @@
 # A SeaweedFS master with an empty disk gave out a volume's number again
 
-Scripts: `seaweed-empty-master-reuses-volume-numbers`. State: fixed.
+Scripts: `seaweed-empty-master-reuses-volume-numbers`. State: closed, with the launcher.
 
 Found by: an independent tester of the operator's tools.
 
@@ -19,4 +19,6 @@ The script's sender now gives up, since it waits to bring the other server back 
 **Cost.** If a master starts while a volume server is away, and then leads, writes stop once no existing volume can take them. That lasts until the server is back, replaced, or taken out of the site's file.
 When a whole site starts, each master starts twice. The launcher needs `--volumes`, and knows the format of the snapshot in SeaweedFS 4.48, which the tests check.
 
-**What is left.** A volume that is missing from every server that answers, as when two disks are not mounted, can still lose its number if the master's disk is lost too.
+**What that left.** A volume that is missing from every server that answers, as when two disks are not mounted, can still lose its number if the master's disk is lost too.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

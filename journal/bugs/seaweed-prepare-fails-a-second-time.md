@@ -1,6 +1,6 @@
 # Preparing SeaweedFS a second time ended in a traceback
 
-Scripts: `seaweed-prepare-fails-a-second-time`. State: fixed.
+Scripts: `seaweed-prepare-fails-a-second-time`. State: closed, with the launcher.
 
 Found by: an independent tester of the operator's tools.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the operator's tools.
 **Test.** `tests/site/test_backup.py::test_seaweed_is_restored_on_empty_disks_into_a_new_bucket`.
 
 **Cost.** None.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

@@ -1,6 +1,6 @@
 # SeaweedFS could not copy a volume that was being written when its disk filled
 
-Scripts: none, since the audit saw it once. State: fixed.
+Scripts: none, since the audit saw it once. State: closed, with the launcher.
 
 Found by: the audit of the promises.
 
@@ -21,4 +21,6 @@ To unmount and mount the volume was tried first, since `repair` could do that fr
 
 **Cost.** Each volume server has one more small process. After such an error it is away for as long as a start takes, which scans all its volumes. One that is started on a disk with no room for its indices waits for an operator to free some.
 
-**What is left.** The errors are known by their wording in SeaweedFS 4.48, which the tests check. Until the disk has room, the volume still cannot be copied.
+**What that left.** The errors are known by their wording in SeaweedFS 4.48, which the tests check. Until the disk has room, the volume still cannot be copied.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

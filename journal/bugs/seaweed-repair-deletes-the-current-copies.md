@@ -1,6 +1,6 @@
 # With SeaweedFS, `site repair` deleted the only copies of sealed data
 
-Scripts: `seaweed-repair-deletes-the-current-copies`. State: partly fixed.
+Scripts: `seaweed-repair-deletes-the-current-copies`. State: closed, with the launcher.
 
 Found by: an independent tester of the operator's tools.
 
@@ -15,5 +15,7 @@ It removes one copy of a volume at a time, and asks again before the next. If no
 
 **Cost.** A repair that changes something lists the objects up to nine times. Spare copies of a volume that holds no named object are kept.
 
-**What is left.** Two copies that each lack some of the other's objects are merged only if both are writable and were never vacuumed. Otherwise the store must be copied and restored.
+**What that left.** Two copies that each lack some of the other's objects are merged only if both are writable and were never vacuumed. Otherwise the store must be copied and restored.
 Nothing is lost meanwhile. To merge them would take a volume that is written to outside SeaweedFS's own replication, which was not tried. `test_copies_that_each_lack_objects_are_merged` is expected to fail.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

@@ -1,6 +1,6 @@
 # After SeaweedFS's folders were copied back, a later volume made `site repair` fail for good
 
-Scripts: `seaweed-restored-folders-lack-a-volume`. State: fixed.
+Scripts: `seaweed-restored-folders-lack-a-volume`. State: closed, with the launcher.
 
 Found by: an independent tester of the SeaweedFS fixes.
 
@@ -16,3 +16,5 @@ The script follows the old steps, so it still ends at that refusal. With the new
 **Test.** `tests/site/test_seaweed_status.py::test_a_volume_that_no_server_has_is_given_up_only_on_request`
 
 **Cost.** One more option, and one more listing of the objects when it is given.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

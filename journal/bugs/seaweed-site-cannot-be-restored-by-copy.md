@@ -1,6 +1,6 @@
 # A lost SeaweedFS could not be restored from a whole backup
 
-Scripts: `seaweed-site-cannot-be-restored-by-copy`. State: fixed.
+Scripts: `seaweed-site-cannot-be-restored-by-copy`. State: closed, with the launcher.
 
 Found by: an independent tester of the operator's fixes.
 
@@ -21,4 +21,6 @@ It prints OK for a whole site, for one that had more volumes than a new one (`gr
 
 **Cost.** The nodes' `--store` changes. The old names take up room in etcd until the old bucket is removed.
 
-**What is left.** Only the runbook keeps an operator from deleting the old bucket's objects with another tool. `site prepare` of a bucket that exists still ends in a traceback.
+**What that left.** Only the runbook keeps an operator from deleting the old bucket's objects with another tool. `site prepare` of a bucket that exists still ends in a traceback.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

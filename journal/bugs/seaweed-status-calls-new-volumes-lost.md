@@ -1,6 +1,6 @@
 # During an ingest, `site status` and `site repair` called SeaweedFS's new volumes lost
 
-Scripts: `seaweed-status-calls-new-volumes-lost`. State: fixed.
+Scripts: `seaweed-status-calls-new-volumes-lost`. State: closed, with the launcher.
 
 Found by: an independent tester of the SeaweedFS fixes.
 
@@ -13,3 +13,5 @@ Found by: an independent tester of the SeaweedFS fixes.
 **Test.** `tests/store/test_seaweed_repair.py::test_a_volume_that_is_made_during_a_survey_is_surveyed_too`
 
 **Cost.** If a volume is made meanwhile, the objects are listed twice. Only that volume's copies are asked again.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.

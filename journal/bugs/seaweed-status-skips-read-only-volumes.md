@@ -1,6 +1,6 @@
 # With SeaweedFS, `site status` and `site repair` passed over read-only volumes
 
-Scripts: `seaweed-status-skips-read-only-volumes`. State: fixed.
+Scripts: `seaweed-status-skips-read-only-volumes`. State: closed, with the launcher.
 
 Found by: an independent tester of the operator's tools.
 
@@ -17,4 +17,6 @@ That file used to test the reading of SeaweedFS's reports, which are no longer r
 
 **Cost.** One request to each copy for each 4 MiB in the store, from one process. That was not timed on a large store, where it will take hours or more. The launcher's own `repair` needs a gateway's address and `--copies`.
 
-**What is left.** The bytes are not read, which is the work of `skyfacet scrub`. A copy that cannot be added to is mended only if some server lacks that volume and has room, and `repair` fails otherwise.
+**What that left.** The bytes are not read, which is the work of `skyfacet scrub`. A copy that cannot be added to is mended only if some server lacks that volume and has room, and `repair` fails otherwise.
+
+**Closed.** Skyfacet no longer runs SeaweedFS, so this code and its tests are gone. [The runbook](../../docs/runbook.md#leaving-seaweedfs) says how to move a site.
