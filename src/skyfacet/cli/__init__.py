@@ -36,6 +36,8 @@ from skyfacet.client.options import with_options
 from skyfacet.data.options import option_in
 from skyfacet.errors import BadInputError, SkyfacetError
 
+_INTERRUPTED = 128 + signal.SIGINT  # the exit code that Typer gives after Ctrl-C
+
 
 class _Command(TyperCommand):
     """A command whose help is plain text.
@@ -155,7 +157,12 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # commands work in processes instead
     try:
-        sys.exit(app(sys.argv[1:] or ["--help"], prog_name="skyfacet", standalone_mode=False))
+        code = app(sys.argv[1:] or ["--help"], prog_name="skyfacet", standalone_mode=False)
+        if code == _INTERRUPTED:
+            _leave_after_interruption()
+        sys.exit(code)
+    except KeyboardInterrupt:  # before or after the command itself
+        _leave_after_interruption()
     except typer.TyperException as error:
         complaint = error.format_message().replace("Value error, ", "")
         _fail(f"{complaint.rstrip('.')} (see --help).", 2)
@@ -167,6 +174,19 @@ def main() -> None:
         _fail(f"Could not use {error.filename or 'a file'}: {error.strerror or error}.", 1)
     finally:
         gc.freeze()  # or collecting astropy's modules delays the exit by a third of a second
+
+
+def _leave_after_interruption() -> None:
+    """End the process at once. The command has unwound, and so has cleaned up.
+
+    Python's own shutdown would wait for threads that the interruption may have left stuck, and
+    would unload native modules that others are still running.
+    """
+    try:
+        sys.stdout.flush()
+        sys.stderr.flush()
+    finally:
+        os._exit(_INTERRUPTED)
 
 
 def _fail(sentence: str, code: int) -> None:
