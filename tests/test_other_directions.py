@@ -128,7 +128,8 @@ def test_a_shifted_rectangle_is_wscleans_image_of_what_dp3_has_shifted(shell):
     # With one centre for both, the two sets can be imaged together.
     shell.run("ingest moved.ms --name moved")
     assert "--centre" in shell.refusal(f"invert sky moved --size 64 {SCALE}")
-    shell.run(f"invert sky moved --size 64 {SCALE} {option(FAR)} -o both.fits")
+    assert "--independent" in shell.refusal(f"invert sky moved --size 64 {SCALE} {option(FAR)}")
+    shell.run(f"invert sky moved --size 64 {SCALE} {option(FAR)} --independent -o both.fits")
     assert dirty_error(folder / "sky.ms", folder / "both.fits") < 1e-6
 
 

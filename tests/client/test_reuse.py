@@ -170,67 +170,37 @@ def shifted(path, is_copy=True):
     return path
 
 
+def assert_joined_only_if_independent(service, paths, **selected):
+    """Files are joined by an ingest, if they have one centre, and observations by a run."""
+    client, names = service.client, [*"abc"][: len(paths)]
+    service.add_node()
+    sizes = [client.ingest(*pair).accepted.visibilities for pair in zip(paths, names, strict=True)]
+    for order in (names, names[::-1]):
+        with pytest.raises(BadInputError, match=r"counted twice.* --independent"):
+            client.invert(order, SIMULATION.image, selection=Selection(**selected))
+    run = client.invert(names, SIMULATION.image, selection=Selection(**selected, independent=True))
+    assert run.visibilities == sum(sizes)
+    if not selected:
+        with pytest.raises(BadInputError, match=r"counted twice.* --independent"):
+            client.ingest(paths, "together")
+        assert client.ingest(paths, "together", independent=True).accepted.visibilities == sum(
+            sizes
+        )
+
+
 @pytest.mark.parametrize("rows", ["TRUE", on_dumps(1)])
-@pytest.mark.parametrize("is_copy", [True, False])
-def test_a_shifted_copy_is_a_repeat_and_another_beam_is_not(service, whole, is_copy, rows):
-    service.add_node()
-    client, selection = service.client, Selection(centre=SIMULATION.pointing.direction)
-    sizes = [
-        client.ingest(path, name).accepted.visibilities
-        for name, path in (("a", whole), ("b", shifted(part(whole, "b.ms", rows), is_copy)))
-    ]
-    is_refused = is_copy and rows != "TRUE"
-    with pytest.raises(BadInputError, match="counted twice") if is_refused else nullcontext():
-        run = client.invert(["a", "b"], SIMULATION.image, selection=selection)
-        assert run.visibilities == sum(sizes[: 2 - is_copy])
-        assert any("only a is used" in each for each in run.warnings) == is_copy
-
-
-@still_open("beam-at-phase-centre")
-def test_a_shifted_copy_that_has_lost_its_pointing_is_a_repeat(service, whole):
-    service.add_node()
-    size = service.client.ingest(whole, "a").accepted.visibilities
-    service.client.ingest(shifted(part(whole, "b.ms", "TRUE"), is_copy=False), "b")
-    selection = Selection(centre=SIMULATION.pointing.direction)
-    run = service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
-    assert run.visibilities == size
-
-
-@pytest.mark.parametrize("differs", ["DATA", "WEIGHT_SPECTRUM", "FLAG", "in size"])
-def test_no_observation_is_left_out_unless_every_sample_is_proved_to_be_anothers(
-    service, whole, differs, monkeypatch
+@pytest.mark.parametrize("has_its_pointing", [True, False])
+def test_a_shifted_copy_is_refused_whatever_its_pointing_and_values(
+    service, whole, has_its_pointing, rows
 ):
-    with edit(whole) as main:
-        main.putcol("WEIGHT_SPECTRUM", np.ones(main.getcol("FLAG").shape))
-        main.putcell("WEIGHT_SPECTRUM", 1, 2 * main.getcell("WEIGHT_SPECTRUM", 1))
-        main.putcol("FLAG", np.zeros_like(main.getcol("FLAG")))
-        main.putcell("FLAG", 3, ~main.getcell("FLAG", 3))
-    with edit(other := shifted(part(whole, "b.ms", "TRUE"))) as main:
-        if differs == "in size":
-            monkeypatch.setattr(repeats, "_PROVED_SAMPLES", 100)
-        elif differs == "DATA":  # as after a calibration of one baseline's phase
-            main.putcell("DATA", 5, 1j * main.getcell("DATA", 5))
-        else:  # with the same sum of weights
-            main.putcol(differs, np.roll(main.getcol(differs), 1, axis=0))
-    service.add_node()
-    service.client.ingest(whole, "a")
-    service.client.ingest(other, "b")
-    selection = Selection(centre=SIMULATION.pointing.direction)
-    with pytest.raises(BadInputError, match="counted twice"):
-        service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
+    copy = with_new_noise(shifted(part(whole, "b.ms", rows), has_its_pointing))
+    assert_joined_only_if_independent(service, [whole, copy], centre=SIMULATION.pointing.direction)
 
 
-def test_one_huge_sample_does_not_make_different_data_pass_for_a_copy(service, whole):
-    with edit(whole) as main:
-        main.putcell("DATA", 5, 1e12 * main.getcell("DATA", 5))
-    with edit(other := shifted(part(whole, "b.ms", "TRUE"))) as main:
-        main.putcol("DATA", 2 * main.getcol("DATA", 6), 6)
-    service.add_node()
-    service.client.ingest(whole, "a")
-    service.client.ingest(other, "b")
-    selection = Selection(centre=SIMULATION.pointing.direction)
-    with pytest.raises(BadInputError, match="counted twice"):
-        service.client.invert(["a", "b"], SIMULATION.image, selection=selection)
+def test_observations_with_too_many_rows_to_compare_are_refused(service, whole, monkeypatch):
+    monkeypatch.setattr(repeats, "_MOST_ROWS", 1)
+    paths = [part(whole, f"{n}.ms", f"ANTENNA1 % 2 == {n}") for n in range(2)]
+    assert_joined_only_if_independent(service, paths, windows=(0,))
 
 
 def averaged(whole, name, rows, in_time, in_frequency):
@@ -289,7 +259,7 @@ def test_a_copy_whose_coordinates_were_rounded_is_a_repeat(service, whole):
 
 @pytest.mark.parametrize("few", [(0, 5), (2,), (1, 4), (0, 3)])
 @pytest.mark.parametrize("has_lengths", [True, False])
-def test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest(
+def test_a_few_of_some_overlapping_dumps_can_be_declared_independent_of_the_rest(
     service, whole, monkeypatch, few, has_lengths
 ):
     with edit(whole) as main:
@@ -297,30 +267,19 @@ def test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest(
     if not has_lengths:
         monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
     parts = part(whole, "a.ms", on_dumps(*few)), part(whole, "b.ms", f"not ({on_dumps(*few)})")
-    service.add_node()
-    service.client.ingest(list(parts), "together")
-    for name, path in zip("ab", parts, strict=True):
-        service.client.ingest(path, name)
-    service.client.invert(["a", "b"], SIMULATION.image)
+    if few == (2,) and not has_lengths:  # which merely fills a gap
+        assert_joined(service, parts)
+    else:
+        assert_joined_only_if_independent(service, parts)
 
 
-@pytest.mark.parametrize(
-    "dumps",
-    [
-        *(((0, 4), (1,)), ((0, 3), (1,)), ((0, 5), (3,))),
-        pytest.param(
-            ((0, 4), (2,)), marks=still_open("earlier-versions-split-files-refused", BadInputError)
-        ),
-    ],
-)
-def test_sparse_dumps_that_an_earlier_version_ingested_are_no_average_of_others(
+@pytest.mark.parametrize("dumps", [((0, 4), (1,)), ((0, 3), (1,)), ((0, 5), (3,)), ((0, 4), (2,))])
+def test_sparse_dumps_that_an_earlier_version_ingested_can_be_declared_independent(
     service, whole, monkeypatch, dumps
 ):
     monkeypatch.setattr(survey, "_dump_length", lambda *_: 0.0)
-    service.add_node()
-    for name, own in zip("ab", dumps, strict=True):
-        service.client.ingest(part(whole, f"{name}.ms", on_dumps(*own)), name)
-    service.client.invert(["a", "b"], SIMULATION.image)
+    paths = [part(whole, f"{n}.ms", on_dumps(*own)) for n, own in enumerate(dumps)]
+    assert_joined_only_if_independent(service, paths)
 
 
 @pytest.mark.parametrize(
@@ -374,16 +333,8 @@ def regridded(path, shift=0.0):
     return copy
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        *("relabelled", "interpolated", "in another frame"),
-        pytest.param(
-            "compressed", marks=still_open("overlapping-files-count-twice", pytest.fail.Exception)
-        ),
-    ],
-)
-def test_a_copy_with_other_channels_is_known_by_its_values(service, whole, how):
+@pytest.mark.parametrize("how", ["relabelled", "interpolated", "in another frame", "compressed"])
+def test_a_copy_with_other_channels_is_refused_whatever_its_values(service, whole, how):
     if how == "relabelled":
         copy = averaged(whole, "b.ms", "TRUE", 0, 0.3)
     else:
@@ -394,38 +345,40 @@ def test_a_copy_with_other_channels_is_known_by_its_values(service, whole, how):
         copy = regridded(whole, 7.2 * (how == "in another frame"))
     if how == "compressed":
         with_new_noise(copy, 0.05)
-    service.add_node()
-    for name, paths in (("a", whole), ("b", copy), ("together", [whole, copy])):
-        service.client.ingest(paths, name)
-    service.client.invert("together", SIMULATION.image, selection=Selection(windows=(1,)))
-    for names in (["a", "b"], ["b", "a"], ["together"]):
-        with pytest.raises(BadInputError, match="made from the other"):
-            service.client.invert(names, SIMULATION.image)
+    assert_joined_only_if_independent(service, [whole, copy])
+    with pytest.raises(BadInputError, match="Windows 0 and 1 of together overlap"):
+        service.client.invert("together", SIMULATION.image)
+    for selection in (Selection(windows=(1,)), Selection(independent=True)):
+        service.client.invert("together", SIMULATION.image, selection=selection)
 
 
-@pytest.mark.parametrize("noise", [0, 1])
-@pytest.mark.parametrize("channels", [4, 8, 96])
-def test_a_second_window_on_the_same_sky_is_no_copy(service, tmp_path, noise, channels):
-    sky = Simulation("demo", 1, antennas=10, channels=channels, dumps=6, size=64)
-    write_simulation(sky, first := tmp_path / "a.ms")
-    rng = np.random.default_rng(1)
-    sources = rng.normal(size=(3, 20)) * 1e-3
-    for path in (paths := [first, regridded(first)]):
-        with edit(path, "SPECTRAL_WINDOW") as windows, edit(path) as main:
-            metres = main.getcol("UVW") @ sources
-            turns = metres[..., None] * windows.getcell("CHAN_FREQ", 0) / SPEED_OF_LIGHT
-            data = np.exp(2j * np.pi * turns).sum(axis=1)[..., None]
-            main.putcol("DATA", data + noise * rng.normal(size=main.getcol("DATA").shape))
+@pytest.mark.parametrize("layout", ["adjacent", "interleaved", "sharing half a channel"])
+def test_windows_may_touch_or_interleave_but_not_overlap(service, whole, layout):
+    for number, path in enumerate(paths := [whole, part(whole, "b.ms", "TRUE")]):
+        step, offset = {"adjacent": (1, 4), "interleaved": (2, 1)}.get(layout, (1, 3.5))
+        with edit(path, "SPECTRAL_WINDOW") as windows:
+            windows.putcell("CHAN_FREQ", 0, 1e9 + 1e6 * (step * np.arange(4) + number * offset))
+            windows.putcell("CHAN_WIDTH", 0, np.full(4, 1e6))
+    if "sharing" in layout:
+        assert_joined_only_if_independent(service, paths)
+        service.client.invert("together", SIMULATION.image)  # one file's edges may
+    else:
+        assert_joined(service, paths)
+
+
+def assert_joined(service, paths):
     service.add_node()
-    service.client.ingest(paths, "together")
-    service.client.invert("together", SIMULATION.image)
+    for name, path in zip("ab", paths, strict=True):
+        service.client.ingest(path, name)
+    together = service.client.ingest(paths, "together").accepted.visibilities
+    assert service.client.invert(["a", "b"], SIMULATION.image).visibilities == together
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_one(
     service, whole, is_deleted
 ):
-    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a")
+    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a", independent=True)
     store, first = service.store, Selection(windows=(0,))
     observation = Observations(service.catalog, store).get("a")
     source = whole_source(store, observation)
@@ -443,7 +396,7 @@ def test_an_earlier_versions_gains_are_not_for_a_window_that_overlaps_a_solved_o
 def test_an_earlier_versions_gains_are_not_for_trimmed_channels_that_a_window_overlaps(
     service, whole, is_deleted
 ):
-    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a")
+    service.client.ingest([whole, averaged(whole, "b.ms", "TRUE", 0, 0.3)], "a", independent=True)
     store, trimmed = service.store, Selection(channels=(1, len(SIMULATION.frequencies)))
     observation = Observations(service.catalog, store).get("a")
     source = whole_source(store, observation)
@@ -471,28 +424,16 @@ def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole)
     assert len(found.whole.files) == 2
 
 
-def test_a_lone_dump_that_overstates_its_length_repeats_nothing(service, whole):
+def test_a_lone_dump_that_overstates_its_length_can_be_declared_independent(service, whole):
     paths = part(whole, "a.ms", on_dumps(0, 1, 2)), part(whole, "b.ms", on_dumps(3))
     with edit(paths[1]) as main:  # as real VLBI data do
         main.putcol("INTERVAL", 5 * main.getcol("INTERVAL"))
-    service.add_node()
-    for name, path in zip("ab", paths, strict=True):
-        service.client.ingest(path, name)
-    service.client.ingest(paths, "together")
-    service.client.invert(["a", "b"], SIMULATION.image)
+    assert_joined_only_if_independent(service, paths)
 
 
-def test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_repeats(
-    service, whole
-):
+def test_later_dumps_that_were_averaged_are_no_repeats(service, whole):
     later = averaged(whole, "later.ms", on_dumps(2, 4), 1, 1)
-    other = with_new_noise(averaged(whole, "other.ms", on_dumps(0, 1), 0, 0.3))
-    paths = part(whole, "early.ms", on_dumps(0, 1)), later, other
-    service.add_node()
-    for name, path in zip("abc", paths, strict=True):
-        service.client.ingest(path, name)
-    service.client.ingest(paths, "together")
-    service.client.invert(["a", "b", "c"], SIMULATION.image)
+    assert_joined(service, [part(whole, "early.ms", on_dumps(0, 1)), later])
 
 
 def test_icrs_and_fk5_are_combined_only_where_the_pixels_cannot_tell_them_apart(service, whole):

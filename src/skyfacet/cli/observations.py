@@ -65,6 +65,13 @@ def ingest(
         str,
         typer.Option(metavar="I/N", help="N machines all name these files; send only share I."),
     ] = "0/1",
+    independent: Annotated[
+        bool,
+        typer.Option(
+            "--independent",
+            help="Files that overlap in time, baseline and band were measured separately.",
+        ),
+    ] = False,
     processes: Processes = None,
 ) -> None:
     """Send Measurement Sets to the service. If this is interrupted, run it again to resume."""
@@ -84,7 +91,13 @@ def ingest(
     )
     with connect() as client, display.progress_bar("Ingesting") as update:
         first = client.ingest(
-            recordings, name, sender=own, shard=share, processes=processes, progress=update
+            recordings,
+            name,
+            sender=own,
+            shard=share,
+            independent=independent,
+            processes=processes,
+            progress=update,
         )
         others = [client.observation(stokes_name(name, each)) for each in recordings[0].stokes[1:]]
     for observation in (first, *others):

@@ -108,6 +108,7 @@ class Client(Jobs):
         *,
         sender: tuple[int, int] = (0, 1),
         shard: tuple[int, int] = (0, 1),
+        independent: bool = False,
         processes: int | None = None,
         progress: Progress | None = None,
     ) -> ObservationInfo:
@@ -121,6 +122,7 @@ class Client(Jobs):
             sender: (i, n) if the observation's files are spread over n machines, and these are
                 the files of machine i, counted from 0.
             shard: (i, n) to send only share i of these files, where n machines all see them.
+            independent: files that overlap in time, baseline and band were measured separately.
             processes: that read and send. By default, as many as suit the data and the machine.
             progress: is told how much of the whole observation has arrived, from all senders.
 
@@ -135,7 +137,7 @@ class Client(Jobs):
         share.check("shards")
         recordings = ingest.open_files(_as_list(sources), processes=processes, template=own.of > 1)
         source, parameters = (
-            ingest.Source.from_recordings(recordings, own, share),
+            ingest.Source.from_recordings(recordings, own, share, independent),
             recordings[0].stokes,
         )
         wanted = ingest.observations_of(source, parameters, name, self.owner)

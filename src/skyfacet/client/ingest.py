@@ -155,10 +155,15 @@ class Source:
 
     @classmethod
     def from_recordings(
-        cls, recordings: Sequence[ChunkedFile], sender: SenderShare, shard: SenderShare
+        cls,
+        recordings: Sequence[ChunkedFile],
+        sender: SenderShare,
+        shard: SenderShare,
+        independent: bool = False,
     ) -> Source:
         """Put files together, or raise `BadInputError` if they are not of one observation."""
-        version, count = version_of(recordings), len(recordings) * sender.of
+        # A file that is described as if it were alone lists no samples for others to overlap.
+        version, count = version_of(recordings), 1 if independent else len(recordings) * sender.of
         if shard.of > 1 and version is None:
             raise BadInputError(
                 "Shards could not notice a change to a set whose columns are kept in other tables: "

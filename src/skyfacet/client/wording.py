@@ -70,6 +70,9 @@ def selection(
         _Ends, Option("In UTC, such as 2024-03-21T02:30:00.", metavar="FIRST LAST")
     ] = None,
     centre: Centre = None,
+    independent: Annotated[
+        bool, Option("Data that overlap in time, baseline and band were measured separately.")
+    ] = False,
 ) -> Selection:
     return Selection(
         windows=None if spw is None else _parse_windows(spw),
@@ -79,6 +82,7 @@ def selection(
         times=time_range
         and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
         centre=direction(centre),
+        independent=independent,
     )
 
 

@@ -1,24 +1,31 @@
 """Which samples some files hold, by window, dump and baseline, so that none is counted twice.
 
-An average of samples repeats them, although its time and its frequency are new. Windows and dumps
-that merely overlap do not, since a correlator may be set up so.
+Two samples overlap if they have one baseline, and their dumps and their channels both overlap. That
+covers every copy, however it was averaged, shifted or interpolated. It also covers two beams or two
+windows of a correlator, which only the user can know to be independent.
 """
 
-import math
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cache
 from itertools import pairwise
-from typing import NamedTuple, Self
 
-from skyfacet.data.contents import Contents
+from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.errors import BadInputError
+
+Channel = tuple[float, float]
+"""A frequency and a width, in Hz."""
+
+ADVICE = "leave one out, or add --independent if they were measured separately"
+"""How a refusal of overlapping data ends."""
 
 _SAME_TIME = 1e-4  # seconds
 _ROUNDED_TIME = 0.01  # seconds, as by the single precision of UVFITS
 _SAME_FREQUENCY = 0.05  # Hz
-_SAME_EDGE = 1e-3  # of a channel's width
+_TOUCHING = (
+    0.1  # of the shorter of two dumps or channels: a smaller overlap is put down to rounding
+)
 _MAX_STEPS = 2**24  # of one comparison, whose input a user chooses
 
 
@@ -54,116 +61,48 @@ def joined(parts: Iterable[Coverage]) -> tuple[Coverage, ...]:
     return tuple(replace(part, windows=tuple(sorted(set(own)))) for part, own in pairs)
 
 
-def gap_between(one: Contents, other: Contents) -> float:
-    """Return the seconds from the end of one to the start of the other, or 0 if they overlap."""
-    return max(0.0, one.times[0] - other.times[1], other.times[0] - one.times[1])
+def dump_length(stated: float, dumps: Sequence[float]) -> float:
+    """Return the seconds that some ascending dumps last, or at most could. 0 is not known."""
+    steps = (late - early for early, late in pairwise(dumps) if late - early > _ROUNDED_TIME)
+    return stated or min(steps, default=0.0)
 
 
-def is_averaged(one: float, other: float) -> bool:
-    """Return whether two known lengths of dumps differ so much that one may be an average."""
-    return 0 < 1.4 * min(one, other) <= max(one, other)
+def overlap_seconds(one: float, other: float) -> float:
+    """Return how near their middles are if dumps of these lengths overlap."""
+    return max(_SAME_TIME, _reach(one or other, other or one))
 
 
-def repeat_seconds(one: float, other: float, gap: float) -> float:
-    """Return how near in time two dumps of these lengths must be, for one to repeat the other.
-
-    An average of several dumps has one of them within a quarter of its own length, and lies
-    among them. So there is none if a `gap` of some seconds parts the two recordings, whatever
-    lengths they claim.
-    """
-    short, long = sorted((one, other))
-    may_be_average = is_averaged(one, other) and gap <= short / 2
-    return max(_SAME_TIME, 0.35 * long if may_be_average else min(_ROUNDED_TIME, long / 10))
+def _reach(one: float, other: float) -> float:
+    """Return the distance between their middles within which spans of these lengths overlap."""
+    return (one + other) / 2 - _TOUCHING * min(one, other)
 
 
-class Cadence(NamedTuple):
-    """The length of some dumps, and the step between neighbours, in seconds. 0 is not known."""
-
-    length: float
-    step: float
-
-    @classmethod
-    def of(cls, length: float, dumps: Sequence[float]) -> Self:
-        """Find the step of some ascending dumps, many of which may have gaps between them."""
-        least = max(_ROUNDED_TIME, length / 10)  # the rows of one dump may differ a little in time
-        steps = sorted(late - early for early, late in pairwise(dumps) if late - early > least)
-        return cls(length, steps[len(steps) // 4] if steps else 0.0)
+def any_near(one: Sequence[float], other: Sequence[float], seconds: float) -> bool:
+    """Return whether two lists of ascending times come within so many seconds of each other."""
+    few, many = sorted((one, other), key=len)
+    return any(bisect_left(many, t - seconds) < bisect_right(many, t + seconds) for t in few)
 
 
-class Nearness:
-    """The test of whether a dump of one recording repeats a dump of another, by their times."""
-
-    def __init__(self, one: Cadence, other: Cadence, gap: float) -> None:
-        """Take the seconds from the end of one recording to the start of the other."""
-        lengths = one.length, other.length
-        if not all(lengths):  # earlier versions stored none, so the steps must show an average
-            fine, coarse = sorted(
-                (one, other), key=lambda each: each.length or each.step or math.inf
-            )
-            short = fine.length or fine.step
-            guessed = short, coarse.length or min(coarse.step or math.inf, 2 * short)
-            lengths = guessed if is_averaged(*guessed) else lengths
-        else:
-            fine = min(one, other)
-        self.is_averaged = is_averaged(*lengths)
-        self.seconds = repeat_seconds(*lengths, gap)
-        self._step = fine.step or fine.length
-        self._has_only_steps = not (one.length or other.length)
-
-    def repeats(self, apart: float) -> bool:
-        """Return whether dumps that are so many seconds apart do.
-
-        An average has its middle on one of its dumps or between two. One that is a whole number of
-        steps from the nearest fills a gap among them, as when a recording has been split.
-        Steps alone may be gaps too, so they show an average only at those very places.
-        """
-        step = self._step
-        if self.is_averaged and self._has_only_steps:
-            is_a_middle = min(apart, abs(apart - step / 2)) <= max(_ROUNDED_TIME, step / 100)
-            return apart <= self.seconds and is_a_middle
-        fills_a_gap = 0 < step < 2 * apart and abs(math.remainder(apart, step)) < step / 10
-        return apart <= self.seconds and not (self.is_averaged and fills_a_gap)
+def overlapping_channels(
+    ours: Iterable[Channel], theirs: Iterable[Channel]
+) -> tuple[float, float] | None:
+    """Find one of our channels and one of theirs that overlap, and return their frequencies."""
+    sided = ((side, *each) for side, own in enumerate((ours, theirs)) for each in own)
+    highest: dict[int, Channel] = {}  # of each side so far, the one whose upper edge is highest
+    for side, middle, width in sorted(sided, key=lambda each: each[1] - each[2] / 2):
+        if 1 - side in highest:
+            other, its_width = highest[1 - side]
+            if abs(middle - other) <= max(_SAME_FREQUENCY, _reach(width, its_width)):
+                return (other, middle) if side else (middle, other)
+        before = highest.get(side, (middle, width))
+        highest[side] = max((middle, width), before, key=lambda each: each[0] + each[1] / 2)
+    return None
 
 
-class Channels:
-    """Some channels, arranged for finding those that repeat others."""
-
-    def __init__(self, widths: Mapping[float, float]) -> None:
-        """Take each channel's width by its frequency, in Hz."""
-        self.middles, self._widths = sorted(widths), widths
-        self._lows = sorted((each - widths[each] / 2, each) for each in widths)
-        self._highs = sorted((each + widths[each] / 2, each) for each in widths)
-
-    def _near(self, other: "Channels") -> list[float]:
-        """Return the frequencies of those that lie within the other's band."""
-        if not other.middles:
-            return []
-        low, high = other._lows[0][0] - _SAME_FREQUENCY, other._highs[-1][0] + _SAME_FREQUENCY
-        return self.middles[bisect_left(self.middles, low) : bisect_right(self.middles, high)]
-
-    def repeats(self, other: "Channels") -> Iterator[tuple[float, float]]:
-        """Yield pairs of our frequency and the other's, where one is, or averages, the other."""
-        for ours in self._near(other):
-            if theirs := other._part_of(ours, self._widths[ours]):
-                yield ours, theirs
-        for theirs in other._near(self):
-            if own := self._part_of(theirs, other._widths[theirs]):
-                yield own, theirs
-
-    def _part_of(self, middle: float, width: float) -> float | None:
-        """Find our channel at this frequency, or the first of a run that has these very edges."""
-        place = bisect_left(self.middles, middle - _SAME_FREQUENCY)
-        if place < len(self.middles) and self.middles[place] <= middle + _SAME_FREQUENCY:
-            return self.middles[place]
-        ends = []
-        for edges, edge in ((self._lows, middle - width / 2), (self._highs, middle + width / 2)):
-            place = bisect_left(edges, (edge,))
-            ends += [
-                own
-                for found, own in edges[max(0, place - 1) : place + 1]
-                if abs(found - edge) < _SAME_EDGE * min(width, self._widths[own])
-            ][:1]
-        return ends[0] if len(ends) == 2 else None
+def band_of(channels: Iterable[Channel]) -> tuple[float, float]:
+    """Return the frequencies, in Hz, beyond which nothing overlaps these channels."""
+    middle, width = band_centre_and_width(channels)
+    return middle - width / 2 - _SAME_FREQUENCY, middle + width / 2 + _SAME_FREQUENCY
 
 
 def shared_frequency(
@@ -183,11 +122,9 @@ def shared_frequency(
 
     @cache
     def band(side: int, number: int) -> tuple[float, float]:
-        window = numbered[side][number]
-        margin = max(window.widths) / 2 + _SAME_FREQUENCY
-        return min(window.frequencies) - margin, max(window.frequencies) + margin
+        return band_of(numbered[side][number].channels)
 
-    def channels(side: int, windows: Sequence[int], beside: Sequence[int]) -> Channels:
+    def channels(side: int, windows: Sequence[int], beside: Sequence[int]) -> list[Channel]:
         """Gather the channels of the windows that reach into the band of the other side's."""
         lows, highs = zip(*(band(1 - side, number) for number in beside), strict=True)
         low, high = min(lows), max(highs)
@@ -195,7 +132,7 @@ def shared_frequency(
             numbered[side][n] for n in windows if band(side, n)[0] < high and low < band(side, n)[1]
         ]
         spend(sum(len(window.frequencies) for window in own))
-        return Channels(dict(each for window in own for each in window.channels))
+        return [each for window in own for each in window.channels]
 
     @cache
     def shared(one: tuple[int, ...], other: tuple[int, ...]) -> float | None:
@@ -205,27 +142,26 @@ def shared_frequency(
         )
         if not (here and there):
             return None
-        repeats = channels(0, here, there).repeats(channels(1, there, here))
-        return next((frequency for frequency, _ in repeats), None)
+        found = overlapping_channels(channels(0, here, there), channels(1, there, here))
+        return found[0] if found else None
 
-    @cache
-    def cadence(side: int, interval: float) -> Cadence:
-        spend(len(parts := (ours, theirs)[side]))
-        alike = (part.dumps for part in parts if part.interval == interval)
-        return Cadence.of(interval, sorted({time for dumps in alike for time in dumps}))
-
-    gap = gap_between(our_contents, others)
-    for one, other in _simultaneous(ours, theirs):
+    for one, other in _simultaneous(_with_lengths(ours), _with_lengths(theirs)):
         spend(1 + (len(one.windows) + len(other.windows)) // 8)
         if (found := shared(one.windows, other.windows)) is None:
             continue
         spend(min(len(one.baselines), len(other.baselines)))
         if _share_a_baseline(one.baselines, other.baselines):
             spend(min(len(one.dumps), len(other.dumps)))
-            nearness = Nearness(cadence(0, one.interval), cadence(1, other.interval), gap)
-            if _share_a_dump(one, other, nearness):
+            if _share_a_dump(one, other):
                 return found
     return None
+
+
+def _with_lengths(parts: Sequence[Coverage]) -> list[Coverage]:
+    """Give the parts that state no length of a dump the longest that their times allow."""
+    times = sorted({time for part in parts if not part.interval for time in part.dumps})
+    length = dump_length(0.0, times)
+    return [part if part.interval else replace(part, interval=length) for part in parts]
 
 
 def _simultaneous(
@@ -234,9 +170,7 @@ def _simultaneous(
     """Yield each pair of one of ours and one of theirs whose ranges of time overlap."""
     sided = [(side, part) for side, own in enumerate((ours, theirs)) for part in own]
     begun = [list[Coverage](), list[Coverage]()]
-    lengths = [{part.interval for part in own if part.interval} or {0.0} for own in (ours, theirs)]
-    widest = (repeat_seconds(max(lengths[side]), min(lengths[1 - side]), 0) for side in (0, 1))
-    margin = max(_ROUNDED_TIME, *widest)
+    margin = max([_SAME_TIME, *(part.interval for _, part in sided)])
     for side, part in sorted(sided, key=lambda each: each[1].times[0]):
         going = [each for each in begun[1 - side] if each.times[1] + margin >= part.times[0]]
         begun[1 - side] = going
@@ -253,13 +187,8 @@ def _share_a_baseline(one: tuple[int, ...], other: tuple[int, ...]) -> bool:
     return False
 
 
-def _share_a_dump(one: Coverage, other: Coverage, nearness: Nearness) -> bool:
-    if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + nearness.seconds:
+def _share_a_dump(one: Coverage, other: Coverage) -> bool:
+    seconds = overlap_seconds(one.interval, other.interval)
+    if max(one.times[0], other.times[0]) > min(one.times[1], other.times[1]) + seconds:
         return False
-    few, many = sorted((one.dumps, other.dumps), key=len)
-    places = ((time, bisect_left(many, time)) for time in few)
-    return not few or any(
-        nearness.repeats(abs(time - each))
-        for time, place in places
-        for each in many[max(0, place - 1) : place + 1]
-    )
+    return not (one.dumps and other.dumps) or any_near(one.dumps, other.dumps, seconds)

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
-from skyfacet.data.coverage import Coverage, joined, shared_frequency
+from skyfacet.data.coverage import ADVICE, Coverage, joined, shared_frequency
 from skyfacet.data.dumps import middles_of
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
@@ -122,13 +122,14 @@ class FileSetDescription:
             if twin := known.get(file.identity):
                 raise BadInputError(
                     f"{file.name} has the same rows and channels as {twin.name}, so they would "
-                    "be counted twice: give each file to one sender only, and only once."
+                    "be counted twice: give each file only once, or if they were measured "
+                    "separately, ingest them under different names."
                 )
         if shared := shared_frequency(self.coverage, self.contents, other.coverage, other.contents):
             which = other.files[0].name + " or a file sent with it" * (len(other.files) > 1)
             raise BadInputError(
-                f"{which} has some of the times and baselines of another file, at "
-                f"{shared / 1e6:.6g} MHz, so they would be counted twice: leave one of them out."
+                f"{which} overlaps another file in time, baseline and band, at "
+                f"{shared / 1e6:.6g} MHz, so samples may be counted twice: {ADVICE}."
             )
 
 
@@ -137,7 +138,10 @@ def groups_for(selection: Selection, files: Sequence[FileSetDescription]) -> lis
 
     Returns:
         The places of each observation's files. There is only one, if that selects the same samples.
+        Files that are declared independent may overlap, and so stay apart.
     """
+    if selection.independent:
+        return [[place] for place in range(len(files))]
     groups = defaultdict[object, list[int]](list)
     for place, each in enumerate(file.contents for file in files):
         dumps = each.middles or each.dumps

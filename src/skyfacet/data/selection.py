@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import Self
 
@@ -30,6 +30,8 @@ class Selection:
     dumps: tuple[int, int] | None = None  # as `data.dumps` finds them, or else distinct times
     times: tuple[float, float] | None = None  # seconds since MJD 0
     centre: Direction | None = None  # J2000: the phase centre, if not the observation's own
+    independent: bool = field(default=False, repr=False, compare=False)
+    """Whether observations that overlap in time, baseline and band were measured separately."""
 
     def __post_init__(self) -> None:
         check_direction(self.centre)

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Iterator
-from itertools import compress
 from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
@@ -52,15 +51,8 @@ class InvertInputs:
         self.stokes = self._stokes_parameters()
         self._require_windows()
         require_no_copies(context, self._members)
-        copies = require_distinct_samples(self._members, self._sources, request.selection)
-        self.warnings = [
-            f"{copy} is {original} at another phase centre, so only {original} is used."
-            for copy, original in copies.items()
-        ]
-        self.warnings += self._cautions()
-        kept = [each.name not in copies for each in self._members]
-        self._members = list(compress(self._members, kept))
-        self._sources = list(compress(self._sources, kept))
+        require_distinct_samples(self._members, self._sources, request.selection)
+        self.warnings = list(self._cautions())
         self.whole = self.data_for_stokes(None, request.selection)
         if needs_weight and not self.whole.observation.accepted.weight_sum:
             raise BadInputError(

@@ -67,6 +67,7 @@ class Cluster:
         pointing: wording.Centre = None,
         spw: str | None = None,
         template: bool = False,
+        independent: bool = False,
     ) -> ObservationInfo:
         """Send one or more Measurement Sets or MSv4s, and wait. If interrupted, call it again.
 
@@ -86,7 +87,7 @@ class Cluster:
             template=template,
         )
         with display.progress_bar("Ingesting") as update:
-            return self.client.ingest(files, name, progress=update)
+            return self.client.ingest(files, name, independent=independent, progress=update)
 
     def suggest(
         self, names: str | Sequence[str], size: int | None = None, scale: "Written | None" = None
