@@ -1,5 +1,7 @@
 # Writing corrected data without losing the original weights and flags
 
+This design's changes to weights and flags have been [removed](one-column-exports.md). Commit 111f88ec has them.
+
 Self-calibration found gains, but no other program could use the data that they correct. Writing a column is easy,
 and [MODEL_DATA](model-column-swap.md) shows how to do it safely. The hard part is that a Measurement Set has one
 `WEIGHT_SPECTRUM` and one `FLAG` for all its data columns. Dividing by a gain changes a sample's noise, and a sample with

@@ -10,7 +10,7 @@ Found by: the independent review of commit 30df955.
 
 **Fix.** Each data column that Skyfacet writes carries a checksum of its values. A column that has none, or no longer matches it, is kept as `SKYFACET_ORIGINAL_` and its name, unless it is `MODEL_DATA`. `export` no longer takes `--column`.
 
-**Test.** `tests/formats/test_ms_originals.py::test_another_programs_column_is_kept_and_our_own_is_not`
+**Test.** `tests/formats/test_ms_ownership.py::test_another_programs_column_is_kept_and_our_own_is_not`
 
 **Cost.** The old and the new column are each read once more. A kept column takes its room until the user deletes it, and a column that an earlier version wrote is kept too.
 

@@ -10,9 +10,15 @@ Its weights were wrong in the same way after the export of a model, in the copy 
 
 **Cause.** A field's older columns were known by their names and by checksums of all their rows. An export of another field changes both, and renews only its own fields' records.
 
-**Fix.** The checksum is now of the field's own rows. In a column that an export has moved aside, or in which it has only copied this field, the values are compared with all those that were recorded, whatever their names were.
+**Fix.** An export [writes one column](../one-column-exports.md), with NaN where there is no gain, and ingest reads weights and flags as they stand.
 
-**Test.** `tests/formats/test_ms_originals.py::test_a_field_keeps_its_originals_in_columns_that_another_fields_export_writes`, and the test after it.
+**Test.** `tests/formats/test_ms_corrected.py::test_an_export_changes_nothing_but_its_column`
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+The checksum is now of the field's own rows. In a column that an export has moved aside, or in which it has only copied this field, the values are compared with all those that were recorded, whatever their names were.
 
 **Cost.** Opening such a column reads the field's rows of it once more. A column's record has the new field `written`.
 

@@ -10,6 +10,6 @@ Found by: an independent tester of the fixes.
 
 **Fix.** Only columns of arrays are data columns. A column whose own export added no flags loses none. The refusal now first offers `--column`, with which the predict is written.
 
-**Test.** `tests/formats/test_ms_originals.py::test_a_column_of_single_complex_numbers_is_no_data_column` and `tests/formats/test_ms_corrected.py::test_a_column_whose_export_added_no_flags_loses_none`.
+**Test.** `tests/formats/test_ms_ownership.py::test_a_column_of_single_complex_numbers_is_no_data_column` and `tests/formats/test_ms_corrected.py::test_a_column_whose_export_added_no_flags_loses_none`.
 
 **Cost.** An export's record has the new field `flagless`. Such a predict still needs `--column`, since it ingests a column with its weights, so its script still prints BUG. A column that did get flags is still refused if any are taken back, even another's.

@@ -10,6 +10,6 @@ Found by: the independent review of commit 30df955.
 
 **Fix.** Every export also compares the phase centre, and the times of one stored chunk, and checks all its sets before it writes to any.
 
-**Test.** `tests/formats/test_ms_originals.py::test_another_snapshot_with_the_same_baselines_is_refused`
+**Test.** `tests/formats/test_ms_ownership.py::test_another_snapshot_with_the_same_baselines_is_refused`
 
 **Cost.** None.

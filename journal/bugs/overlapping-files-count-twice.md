@@ -1,6 +1,6 @@
 # Samples that were in two files, or in two observations, were counted twice
 
-Scripts: `state/overlapping-files-count-twice`. State: partly fixed.
+Scripts: `state/overlapping-files-count-twice`. State: fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -9,7 +9,17 @@ observation and its copy in one run, and copies that had been averaged or shifte
 
 **Cause.** Only a digest of a few rows was compared between files, and only the names between observations.
 
-**Fix.** Each of several files declares which baselines it has in which dumps and windows, and a file that shares a
+**Fix.** Data that [overlap in time, baseline and band](../overlapping-data.md) are refused, whatever their values and pointing, unless the user gives `--independent`.
+
+**Test.** `tests/client/test_reuse.py::test_a_copy_with_other_channels_is_refused_whatever_its_values`, `test_a_shifted_copy_is_refused_whatever_its_pointing_and_values`
+
+**Limit.** A copy whose antennas were renamed, or whose times were changed, overlaps nothing.
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+Each of several files declares which baselines it has in which dumps and windows, and a file that shares a
 sample with another is refused before any chunk is sent. Where that list would be too long it claims more, so it never
 misses an overlap. Observations in one run that share dumps and channels have their stored rows compared, by time,
 antennas and uvw. That is complete up to 2^24 rows and 16 pairs of windows, and beyond that covers a spread of the
@@ -25,11 +35,6 @@ Where an earlier version stored no length, the step between dumps stands for it.
 
 A window whose channels were interpolated or relabelled has the coordinates of a second window that the correlator made, so it is known by its values. If two windows of one run share most of a band and no channel,
 up to 64 channels of each are read in up to 256 rows that they share. The run is refused if channels of one are sums of the other's, with the same coefficients in every row, to within 1e-7 of the noise's power.
-
-**Test.** `tests/client/test_reuse.py::test_files_and_observations_are_joined_only_if_they_share_no_sample`,
-`test_observations_may_share_samples_that_are_not_selected`,
-`test_a_description_that_is_cut_short_claims_more_and_never_less`, `test_a_shifted_copy_is_a_repeat_and_another_beam_is_not` and the tests after it,
-`test_a_few_of_some_overlapping_dumps_repeat_none_of_the_rest`, `test_an_average_is_a_repeat_although_an_earlier_version_ingested_it`, `test_a_copy_with_other_channels_is_known_by_its_values`, `test_a_second_window_on_the_same_sky_is_no_copy`
 
 **Cost.** Submitting a run whose windows overlap so reads up to 2^23 samples of each, for up to four pairs of windows in each pair of observations. An ingest of several files reads their times and antennas once more, and a declaration has the new field
 `coverage`. That and `Contents` have the new field `interval`. Very large files whose rows are interleaved differently in every dump may be refused although they share
@@ -54,7 +59,7 @@ A third review found that one huge sample hid any difference in the rest, since 
 The expected failure for an interpolated copy gave it the very values that `test_later_dumps_that_were_averaged_and_windows_that_merely_overlap_are_no_repeats` gave to a window that must be accepted, so no code could pass both.
 The second window of that test now has noise of its own, as a correlator's has, and the data that it had before must be refused. Of the real sets, `lwa` and `uvceti` have several channels. An interpolation of each was recognised, and their odd channels were not taken for a copy of the even ones.
 
-**Why it stays open.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise.
+**Why that was not enough.** An interpolated copy that was then compressed with loss, calibrated, shifted or averaged in time is no longer an exact sum, and nor is one of fewer than four channels shown to be. Two real windows on one band also share much of their noise.
 We tried looser limits, in steps of half a decade. A simulated copy in Dysco was recognised from 1e-3 or 3e-4 of the noise's power at 10 bits, and from 1e-2 at 8. But 3e-4 also refused two windows that a simulated FX correlator had made 0.005 of a channel apart,
 and 1e-2 refused those 0.02 apart, and a second window of four channels on a sky without noise. No limit parted the copies from those, so it stays as it was. The last case of `test_a_copy_with_other_channels_is_known_by_its_values` shows it, and is expected to fail. A copy that has
 [lost its pointing](beam-at-phase-centre.md) is taken for another beam. A sliver of a recording that holds the middle of none of its averages can pass for dumps beside them.

@@ -1,6 +1,6 @@
 # An export to a part of a joined set left the whole impossible to open
 
-Scripts: none, since an independent review found it. State: partly fixed.
+Scripts: none, since an independent review found it. State: fixed, but for a limit that has no fix.
 
 Found by: an independent review.
 
@@ -14,5 +14,5 @@ Found by: an independent review.
 
 **Cost.** Parts that are noticed can no longer be given even `MODEL_DATA`. An export reads the first bytes of each table beside its set, and lists up to 256 more folders, a few times for each set. Where windows of one shape are interleaved, a column whose shape is not fixed is written twice, which keeps its rows in order.
 
-**Why no more is possible.** Joining changes nothing in a part but its lock file, which any reader changes too (`test_joining_leaves_no_trace_in_a_part`). The whole may be in a folder that the user cannot read, or on a disk that is not mounted, so no search is complete. A part whose whole is out of reach has the same bytes as a set that was never joined, and only a refusal of every set would cover it. Nor can the export be made harmless. The user asks for a column in the table at that path, the whole opens that very table, and casacore refuses parts whose columns differ. Any program that adds a column to one part has the same effect. No value is lost meanwhile. The whole has no record of the exports, so its `DATA` is read with the weights as they stand: ingest the parts.
+**Why no more is possible.** Joining changes nothing in a part but its lock file, which any reader changes too (`test_joining_leaves_no_trace_in_a_part`). The whole may be in a folder that the user cannot read, or on a disk that is not mounted, so no search is complete. A part whose whole is out of reach has the same bytes as a set that was never joined, and only a refusal of every set would cover it. Nor can the export be made harmless. The user asks for a column in the table at that path, the whole opens that very table, and casacore refuses parts whose columns differ. Any program that adds a column to one part has the same effect. No value is lost meanwhile. `--copy-to` only reads the set, so it serves for a part or for the whole.
 The second case of `tests/formats/test_ms_swap.py::test_a_joined_set_in_another_folder_still_opens_after_an_export_to_its_part` shows it, and is expected to fail.

@@ -10,6 +10,6 @@ Found by: reading the code.
 
 **Fix.** It adds to the two correlations that form the run's own parameter, with their signs and their factor of i, so that the other three parameters do not change.
 
-**Test.** `tests/formats/test_ms_originals.py::test_what_is_peeled_goes_to_its_own_stokes_parameter_alone`
+**Test.** `tests/formats/test_ms_ownership.py::test_what_is_peeled_goes_to_its_own_stokes_parameter_alone`
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A residual without gains was read with the next export's scaled weights
 
-Scripts: `residual-column-gets-the-next-exports-weights`. State: partly fixed.
+Scripts: `residual-column-gets-the-next-exports-weights`. State: fixed.
 
 Found by: an independent tester of the fixes.
 
@@ -8,10 +8,16 @@ Found by: an independent tester of the fixes.
 
 **Cause.** A column that Skyfacet had written was read with the weights as they stood, although this one needs those of its source.
 
-**Fix.** An export without gains records its column beside the older ones, which keep the originals.
+**Fix.** An export [writes one column](../one-column-exports.md), with NaN where there is no gain, and ingest reads weights and flags as they stand. Outliers are NaN too.
 
-**Test.** `tests/formats/test_ms_originals.py::test_a_column_that_was_exported_without_gains_keeps_the_originals`. The test after it is expected to fail.
+**Test.** `tests/formats/test_ms_corrected.py::test_a_residual_keeps_its_weights_and_its_outliers_through_the_next_export`
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+An export without gains records its column beside the older ones, which keep the originals.
 
 **Cost.** Such an export reads its new column once more.
 
-**Why it stays open.** If that export flags outliers, its column needs the original weights and its own flags. A set has one `FLAG`, and the next export takes those back, so the column is read as it stands.
+**Why that was not enough.** If that export flags outliers, its column needs the original weights and its own flags. A set has one `FLAG`, and the next export takes those back, so the column is read as it stands.

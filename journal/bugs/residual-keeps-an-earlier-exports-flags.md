@@ -9,11 +9,17 @@ and its weights were scaled by them. Its image was off by 0.88 from the run's ow
 
 **Cause.** An export without gains never touched the weights or the flags.
 
-**Fix.** If its source is read with the original weights or flags, such an export is made as one with gains of 1, which puts them back in the same atomic step.
+**Fix.** An export [writes one column](../one-column-exports.md), with NaN where there is no gain, and ingest reads weights and flags as they stand.
+
+**Test.** `tests/formats/test_ms_corrected.py::test_an_export_changes_nothing_but_its_column`
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+If its source is read with the original weights or flags, such an export is made as one with gains of 1, which puts them back in the same atomic step.
 The set's weights then suit the latest export, as documented. If another column still holds corrected data of that field, the command says that they no longer suit it.
 A residual of the corrected column itself keeps the weights and flags, which are its own.
-
-**Test.** `tests/formats/test_ms_corrected.py::test_an_export_without_gains_takes_back_the_weights_and_flags_of_one_with`, `test_a_residual_of_corrected_data_keeps_their_weights_and_flags`
 
 **Cost.** In a set that has had gains exported to it, such an export writes the weights and flags too, and needs room for them.
 

@@ -8,9 +8,15 @@ Found by: an independent tester of the clients and connectors.
 
 **Cause.** The kept column was empty too, and TaQL passes over cells that have no value.
 
-**Fix.** The guide's commands give such rows the values of `WEIGHT`, which no export changes. That serves for sets that earlier versions exported to as well. The script has the old command written into it, and so still prints BUG.
+**Fix.** `skyfacet restore-ms` has replaced the guide's commands.
 
-**Test.** `tests/formats/test_ms_corrected.py::test_the_guides_commands_restore_weights_that_had_no_spectrum` runs the commands as the guide gives them.
+**Test.** `tests/formats/test_ms_restoring.py::test_a_restored_set_is_as_if_this_version_had_exported_to_it`
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+The guide's commands give such rows the values of `WEIGHT`, which no export changes. That serves for sets that earlier versions exported to as well. The script has the old command written into it, and so still prints BUG.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # An export damaged a set that another program had open
 
-Scripts: `files/set-open-elsewhere`. State: partly fixed.
+Scripts: `files/set-open-elsewhere`. State: fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -8,11 +8,19 @@ Found by: the independent review of commit 30df955.
 
 **Cause.** The export tested only casacore's lock, which a program releases between its operations. It then deleted the files of the columns that it had replaced, which the other program's `table.dat` still named. A program that uses no locks writes that file back whenever it closes a table that it opened for writing.
 
-**Fix.** The export is refused if another process has the set open, by casacore's own mark of use or by `/proc`, or if this process has any of its files open. That is tested again just before the commit.
+**Fix.** A set that is seen to be open is refused, as before. For a program that cannot be seen, no file is deleted or emptied: a rewritten column [alternates between two sets of files](../one-column-exports.md), so every earlier `table.dat` stays whole. `FLAG` keeps its files unless `--write-flags` is given.
+
+**Test.** `tests/formats/test_ms_swap.py::test_a_set_is_whole_after_an_unseen_program_has_outlasted_several_exports`, and the tests around it.
+
+**Limit.** After `--write-flags`, flags that such a program saves go to the superseded files. Those are then kept for good, but are the set's flags only if the program writes its table back.
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+The export is refused if another process has the set open, by casacore's own mark of use or by `/proc`, or if this process has any of its files open. That is tested again just before the commit.
 
 Neither shows a program without locks that is another user's or on another machine, so the export also avoids the harm. It deletes no file that an earlier `table.dat` names. If that is written back, the set is whole and as it was before the export, with the other program's work in it. If only flags are saved, they go to the column that was `FLAG`, which is kept as `SKYFACET_ORIGINAL_FLAG` or `SKYFACET_PREVIOUS_FLAG`. Its checksum shows that, so Skyfacet reads those flags too, and the next export puts them in `FLAG`.
-
-**Test.** `tests/formats/test_ms_swap.py::test_a_set_that_another_process_has_open_is_refused` and the three tests after it, `test_a_program_that_uses_no_locks_is_noticed`, `test_an_unseen_program_that_writes_its_table_back_leaves_the_set_as_it_was`, `test_flags_that_an_unseen_program_saves_after_an_export_count`, `test_one_superseded_copy_is_kept_and_any_that_has_been_written`
 
 **Cost.** A set must be closed everywhere, even by readers, before an export. Reading `/proc` took 0.2 s on a very busy machine, and is done a few times for each set. One superseded copy of each replaced column stays on the disk, and so do all superseded flags, at two bits for each correlation in each export. The room that a repeated export needs at its peak is the same as before, but for those flags.
 
@@ -25,7 +33,7 @@ and the kills in `test_ms_corrected.py`, which still fall on both sides of the c
 
 A second review read the change to `tests/support/export_trial.py`. An export that left the old set is compared as strictly as ever. Only after two whole exports are the superseded flags and files left out.
 
-**Why it stays open.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
+**Why that was not enough.** Nothing shows when such a program has gone, and the disk cannot hold every copy for ever. So when a column is replaced once more, the large files of its older copy are emptied, unless they have been written. If the program outlasts two exports of one column (or one of two fields) and then writes its table back, the set opens, with `DATA`, the flags and the kept originals whole. The columns that Skyfacet had written give an error when they are read. Writing the new values into the old files was rejected, since a killed export would leave a mixture, and an old table would lose the original weights.
 The last case of `test_a_set_still_opens_after_an_unseen_program_has_outlasted_two_exports` shows it, and is expected to fail.
 
 **Tried and undone.** 5157be0 emptied nothing, and that case passed. But every export then made the set larger for good, by about 50 bytes a visibility for corrected data, which is more than `DATA` itself.

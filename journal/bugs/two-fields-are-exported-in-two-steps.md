@@ -14,7 +14,7 @@ that protects a program which has the set open unseen.
 If only some fields' weights are read as they stand, the originals of all are written to one new column, as they already were for a field that is partly rewritten.
 
 **Test.** `tests/cli/test_names.py::test_two_fields_of_a_set_are_cleaned_together_and_both_corrected`, which counts the commits and alters the second field, and
-`tests/formats/test_ms_originals.py::test_fields_that_are_exported_together_get_what_each_would_alone`.
+`tests/formats/test_ms_ownership.py::test_fields_that_are_exported_together_get_what_each_would_alone`.
 
 **Cost.** None. The columns are now written once, and not once for each field.
 

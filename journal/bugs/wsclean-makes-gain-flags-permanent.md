@@ -9,9 +9,15 @@ and a later export of gains for all the data left half of the set flagged.
 
 **Cause.** An export's flags become the user's once the data have been written, and that was judged by the times of the storage manager's files, which other columns may share.
 
-**Fix.** Where those times have changed, every row was already compared with its checksum. If all of them match, the data now count as untouched.
+**Fix.** An export [writes one column](../one-column-exports.md), with NaN where there is no gain, and ingest reads weights and flags as they stand.
 
-**Test.** `tests/formats/test_ms_originals.py::test_a_write_to_a_column_that_shares_the_datas_files_makes_no_flags_permanent`
+**Test.** `tests/formats/test_ms_corrected.py::test_an_export_changes_nothing_but_its_column`
+
+## The earlier fix
+
+This is how things stood at 111f88ec. The code and tests that it names have been removed.
+
+Where those times have changed, every row was already compared with its checksum. If all of them match, the data now count as untouched.
 
 **Cost.** None.
 

@@ -1,0 +1,61 @@
+# An export writes one column
+
+**Problem.** [The first design](corrected-data.md) scaled the set's weights and added flags, and kept the originals. Every later read then had to work out which columns those suited, and who had written what since.
+That took 816 lines, and six bugs stayed open, because a copy of some rows or a file's lost time hides the answer.
+
+| option | |
+|---|---|
+| a checksum for each row of each column | settles copies of some rows, but not a user who flags what is flagged already, nor a copy by DP3 |
+| always write a new set | safe, but doubles the disk, and pipelines expect `CORRECTED_DATA` |
+| zero or uncorrected values where there is no gain | every program images them without a word |
+| **NaN there, and nothing else changed**; flags or a new set on request | each column carries its own mask, so nothing needs undoing |
+
+The price is that weights do not follow the gains' amplitudes, except in a new set. Skyfacet's own imaging never scaled them.
+
+## What other programs make of NaN
+
+We blanked one antenna and a scattering of samples, 6% to 26% in all, in a simulation and the four real observations.
+
+| program | NaN alone | with `--write-flags`, or in a new set |
+|---|---|---|
+| WSClean 3.1 (another simulation) | its image is ours, to 1e-6 | the same |
+| DP3 6.6 (that simulation) | flags them as it reads | its `applycal` gives our flags, and our data and weights to 1e-6 |
+| QuartiCal 0.2.7 (the simulation) | flags them; corrected data equal those from the flagged set exactly | |
+| CASA 6.7.0 `tclean`, standard and w-projection | **every pixel is NaN** | equals its image of zeros under those flags: exactly, or to 1.8e-7 in a new set |
+| `split` with averaging, `statwt` | NaN spreads, to as much as 56% of the averages and all the weights | the same, to 1.7e-7 |
+| `gaincal` | writes no table | the same, to 5e-6 |
+
+So CASA needs flags, and the command says so whenever it leaves a NaN unflagged. I had feared that a flagged NaN would leak through CASA's averages as 0 times NaN. It did not, so flagged samples stay NaN, and restoring flags exposes no wrong value.
+`flagdata(mode="clip", datacolumn="corrected")` gave exactly our flags. On all five sets `flagmanager` listed our version, saved one beside it, and restored ours exactly.
+
+A new set has the corrected data as `DATA`, and no other data column or field, or its scaled weights would bring the old problem back.
+
+## Two sets of files
+
+A program that cannot be seen may write an old `table.dat` back at any time, so the files that it names must stay whole.
+
+| option | |
+|---|---|
+| empty the older copy, as before | an old table gives an error for that column |
+| keep every copy | the set grows with each export |
+| link the old names to the newest spare copy | not built: `cp -r` and `scp` expand links |
+| write into the spare files in place | not built: a killed export leaves an old table a mixture |
+| **rename the new files over the spare ones** | two copies at rest, and three at the peak where there were two |
+
+Casacore names files by a number that only rises. So the closed draft is renumbered, by changing three integers in `table.dat` and the manager's header, and is then opened as a proof.
+Lowering the counter instead would have been one edit, but a mistake there lets another program's new column overwrite a live one.
+A spare file that anything has written to is never replaced, and nor is one of another kind of manager.
+
+## Sets of earlier versions
+
+`restore-ms` acts alone only where the old export's checksums and times prove that it wrote last, and otherwise asks. 30df955 recorded neither, so its sets need the options unless the export changed nothing.
+The rules that compared weights with corrected data, or factored them by antenna, are gone. Old corrected columns hold uncorrected values under the export's flags, so they get NaN there in the same commit.
+The tests use sets that 111f88ec itself exported to.
+
+## Tests that changed
+
+- `test_ms_originals.py` tested the guessing. What concerns kept and ingested columns is now `test_ms_ownership.py`. The rest gave way to one stricter demand, that every other column and keyword is unchanged, and to `test_ms_restoring.py`.
+- The kills in `test_ms_corrected.py` count renames, of which there are fewer. They fall at the same stages, use `--write-flags`, also check the saved version, and now cover the reuse of spare files.
+- The trial of killed exports has the same sets, spacing and default seed, with `--write-flags` in place of the old export, and gains the other two ways. It now compares everything after a repeated export, where it left out the superseded flags.
+- The audit demands unchanged weights where it demanded scaled ones. `test_other_programs.py` compares DP3's scaled weights with those of `--copy-to`.
+- Gains solved on corrected data are no longer refused, since nothing is scaled twice.
