@@ -163,7 +163,8 @@ class Astronomer:
         request |= {"psf": dice.random() < 0.5, "channels_out": dice.choice([1, 1, 2, 3])}
         if dice.random() < 0.3:
             self._ingest(self._seed + 1)
-            request["combined"] = [f"n{self._seed + 1}"]
+            request["combined"] = [f"n{self._seed + 1}"]  # which has the same dumps and antennas
+            request["selection"] = request["selection"] | {"independent": True}
         return [request | {"subtract": dice.choice([None, self._model])}]
 
     def _solving(self) -> list[Line]:

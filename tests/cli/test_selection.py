@@ -91,7 +91,7 @@ def test_times_as_described_and_frequencies_select_from_several_observations(des
     assert f"6 dumps, from 2000-03-20T21:30:00.000 to {last}" in desk.shell.run("describe linear")
     casa = first.replace("-", "/").replace("T", "/")
     ranges = f"--freq-range 900MHz 1.1GHz --time-range {casa} {last}"
-    run = desk.invert(f"linear circular --stokes U {ranges} -o u.fits")
+    run = desk.invert(f"linear circular --independent --stokes U {ranges} -o u.fits")
     desk.assert_true(
         "u.fits",
         [
@@ -129,7 +129,7 @@ def test_wsclean_drops_samples_of_u_in_cells_without_any_of_i(desk):
 
 def test_sub_bands_of_several_observations(desk):
     both = desk.linear, desk.circular
-    run = desk.invert("linear circular --channels-out 3 --facets 4 -o bands")
+    run = desk.invert("linear circular --independent --channels-out 3 --facets 4 -o bands")
     assert run.products == ["0000-image", "0001-image", "0002-image", "MFS-image"]
     hertz = np.unique([data.frequencies for data in both])
     for number, own in enumerate(np.split(hertz, [9, 18])):

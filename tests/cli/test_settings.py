@@ -42,7 +42,8 @@ def submitted(place, line):
     "line",
     [
         "invert obs",
-        "invert obs other --size 64 --scale 1.3amin --weight briggs:-0.5 --taper 0.1deg --make-psf "
+        "invert obs other --independent "
+        "--size 64 --scale 1.3amin --weight briggs:-0.5 --taper 0.1deg --make-psf "
         "--min-uv 10m --max-uv 2klambda --spw 0 --channel-range 2 100 --freq-range 1.1GHz 1.3GHz "
         f"--interval 0 3 --time-range {TIMES} --channels-out 2 --stokes I {RUNNING}",
         "invert obs --niter 50 --nmiter 2 --gain 0.2 --mgain 0.5 --threshold 3mJy --auto-mask 4 "

@@ -348,6 +348,7 @@ def test_a_copy_with_other_channels_is_refused_whatever_its_values(service, whol
     assert_joined_only_if_independent(service, [whole, copy])
     with pytest.raises(BadInputError, match="Windows 0 and 1 of together overlap"):
         service.client.invert("together", SIMULATION.image)
+    service.client.plan("together", SIMULATION.image)  # as a predict does
     for selection in (Selection(windows=(1,)), Selection(independent=True)):
         service.client.invert("together", SIMULATION.image, selection=selection)
 
@@ -414,7 +415,7 @@ def test_what_an_earlier_version_accepted_is_still_read_and_can_be_mended(whole)
     paths = whole, averaged(whole, "b.ms", "TRUE", 0, 1)
     store, declarations = MemoryStore(), []
     for sender, path in enumerate(paths):
-        _, _, earlier, released = encodings(MeasurementSet(path).description_among(2))
+        *_, earlier, released = encodings(MeasurementSet(path).description_among(2))
         assert b"interval" not in earlier and b"spectral_frame" not in earlier
         assert encodings(decode(FileSetDescription, earlier))[-2] == earlier
         assert not any(each in released for each in (b"coverage", b"column", b"frame", b"mixed"))

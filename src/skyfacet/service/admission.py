@@ -168,7 +168,8 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     """Plan an invert without running it, and return the plan's figures and an estimate
     of its time.
     """
-    # A predict is checked by this plan too, and its template may be wholly flagged.
+    # A predict is checked by this plan too. Its template may be wholly flagged, or overlap itself.
+    request = request.model_copy(update={"selection": replace(request.selection, independent=True)})
     observation, chunks, _ = InvertInputs(context, request, bool(request.selection)).whole
     image, duties = request.image, duties_of(request)
     plan, resources = _plan(context, request.options, chunks, image, duties)
