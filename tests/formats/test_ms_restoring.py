@@ -126,10 +126,11 @@ def test_other_programs_flags_stay_even_if_they_were_saved_to_the_replaced_files
     np.testing.assert_array_equal(flagged, column(once, "ANTENNA2") == 7)
 
 
-def test_rows_that_were_given_the_corrected_data_keep_their_weights_and_flags(once, raw):
+@pytest.mark.parametrize("flags", [None, "original"])
+def test_rows_that_were_given_the_corrected_data_keep_their_weights_and_flags(once, raw, flags):
     update(once, "DATA = 2 * CORRECTED_DATA where ROWID() < 50")
     wanted = cells(once)[:50] + cells(raw)[50:]
-    restore_originals(once)
+    assert restore_originals(once, flags=flags).rewritten == 50
     np.testing.assert_equal(cells(once), wanted)
 
 

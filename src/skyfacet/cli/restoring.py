@@ -34,6 +34,8 @@ def restore_ms(sets: Sets, weights: Weights = None, flags: Flags = None) -> None
             f"{path} has its {'original' if done.weights else 'current'} weights, and "
             f"{done.unflagged:,} of the export's flags were taken back."
         )
+        if done.rewritten:
+            print(f"But {done.rewritten:,} rows have new data, and keep their weights and flags.")
         for name in done.blanked:
             print(f"{name} now has NaN in place of those flags.")
         for name in done.retired:

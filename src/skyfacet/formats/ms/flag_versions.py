@@ -6,7 +6,6 @@ and FLAG_ROW, and a text file with a line "NAME : comment" for each.
 
 import os
 import shutil
-from contextlib import closing
 from itertools import count
 from pathlib import Path
 
@@ -62,10 +61,7 @@ def _folder_of(main: Table) -> Path:
 
 
 def _copy_flags(main: Table, path: Path) -> None:
-    row_flags = maketabdesc(makescacoldesc("FLAG_ROW", False))
-    with closing(Table(str(path), row_flags, ack=False)):
-        pass
-    with adding_columns(path) as draft:
+    with adding_columns(path, maketabdesc(makescacoldesc("FLAG_ROW", False))) as draft:
         draft.table.addrows(main.nrows())
         draft.add("FLAG", "boolean", cell_shapes(main))
         for _, rows, _ in pieces(main):

@@ -58,6 +58,7 @@ class Restoration:
 
     weights: bool  # whether the original weights were put back
     unflagged: int  # the samples that lost the export's flag, counting each correlation
+    rewritten: int  # the rows that have new data, and so keep their current weights and flags
     blanked: tuple[str, ...]  # the corrected columns that now have NaN in those samples
     retired: tuple[str, ...]  # the corrected columns that had already lost flags which they need
 
@@ -94,17 +95,20 @@ def restore_originals(
         if not _needs_restoring(main):
             return None
         export = _EarlierExport(main, weights, flags)
-        is_scaled, has_spectrum, unflagged, values = False, False, 0, 0
+        is_scaled, has_spectrum, unflagged, rewritten, values = False, False, 0, 0, 0
         for piece in export.restored():
             is_scaled |= piece.is_scaled
             has_spectrum |= piece.has_spectrum
             unflagged += int(np.count_nonzero(piece.unflagged))
+            rewritten += piece.rewritten
             values += piece.flags.size
         export.require_no_doubt(is_scaled, bool(unflagged))
         retired = export.outdated_columns()
         blanked = [name for name in export.corrected_columns() if unflagged and name not in retired]
         _write(main, export, has_spectrum, blanked, retired, values * (5 + 8 * len(blanked)))
-        return Restoration(weights != "current", unflagged, tuple(blanked), tuple(retired))
+        return Restoration(
+            weights != "current", unflagged, rewritten, tuple(blanked), tuple(retired)
+        )
 
 
 def old_name(column: str) -> str:
@@ -126,6 +130,7 @@ class _Piece(NamedTuple):
     unflagged: NDArray[np.bool_]
     is_scaled: bool  # whether their current weights are others
     has_spectrum: bool  # or else WEIGHT says all
+    rewritten: int  # how many of them have new data
 
 
 class _EarlierExport:
@@ -148,13 +153,13 @@ class _EarlierExport:
         source = self._sources.get(str(field), self._sources.get("others"))
         has_old_data = self._has_old_data(view, field, shape)
         current, spectrum = read_weights(view, WEIGHTS, shape), _original_spectrum(source or {})
-        goes_back = _rows_for(self._weights, has_old_data) & (source is not None)
+        goes_back = has_old_data & (source is not None and self._weights != "current")
         weights = np.where(goes_back[:, None, None], read_weights(view, spectrum, shape), current)
         flags, added, late = (
             read_cells(view, names, np.zeros(shape, bool))
             for names in (["FLAG"], [_GAIN_FLAG], self._late_flags)
         )
-        unflagged = flags & added & ~late & _rows_for(self._flags, has_old_data)[:, None, None]
+        unflagged = flags & added & ~late & has_old_data[:, None, None] & (self._flags != "current")
         return _Piece(
             rows,
             weights,
@@ -162,12 +167,14 @@ class _EarlierExport:
             unflagged,
             not np.allclose(current, weights, _SAME_WEIGHT, 0, equal_nan=True),
             bool(np.where(goes_back, filled(view, spectrum), filled(view, WEIGHTS)).any()),
+            int(np.count_nonzero(~has_old_data)),
         )
 
     def _has_old_data(self, view: Table, field: int, shape: tuple[int, ...]) -> NDArray[np.bool_]:
         """Return False for the rows that are known to have new data, such as the corrected ones."""
         source = self._sources.get(str(field), {})
-        if "has_checksums" not in source or _ROW_CHECKSUM not in view.colnames():
+        is_known = "has_checksums" in source and _ROW_CHECKSUM in view.colnames()
+        if not is_known or self._weights == "original":  # which says that no data are corrected
             return np.ones(shape[0], bool)
         data = read_cells(view, [source["column"]], np.zeros(shape, np.complex64))
         sums = np.fromiter(map(xxhash.xxh32_intdigest, data), np.uint32, len(data))
@@ -231,11 +238,6 @@ class _EarlierExport:
 def _original_spectrum(source: dict[str, Any]) -> str:
     """Name the column with a field's weights for DATA, which need not be what was corrected."""
     return str(source.get("older", {}).get("DATA", source).get("kept", _ORIGINAL_WEIGHTS))
-
-
-def _rows_for(choice: Choice | None, has_old_data: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Return which rows get their originals back."""
-    return np.full_like(has_old_data, choice == "original") if choice else has_old_data
 
 
 def _write(

@@ -39,6 +39,8 @@ from skyfacet.formats.output import make_durable, reporting_write_errors
 Columns = Mapping[str, str | None]
 """For each column that is replaced, the name under which the old one is kept, or None."""
 
+_Description = dict[str, object] | None
+
 _TEMPORARY = "SKYFACET_TEMPORARY_"
 _SCRATCH = "skyfacet.partial"
 _MOVING = "moving"  # a list of the files that a commit adds
@@ -232,19 +234,22 @@ def replacing_columns(main: Table, columns: Columns, room: int) -> Iterator[Draf
 
 
 @contextmanager
-def adding_columns(folder: Path) -> Iterator[Draft]:
-    """Add columns to a new table that lies in a scratch folder, and make all of it durable."""
-    with _drafting(folder) as draft:
+def adding_columns(folder: Path, description: _Description = None) -> Iterator[Draft]:
+    """Add columns to a new table that lies in a scratch folder, and make all of it durable.
+
+    With casacore's `description` of its first columns, the table is made too.
+    """
+    with _drafting(folder, description) as draft:
         yield draft
     make_durable([*folder.rglob("*"), folder])
 
 
 @contextmanager
-def _drafting(folder: Path) -> Iterator[Draft]:
+def _drafting(folder: Path, description: _Description = None) -> Iterator[Draft]:
     """Open a table in a scratch folder for new columns, which are named once they are full."""
     scratch = folder.parent
     (scratch / _RESERVE).write_bytes(os.urandom(_RESERVE_BYTES))
-    with _open_draft(folder) as table:
+    with _open_draft(folder, description) as table:
         draft, old = Draft(table, scratch), _manager_numbers(table)
         try:
             yield draft
@@ -440,7 +445,7 @@ def _link_draft(main: Table, scratch: Path) -> Path:
 
 
 @contextmanager
-def _open_draft(folder: Path) -> Iterator[Table]:
+def _open_draft(folder: Path, description: _Description = None) -> Iterator[Table]:
     """Open a draft for writing, and close it in a way that a full disk cannot abort.
 
     Casacore's destructor writes `table.dat_tmp` and renames it, and ends the process if it cannot.
@@ -448,7 +453,9 @@ def _open_draft(folder: Path) -> Iterator[Table]:
     """
     saved, link = folder / "table.dat", folder / "table.dat_tmp"
     with os.fdopen(os.memfd_create(saved.name), "rb") as memory:
-        table = Table(str(folder), readonly=False, lockoptions="permanent", ack=False)
+        table = Table(
+            str(folder), description or False, readonly=False, lockoptions="permanent", ack=False
+        )
         try:
             yield table
         finally:
