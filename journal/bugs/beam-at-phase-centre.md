@@ -1,6 +1,6 @@
 # The beam was centred on the phase centre, and not where the antennas pointed
 
-Scripts: `science/beam-at-phase-centre`. State: partly fixed.
+Scripts: `science/beam-at-phase-centre`. State: a limit, stated in [the guide](../../docs/imaging.md#pointings).
 
 Found by: the independent review of commit 30df955.
 
@@ -26,6 +26,8 @@ that rule is undone, and with it the stub that `tests/test_primary_beam.py` had 
 0.18 degrees from their target, so both zeniths are now tried. And pyuvdata writes the zenith in `POINTING` for every telescope, so that is believed only within 10 degrees
 of the phase centre (`test_the_zenith_that_pyuvdata_always_writes_is_believed_only_near_the_phase_centre`). The four real sets have the beams that they had.
 No set that CASA's `phaseshift` wrote was at hand.
+
+**The user's word.** `--pointing` gives the true place, to an ingest, a run or an export (`tests/test_ordinary_files.py::test_a_run_keeps_the_pointing_that_it_was_told_and_an_export_may_give_another`).
 
 **Why no more is possible.** A shifted file that keeps no trace of its pointing has the same bytes as an observation that pointed at the new centre. Its uvw and phases are those of the new centre too. The sky's brightness does not tell, since the beam is what is needed to know the sky. Three of the four real sets have an empty `POINTING`, and one direction in their field, so refusing a beam to such files would refuse it to ordinary data. xradio's conversion of a shifted set is such a file, unless it has a table of pointings. So is a shifted observation that 30df955 ingested, which stored neither its pointing nor the path of its file. The file itself has a new fingerprint, so a job that is given it ingests it again. `test_a_shifted_set_with_no_record_of_its_pointing_gets_no_beam` and the second case of `test_a_file_that_was_ingested_without_its_pointing_gets_its_beam` are expected to fail.
 

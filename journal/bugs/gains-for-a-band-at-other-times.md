@@ -14,7 +14,8 @@ Found by: an independent tester of the core.
 
 **Cost.** A solve's setup has the new field `coverage`.
 
-**What is left.** An earlier version's gains cannot be checked so once one of their observations has been deleted. An H5parm has a value for every time and frequency, and no note of this.
-One observation whose windows were recorded at different times counts as having them all throughout.
+**Two further fixes.** An H5parm now flags each band at the times when it was not solved on, for every reader (`tests/formats/test_h5parm.py::test_one_nights_band_is_flagged_at_the_other_nights_times`). And a solve notes each window of one observation from its own first sample to its last (`tests/service/test_inputs.py::test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order`). That costs one sweep of the chunk table if there are several windows.
+
+**What cannot be known.** Gains older than `coverage` keep no trace of it once an observation has been deleted. Windows that alternate count as present throughout their own spans, because a chunk records only its first and last times.
 
 **Review.** An independent tester found that the same files were refused when they were joined as one observation. Such a one is now judged window by window, by the times of its chunks.

@@ -1,6 +1,6 @@
 # An incomplete copy of an MSv4 was imaged as if it were whole
 
-Scripts: `files/msv4-missing-chunk`. State: partly fixed.
+Scripts: `files/msv4-missing-chunk`. State: a limit, stated in [the guide](../../docs/formats.md#reading-an-msv4).
 
 Found by: the independent review of commit 30df955.
 

@@ -19,5 +19,6 @@ If that observation has been deleted and its windows overlapped, the selection i
 **Cost.** A solve's setup has the new field `trimmed_windows`, and an H5parm may have the dataset `skyfacet_trimmed_windows`. An earlier version's solve of trimmed, overlapping windows
 whose observation has been deleted may have to be solved again if it has over 256 channels.
 
-**What is left.** A window is known by its lowest and highest channels, so an averaged copy is still judged by frequency alone. So is an H5parm that an earlier version wrote,
-or that is written from an earlier version's table after its observation has been deleted.
+**Averaged copies.** A solve now records every window's span, in `whole_windows`. A copy is judged as the nearest of them, if both its ends are within one of its channels or a quarter of that span (`test_an_averaged_copy_of_a_trimmed_window_gets_no_gains_from_one_that_overlaps_it`). Listing the solved windows too keeps one from being taken for an unsolved neighbour.
+
+**What cannot be known.** An earlier version's tables and H5parms lack those spans, so with them an averaged copy is judged by frequency alone.

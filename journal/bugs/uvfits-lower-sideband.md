@@ -1,0 +1,13 @@
+# UVFITS had its lower sideband reversed, or was called damaged
+
+Scripts: `uvfits-lower-sideband`, `uvfits-unnamed-axis`. State: fixed.
+
+Found by: the independent review of commit 111f88ec.
+
+**How it showed.** Descending channels were imaged as ascending. A file whose one IF had no `CTYPE` was refused.
+
+**Cause.** Only the sign of `CH WIDTH` was read, and every axis needed a name.
+
+**Fix.** `SIDEBAND` and `CDELT` decide if the widths have no sign, and a file in which they leave doubt is refused. An axis of length 1 needs no name.
+
+**Test.** `tests/formats/test_uvfits.py`
