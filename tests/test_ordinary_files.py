@@ -13,7 +13,7 @@ from skyfacet.science.primary_beam import AiryBeam
 from skyfacet.simulate import Simulation
 from tests.support.clusters import local_cluster
 from tests.support.commands import Shell
-from tests.support.measurement_sets import edit
+from tests.support.measurement_sets import PLAIN, Setup, build, edit
 
 SIMULATION = Simulation("standin", 1, antennas=16, dumps=4, channels=8, size=64, field=1.0)
 CENTRE, PIXEL, HERTZ = SIMULATION.pointing.direction, SIMULATION.image.pixel, SIMULATION.frequencies
@@ -94,3 +94,21 @@ def test_a_region_that_holds_no_source_is_named(shell):
     (shell.folder / "a.reg").write_text(f"fk5\npoint({ra},{dec}) # text={{blank}}\n")
     said = shell.run("solve a.ms --model sky.txt --refine 3 --regions a.reg")
     assert "got no gains of their own: blank" in said
+
+
+def test_an_export_fills_a_flagged_file_and_blanks_a_window_that_was_left_out(shell):
+    high, higher = 2 * PLAIN.frequencies, 3 * PLAIN.frequencies
+    build(shell.folder / "a.ms", [Setup(high, "XX XY"), PLAIN], blemished=False)
+    with edit(build(shell.folder / "b.ms", [Setup(higher)], blemished=False)) as main:
+        main.putcol("FLAG_ROW", np.ones(len(main), bool))
+    (shell.folder / "sky.txt").write_text("Format = Name, Ra, Dec, I\na, 1rad, -0.5rad, 1")
+    imaging = "--size 32 --scale 5asec --freq-range 0.9GHz 1.5GHz --subtract sky.txt"
+    run = shell.run(f"invert a.ms b.ms {imaging} --detach").strip()
+    shell.run(f"wait {run}")
+    shell.run(f"export {run} --residual --to-ms a.ms --to-ms b.ms --to-column REST")
+    for name, window in (("a.ms", 1), ("b.ms", 0)):
+        with edit(shell.folder / name) as main:
+            used = main.query(f"DATA_DESC_ID == {window}")
+            taken = used.getcol("DATA") - used.getcol("REST")
+            np.testing.assert_allclose(taken[..., 0], 1, atol=2e-6)
+            assert all(np.isnan(row["REST"]).all() for row in main if row["DATA_DESC_ID"] != window)

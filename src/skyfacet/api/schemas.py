@@ -340,7 +340,8 @@ class NewModel(RequestBody):
     sources: tuple[ListedSource, ...] = Field(
         default=(),
         max_length=MAX_SUMMED,
-        description="Added to its pixels by a direct sum. No run that cleans can use them.",
+        description="Added by a direct sum, with a Gaussian's w term to second order. "
+        "No run that cleans can use them.",
     )
 
 

@@ -255,13 +255,14 @@ def _stored_chunks(api: Api, name: str, chunks: range) -> Iterator[Chunk]:
 
 
 def _weighted_chunk(api: Api, name: str, chunks: range) -> Chunk:
-    """Fetch a chunk that is not wholly flagged, trying evenly spread ones first."""
+    """Fetch a chunk that is not wholly flagged if there is one, trying evenly spread ones first."""
 
     def indices() -> Iterator[int]:
         yield from chunks[len(chunks) // 2 :: len(chunks) // _CHUNKS_TRIED + 1]
         yield from chunks
 
-    return next(each for each in map(partial(api.chunk, name), indices()) if each.weight_sum)
+    weighted = (each for each in map(partial(api.chunk, name), indices()) if each.weight_sum)
+    return next(weighted, None) or api.chunk(name, chunks.start)
 
 
 def _corrections(table: GainTable, sampling: Sampling) -> NDArray[np.complex64]:

@@ -73,8 +73,17 @@ class SpectralSetup:
         pairs = ", ".join(f"{first} and {second}" for first, second, *_ in _SUMS[stokes])
         raise BadInputError(
             f"The correlations {' '.join(names)} lack the two hands of Stokes {stokes}: give data "
-            f"with {pairs}, or {stokes} itself, or omit window {self.window.number} with --spw."
+            f"with {pairs}, or {stokes} itself, or give `ingest` an --spw "
+            f"without {self.window.number}."
         )
+
+    @property
+    def has_stokes_i(self) -> bool:
+        """If not, the window can only have been left out of an ingest of Stokes I."""
+        try:
+            return bool(self.hands("I"))
+        except BadInputError:
+            return False
 
 
 def empty_samples(rows: int, channels: int) -> Samples:

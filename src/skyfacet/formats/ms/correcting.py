@@ -154,12 +154,13 @@ class Corrector:
         where = 0, setup.window.number, labels["time"], labels["antennas"]
         sampling = Sampling(uvw, frequencies, rows, *where)
         factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
-        blanked = factors == 0
+        is_left_out = correction.stokes == "I" and not setup.has_stokes_i
+        blanked = (factors == 0) | is_left_out
         factors = np.where(blanked, 1, factors)
         if correction.gains:
             with np.errstate(invalid="ignore", over="ignore"):  # flagged samples may be anything
                 data *= factors[..., None]
-        if correction.peeling:
+        if correction.peeling and not is_left_out:
             _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
         if model is not None:
             blanked |= np.isnan(model)
@@ -219,7 +220,8 @@ def _source_column(
     slabs = _sorted(main, target, scratch, stored)
     batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
     for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
-        assert ingested is not None
+        if ingested is None:  # its window was left out
+            continue
         view, ingested = select(main, rows[ours]), ingested[ours]
         for column in list(digests):
             shape = view.nrows(), *setup.cell_shape

@@ -311,7 +311,7 @@ class TargetMeasurementSet:
         assert self._column
         for rows, setup, ours, model in self.batches(span, parts):
             cells = np.zeros((len(rows), *setup.cell_shape), np.complex64)
-            if ours.any():
+            if ours.any() and model is not None:
                 first, second, *_ = setup.hands("I")
                 cells[..., first] = cells[..., second] = model
             view = select(self._main, rows)
@@ -326,7 +326,8 @@ class TargetMeasurementSet:
         """Yield a range of rows in batches, with the predictions for them if `parts` are given.
 
         Raises unless those match the rows, and cover all of them that belong to the field, or to
-        those of the `others`, which are the same set.
+        those of the `others`, which are the same set. A window that an ingest had to leave out
+        has no predictions.
         """
         targets = {each.field: each for each in others}
         places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
@@ -341,7 +342,7 @@ class TargetMeasurementSet:
         ours = np.isin(places.fields, np.array([self.field, *targets]))
         for setup, rows in self._same_shape_batches(places.descriptions):
             channels, model = setup.cell_shape[0], None
-            if parts is not None:
+            if parts is not None and (setup.has_stokes_i or given[rows].any()):
                 located = has_coordinates(places.uvw[rows], setup.window.frequencies)
                 if not given[rows[ours[rows] & located], :channels].all():
                     raise self._mismatch_error("has more samples than were predicted for")
