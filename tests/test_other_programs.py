@@ -467,7 +467,10 @@ thin, GAUSSIAN, one, {ra:.9f}deg, {dec - step:.9f}deg, 1, , , {3 * width}, 0, 11
     shell.run("predict bbs.ms --model bbs.skymodel --to-ms bbs.ms")
     theirs = dp3s_predict(shell, "bbs.ms", "bbs.skymodel")
     assert reference.error(column(ms, "MODEL_DATA"), theirs) < 1e-6
-    assert "outside the image" in shell.refusal(f"invert sky {IMAGE} --subtract bbs.skymodel")
+    subtracting = f"{IMAGE} --subtract bbs.skymodel"
+    shell.run(f"invert bbs.ms --column MODEL_DATA {subtracting} -o nothing.fits")
+    assert np.abs(fits.getdata(shell.folder / "nothing.fits")).max() < 2e-6  # of at least 2 Jy
+    assert "outside the image" in shell.refusal(f"invert sky {subtracting} --niter 1")
 
 
 @pytest.mark.parametrize("logarithmic", ["true", "false"])
