@@ -20,6 +20,7 @@ from skyfacet.formats.ms.description import uvw_frame
 from skyfacet.formats.output import UNLABELLED
 from skyfacet.formats.recordings import open_chunked_file
 from skyfacet.formats.sources import source_table
+from skyfacet.science.deconvolution.sources import SOURCE
 from tests.formats.test_uvfits import write_by_hand
 from tests.support.measurement_sets import build, edit
 
@@ -238,9 +239,7 @@ def test_icrs_data_give_images_and_catalogues_in_icrs(path, stated, frame):
     pointing, image = open_chunked_file(path).pointing, ImageGeometry(64, 1e-6)
     header = image_header(image, pointing, "float32", UNLABELLED)
     assert WCS(header, fix=False).celestial.pixel_to_world(32, 32).frame.name == frame
-    names = "x", "y", "flux", "peak", "width", "spectral_index"
-    sources = np.ones(1, [(name, float) for name in names])
-    table = source_table(sources, image, pointing, Beam(3e-6, 3e-6, 0))
+    table = source_table(np.ones(1, SOURCE), image, pointing, Beam(3e-6, 3e-6, 0))
     assert table["position"].frame.name == frame
 
 
