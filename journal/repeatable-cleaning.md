@@ -31,3 +31,7 @@ them the same bits, and they are deterministic. The next residual is made from t
 components, which fit the data equally well. Runs on different plans differ by the transform's 1e-7, and so do not repeat either.
 
 **Test.** `tests/science/test_repeatable.py` changes the last digit of three pixels in every tile, and demands the same model. At 111f88ec, 529 pixels differed.
+
+**A knife's edge that it showed.** M87 with 30 degrees of phase errors ended at 0.97 mJy/beam with no rounding, and at 1.06, 0.97 and 1.07 with steps of 2^-6, 2^-7 and 2^-9.
+So the size of the step was not the cause. The last cycle had used all its 12 major cycles, and the final round was skipped whenever the twelfth happened to gain
+just under 3%, although that round gains 7%. A cycle that its limit has ended no longer counts as having reached the noise.

@@ -102,6 +102,8 @@ class Imager(Cleaner[Attempt]):
         found, sigmas = before.statistics, earlier.auto_threshold
         nearly = sigmas and found["threshold"] <= 2 * sigmas * found["noise"]
         deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
+        if len(candidate.rounds_like(before)) >= earlier.nmiter and found["iterations"]:
+            deep = False  # the limit ended that cycle, and not the noise
         # With few channels, the estimate is too high until the model is complete.
         thermal = self.thermal_noise(candidate) if self.settings.thinned else None
         return NoiseFloor(found["noise"], found["peak"], deep, thermal or 0)
