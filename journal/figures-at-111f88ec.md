@@ -425,3 +425,61 @@ None of this has been run: it is arithmetic from the rates above. [The true run'
 So 500 machines with 8 cores, 40 GiB, 7 TB of disk and a link of 10 Gbit/s have room to spare, and could make a first pass and about thirty more in a
 day. Ingest alone would keep 190 machines like ours busy all day. The network must carry those rates between all machines at once. Ours gave each of
 5 machines 320 MB/s, and each of 63 only 141.
+
+## What faults cost
+
+`python -m benchmarks.recovery` measures the seconds that one fault adds to a job, from submit to complete. It
+strikes at 15%, 50% and 85% of the job, once each, and checks every answer. The aim is a median of at most 10 s and a
+worst case of 20 s, or a median of 15 s for a machine that leads everything. Each cell gives the median and the worst.
+
+These are from separate machines, with five nodes of 4 cores and Ceph with three copies. The machines are virtual, and their speeds drifted by a third during the trials. Each figure is therefore
+against the quickest undisturbed job of its series, and may be a few seconds too high. Each fault lasted 21 s. Every answer was right. Misses are in bold.
+
+| fault | invert of 11 to 15 s | predict of 6 to 7 s | ingest of 12 s |
+|---|---|---|---|
+| a worker machine is silent | 5.7, 6.5 | 4.4, 5.4 | 3.4, 7.0 |
+| its node crashes | 3.0, 6.0 | 3.0 at worst, in two trials | 0.4, 1.2 |
+| its node is frozen | 6.1, 6.2 | 6.1 at worst, in two trials | 3.8, 4.1 |
+| its link falls to 100 Mbit/s | 6.2, 11.5 | 3.5, 7.7 | 6.6, 17.5 |
+| the leader crashes | 7.5, 8.3 | 7.6, 8.9 | 0.1, 0.6 |
+| it is frozen | 5.4, 10.8 | 5.5, 9.1 | 2.9, 5.6 |
+| its clock jumps forward by an hour | 0.0, 2.3 | 1.9 at worst, in two trials | 0.7, 0.8 |
+| a storage machine is silent | 7.5, **30.2** | 6.7, **26.4** | 6.8, 7.8 |
+| its disk falls to 20 operations a second | 6.4, 8.1 | 5.4, 5.6 | **13.4**, 19.4 |
+| one machine leads Skyfacet, etcd and Ceph's monitors, holds part of the store, and is silent | 9.3, 10.4 | 7.5, 7.8 | 8.7, 10.3 |
+| that machine's disk is full | 2.0, 4.1 | 1.0, 3.2 | 0.9, 2.5 |
+
+The invert read stored data with no cache. The ingest had one sender, which hides some of a fault's cost. **Twice in nine trials, a silent storage machine stopped the store until it came back.**
+Both were two minutes after the leader of Ceph's monitors had returned from a fault of its own, and the cause is not proved. [The likeliest](bugs/forgotten-fence-is-never-lifted.md) is fixed, and 20 repeats on one machine did not stop the store. We do not know why a slow disk twice cost an ingest so much.
+
+| | aim | measured |
+|---|---|---|
+| longest that a node accepts no chunks while another machine fails | 10 s, or 20 s if the store loses its leader | 6.8 s; under 6.5 s. This was at the site of the ingests, whose store never stopped |
+| a frozen leader, with 48 nodes on six machines | | 6.7, 5.1 and 5.1 s added to an invert of 17 s |
+| a facet's machine at 65,536 pixels, one of twelve | a median of 20 s | 0, 5 and 11 s added to a stream of 61 s, with no checkpoint. The store's own variation hid this in the time to complete |
+| false alarms in half an hour at full load | none | no worker retired, leader replaced or OSD fenced in 354 jobs. But **25 of 250 passes moved four facets** off a worker that seemed slow |
+| what detection and the gridders' logs cost a pass with no fault, on machines of 4 cores | 3% | -1 ± 2% with generated data, and **6 ± 2%** with stored data |
+
+A failover takes as long with 48 nodes as with five, because the lease and the start of a coordinator do not grow with the cluster. That does not hold at 500, where it must greet ten times as many workers. One trial [at that size](../docs/scaling.md) added 47 s, and the coordinator has since been made to wait for them longer.
+The journal has [every trial](last-recovery-trials.md), and [those at 65,536 pixels](losing-large-facets.md).
+
+These were measured on [earlier code](slow-and-repeated-faults.md), and not again:
+
+| | aim | measured |
+|---|---|---|
+| a frozen leader, with five nodes on one machine | 10 s each time | 6.0, 4.4 and 4.6 s added to an invert of 9 s |
+| the leader's clock is set back by an hour | as above | at most 2.3 s |
+| one of 16 workers is lost and comes back every minute, for ten minutes | 80% of the rate | 92% of the rate between the faults |
+| two of five storage machines are destroyed in turn | nothing lost | every byte read back, with no operator |
+| deleted space is usable | 30 s | 12 s |
+
+[Still earlier measurements](recovery-and-overload.md), on one machine:
+
+| | aim | measured | `python -m benchmarks.` |
+|---|---|---|---|
+| one of 16 facet workers at a tenth of its speed | adds at most 25% | at most 10% in twelve passes | `slowdown` |
+| checkpoints every 300 s | add at most 5% | at most 1.4%, scaled from short intervals | `slowdown` |
+| 40 users offer 10 times the capacity | no budget passed, nothing dropped | met, with `Retry-After` on every refusal | `overload` |
+
+A lost facet is rebuilt from [the gridders' logs](../docs/architecture.md). Units that are in no log are gridded
+again, back to that facet's last checkpoint. Checkpoints become more frequent by themselves if faults keep coming.
