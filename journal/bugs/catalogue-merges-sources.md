@@ -41,7 +41,7 @@ In any other island, each peak that stands 5 sigma above its surroundings, and f
 **Large islands.** The fit was dense, and so was given up beyond 12 peaks. The first try fitted groups of four peaks with their neighbours, each on
 its own Voronoi cells. It left 7 of 16 islands unfitted, because wings from outside a group were missing, and took 0.2 s a source. Now each profile is cut off at 12
 half widths, which makes one fit of the whole island sparse. On 16 drawn islands of 16 to 49 sources, the worst flux of a Gaussian was 0.2% wrong, and that of a disc 10.4%
-(1 of 496 was over 10%). At 111f88ec most were wrong, by up to 114 times. An island takes 0.06 to 1.1 s. Every row now says whether it is `blended`, and gives its `island_flux`.
+(1 of 496 was over 10%). At 111f88ec most were wrong, by up to 114 times. An island takes 0.06 to 1.1 s. With no limit on peaks, an island of 449 artefacts in an uncalibrated image took minutes, so one of over 100 is not fitted. Every row now says whether it is `blended`, and gives its `island_flux`.
 
 **The limit.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
 

@@ -2,8 +2,8 @@
 
 A profile is A exp(-((1 + c r^2)^p - 1) / (c p)), where r is an elliptical distance from its middle.
 Its core is rounded, as the beam makes it. Its wings are a Gaussian's if p = 1, and those of an
-exponential disc if p = 1/2. Each profile is cut off at a window around its peak, so the fit is
-sparse, and its cost grows only in proportion to the number of peaks.
+exponential disc if p = 1/2. Each profile is cut off at a window around its peak, so the slopes
+of the fit are sparse.
 """
 
 import math
@@ -18,6 +18,7 @@ from skyfacet.science.deconvolution.minor_cycles import Region
 
 Floats = NDArray[np.float64]
 
+_MAX_PEAKS = 100  # an island with more is diffuse emission or artefacts, which no fit explains
 _MAX_SAMPLES = 2000  # pixels that are fitted, besides those around each peak
 _MAX_PIXELS = 2**21  # in all windows: only the many wide lumps of diffuse emission have more
 _MAX_DENSE = 2**22  # slopes: so few are multiplied faster as a dense matrix
@@ -71,6 +72,8 @@ def fit_group(
         beam: Its full width at half maximum, in pixels.
         least: The height of the faintest source, in Jy/beam.
     """
+    if len(peaks) > _MAX_PEAKS:
+        return []
     heights = np.abs(image) * own
     allowed = least + _MISFIT * heights + _FLOOR * heights.max() + doubt
     places = _sample(own, peaks, beam)
@@ -186,9 +189,9 @@ def _fit(
                 jacobian = slopes(shapes)
                 if math.prod(jacobian.shape) <= _MAX_DENSE:
                     jacobian = jacobian.toarray()
-                curvature, gradient = scipy.sparse.csr_array(jacobian @ jacobian.T), jacobian @ left
-            damped = curvature + damping * scipy.sparse.eye_array(shapes.size)
-            step = scipy.sparse.linalg.spsolve(damped, gradient).reshape(shapes.shape)
+                curvature, gradient = jacobian @ jacobian.T, jacobian @ left
+            damped = curvature + damping * np.eye(shapes.size)
+            step = scipy.linalg.lapack.dposv(damped, gradient)[1].reshape(shapes.shape)
             trial = misfits(shapes - step)
             gained = 1 - (trial @ trial) / (left @ left)
             has_moved = bool(gained > 0)
