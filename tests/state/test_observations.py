@@ -24,6 +24,7 @@ from skyfacet.state.backends import open_catalog, open_store
 from skyfacet.state.chunk_format import split_sections
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.deletion import Deletion
+from skyfacet.state.intents import collect_idle_intents
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import Observation, SimulationSpec
 from skyfacet.state.sources import ChunkSource, whole_source
@@ -493,18 +494,19 @@ def test_an_ingest_that_opens_as_its_namesake_is_abandoned_has_its_contents(cata
         assert opened.contents
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="Nothing finds what a failed commit was to name: see the known issues in README.md.",
-)
-def test_an_open_that_fails_to_commit_leaves_no_object(catalog, store):
+def let_hours_pass(catalog, store):
+    collect_idle_intents(catalog, store, collect_idle_intents(catalog, store, {}))
+
+
+@pytest.mark.parametrize("step", range(4))
+def test_an_open_that_fails_to_commit_leaves_no_object(catalog, store, step):
     def fail() -> None:
         raise UnavailableError("The catalog is away.")
 
     request = "obs", "ann", POINTING, "source", None, Simulation("faint", 1).contents
-    with suppress(UnavailableError):
-        Observations(Watched(catalog, "commit", fail), store).open(*request)
+    with pytest.raises(UnavailableError):
+        Observations(Watched(catalog, "commit", at_step(step, fail)), store).open(*request)
+    let_hours_pass(catalog, store)
     (observations := Observations(catalog, store)).open(*request)
     observations.abandon("obs")
     for place in (deletion := Deletion(catalog, store)).list_deleted_folders():
@@ -513,9 +515,14 @@ def test_an_open_that_fails_to_commit_leaves_no_object(catalog, store):
 
 
 @pytest.mark.parametrize("owner", ["ann", "bob"])
-def test_an_open_that_loses_the_name_leaves_no_object(catalog, store, owner):
+@pytest.mark.parametrize("step", [0, 2], ids=["before its intent", "before its record"])
+def test_an_open_that_loses_the_name_leaves_no_object(catalog, store, owner, step):
     rest = POINTING, "source", None, Simulation("faint", 1).contents
     rival = partial(Observations(catalog, store).open, "obs", owner, *rest)
     with suppress(ConflictError):
-        Observations(Watched(catalog, "commit", at_step(0, rival)), store).open("obs", "ann", *rest)
+        Observations(Watched(catalog, "commit", at_step(step, rival)), store).open(
+            "obs", "ann", *rest
+        )
+    if step:
+        let_hours_pass(catalog, store)
     assert list(store.keys("observations/")) == [rival().contents.key]

@@ -14,6 +14,7 @@ from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.fences import FENCE_SECONDS, expire_fences
+from skyfacet.state.intents import collect_idle_intents
 from skyfacet.state.models import Models
 from skyfacet.state.probes import collect_probes
 from skyfacet.state.runs import Runs
@@ -25,7 +26,8 @@ SWEEP_SECONDS = 5.0
 """The delay before deleting an ended run's leftovers, by when its writes and reads are over."""
 
 IDLE_UPLOAD_SECONDS = 3600.0
-"""An upload of a model that sends no tile for so long, or up to twice that, is given up."""
+"""An upload of a model that sends no tile for so long, or up to twice that, is given up. So is a
+request that has stored objects and committed nothing. Safety does not depend on this time."""
 
 OLD_PROBE_SECONDS = 3600.0
 """A probe of the store that is there for so long, or up to twice that, has been left behind."""
@@ -40,7 +42,8 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         partial(_sweep, runs.unswept, deletion.sweep_run),
         partial(_sweep, deletion.list_deleted_folders, deletion.empty),
         partial(_trim_recent, runs),
-        partial(_collect_uploads, Models(runs.catalog, runs.store)),
+        partial(_collect_idle, Models(runs.catalog, runs.store).collect_idle),
+        partial(_collect_idle, partial(collect_idle_intents, runs.catalog, runs.store)),
         partial(_collect_probes, runs.store),
         partial(_expire_fences, runs.catalog),
     ]
@@ -70,10 +73,10 @@ async def _trim_recent(runs: Runs) -> None:
         await retry_until_available(runs.trim_recent)
 
 
-async def _collect_uploads(models: Models) -> None:
+async def _collect_idle(collect: Callable[[dict[str, int]], dict[str, int]]) -> None:
     seen: dict[str, int] = {}
     while True:
-        seen = await retry_until_available(models.collect_idle, seen)
+        seen = await retry_until_available(collect, seen)
         await asyncio.sleep(IDLE_UPLOAD_SECONDS)
 
 

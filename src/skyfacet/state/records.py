@@ -25,6 +25,7 @@ users/NAME              User         see `users`
 fences/NAME[/SUBJECT]   (a mark)     their versions fence a user's commands: see `service.fencing`
 expired-fences          (number)     see `fences`
 allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
+intents/FOLDER          (empty)      a request is storing objects there: see `intents`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
 trash/FOLDER            (a record)   that of a deleted thing, until its objects have gone
 """

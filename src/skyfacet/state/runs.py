@@ -26,6 +26,7 @@ from skyfacet.planning import Plan
 from skyfacet.state import chunk_objects, migration
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.chunk_objects import StoredChunk
+from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations import Observations
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
@@ -115,12 +116,17 @@ def write_document(store: Store, run_id: str, name: str, data: bytes) -> Ref:
     return write(store, document_ref(run_id, name, data).key, data)
 
 
-def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
-    """Return the record in a final state. It now counts for only what it has stored."""
+def bytes_written(run: Run) -> int:
+    """Return what the results that a run has stored so far count for."""
     held = run.agenda.held_bytes
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
-    run = replace(run, state=state, finished=now or time.time(), stored_bytes=held)
+    return held
+
+
+def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run:
+    """Return the record in a final state. It now counts for only what it has stored."""
+    run = replace(run, state=state, finished=now or time.time(), stored_bytes=bytes_written(run))
     keeps_receipts = run.kind != "regroup" and run.progress > 0  # see `Runs.sweep`
     return replace(run, checkpoints={}, paused=False, receipts=run.receipts * keeps_receipts)
 
@@ -288,19 +294,21 @@ class Runs:
         id, observation = new.id, new.observation
         if observation.state != "sealed":
             raise ConflictError(f"Observation {observation.name} is incomplete: finish its ingest.")
-        if self.catalog.get(f"runs/{id}") is None:
-            expect = self._submission_preconditions(id, needs)
+        intent, is_stored = intent_key(folder(id)), False
+        free = dict.fromkeys([f"runs/{id}", f"deleted/{folder(id)}"], ABSENT)
+        while self.catalog.get(f"runs/{id}") is None:
+            expect = self._submission_preconditions(id, needs) | free
             submission.require_room_to_grow()
             more = also()
-            for ref, document in submission.documents.items():  # a refusal leaves none of them
-                write(self.store, ref.key, document)
+            if not is_stored:  # after the checks, so that a refusal leaves nothing
+                if self.catalog.commit(free, {intent: b""}) is None:
+                    continue
+                for ref, document in submission.documents.items():
+                    write(self.store, ref.key, document)
+                is_stored = True
             put = catalog_changes_for(new)[0] | {f"queue/{id}": encode(submission.ticket)}
             put |= dict.fromkeys(map(use_key, needs), b"")
-            while self.catalog.commit(expect | more[0], put | more[1], more[2]) is None:
-                if self.catalog.get(f"runs/{id}"):
-                    break
-                expect, more = self._submission_preconditions(id, needs), also()
-            else:
+            if self.catalog.commit(expect | more[0], put | more[1], [intent, *more[2]]):
                 return new
         run = self.get(id)
         if (run.owner, run.kind, run.observation.id) != (new.owner, new.kind, observation.id):
@@ -320,8 +328,7 @@ class Runs:
             raise ConflictError(f"The id {id} is a model's or a deleted run's: choose a new id.")
         if found.keys() & gone:
             raise ConflictError("The run's observation or model has been deleted: name another.")
-        absent = dict.fromkeys([f"runs/{id}", f"claims/{id}"], ABSENT)
-        return absent | {"deletions": deletions.version if deletions else ABSENT}
+        return {f"claims/{id}": ABSENT, "deletions": deletions.version if deletions else ABSENT}
 
     def amend(self, id: str, **wishes: Any) -> Run:
         """Pause or resume a run, or change its priority. The run keeps its place."""
@@ -434,13 +441,15 @@ class Runs:
         tickets = [(key.removeprefix("queue/"), _decode_ticket(entry)) for key, entry in entries]
         return dict(sorted(tickets, key=lambda each: each[1].accepted))
 
+    def queued(self) -> list[Run]:
+        """List the runs in the queue. Some may have ended by the time that they are read."""
+        records = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
+        return list(decode_readable_entries(records, self._decode_queued).values())
+
     def recent(self) -> list[Run]:
         """List the active runs and the last few to end, oldest first, without reading all runs."""
         # The queue first, so that a run which ends meanwhile is not missed.
-        queued = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
-        runs = {
-            run.id: run for run in decode_readable_entries(queued, self._decode_queued).values()
-        }
+        runs = {run.id: run for run in self.queued()}
         if len(copies := self._recently_ended_keys()) >= RECENT:
             latest = self._ended(copies[-RECENT:])
         else:  # the history is short, or is older than the copies

@@ -12,6 +12,7 @@ from skyfacet.data.merging import FileSetDescription
 from skyfacet.data.sky import Pointing, stokes_sibling_names
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.state.chunk_objects import folder
+from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations.keys import deleted_key, record_key
 from skyfacet.state.records import (
@@ -26,7 +27,7 @@ from skyfacet.state.records import (
 from skyfacet.state.senders import DeclaredFiles, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
 from skyfacet.state.users import CLUSTER, User
-from skyfacet.store import Store, checksum, delete_many, mend, write
+from skyfacet.store import Store, checksum, mend, write
 
 
 def copy_bytes(source: Observation) -> int:
@@ -117,19 +118,7 @@ class Names:
             raise BadInputError("Give either the contents or the number of senders.")
         id = uuid.uuid4().hex
         wanted = Observation(name, id, owner, pointing, fingerprint, recipe=recipe, senders=senders)
-        stored = list[str]()
-
-        def to_store() -> Contents | None:
-            stored.extend([f"{folder(id)}contents"] if contents else [])
-            return contents
-
-        try:
-            found = self._create(wanted, to_store)
-        except ConflictError:  # another has won the name, so nothing will ever refer to this id
-            delete_many(self._store, stored)
-            raise
-        if found.id != id:
-            delete_many(self._store, stored)
+        found = self._create(wanted, lambda: contents)
         if contents and found.contents and found.id != id:
             for form in encodings(contents):
                 mend(self._store, found.contents, form)
@@ -221,8 +210,8 @@ class Names:
         self, wanted: Observation, contents: Callable[[], Contents | None] = lambda: None
     ) -> Observation:
         while True:
-            observation, (expect, put, _) = self._creation(wanted, contents)
-            if not put or self._catalog.commit(expect, put) is not None:
+            observation, (expect, put, delete) = self._creation(wanted, contents)
+            if not put or self._catalog.commit(expect, put, delete) is not None:
                 return observation
 
     def _creation(
@@ -233,14 +222,19 @@ class Names:
         The contents are asked for and stored only if the name is free.
         """
         key, wanted = record_key(wanted.name), replace(wanted, created=cluster_time(self._catalog))
-        if (entry := self._catalog.get(key)) is None:
+        place, deleted = folder(wanted.id), deleted_key(wanted.id)
+        free, intent = {key: ABSENT, deleted: ABSENT}, intent_key(place)
+        while (entry := self._catalog.get(key)) is None:
             # A copy's id follows from its run's, so a late request could revive an abandoned one.
-            if self._catalog.get(deleted := deleted_key(wanted.id)):
-                raise ConflictError(f"{wanted.name} was abandoned: submit the run under a new id.")
+            if self._catalog.get(deleted):
+                remedy = "submit the run under a new id" if wanted.made_by else "begin it again"
+                raise ConflictError(f"{wanted.name} was abandoned: {remedy}.")
             if described := contents():
-                stored = write(self._store, f"{folder(wanted.id)}contents", encode(described))
+                if self._catalog.commit(free, {intent: b""}) is None:
+                    continue
+                stored = write(self._store, f"{place}contents", encode(described))
                 wanted = replace(wanted, contents=stored)
-            return wanted, ({key: ABSENT, deleted: ABSENT}, {key: encode(wanted)}, [])
+            return wanted, (free, {key: encode(wanted)}, [intent] if described else [])
         found = decode(Observation, entry.value)
         if (found.fingerprint, found.owner) != (wanted.fingerprint, wanted.owner):
             raise ConflictError(f"Another observation is named {found.name}: choose a new name.")
