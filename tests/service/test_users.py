@@ -212,21 +212,22 @@ def test_stokes_q_of_another_owner_or_source_is_never_taken(service, owner, same
         ann.invert("obs", IMAGE, stokes="Q")
 
 
-FILLS_THE_STORE = pytest.mark.xfail(
-    strict=True,
-    raises=UnavailableError,
-    reason="journal/bugs/user-without-a-quota-fills-the-store.md",
-)
+@pytest.fixture
+def free_bytes(service, tmp_path, monkeypatch):
+    """Make the store one of 4 MiB, and give a function that tells what is free."""
 
-
-@pytest.mark.parametrize("quota", [2**20, pytest.param(None, marks=FILLS_THE_STORE)])
-def test_one_user_cannot_fill_the_store_for_the_others(service, tmp_path, monkeypatch, quota):
     def small_disk(_):
         used = sum(path.stat().st_size for path in (tmp_path / "store").rglob("*"))
         return disk._replace(total=2**40, free=directory.SLACK_BYTES + 2**22 - used)
 
-    disk, chunk = shutil.disk_usage(tmp_path), SIMULATION.chunk(0)
+    disk = shutil.disk_usage(tmp_path)
     monkeypatch.setattr(shutil, "disk_usage", small_disk)
+    return lambda: service.store.health().free_bytes
+
+
+@pytest.mark.parametrize("quota", [2**20, None])
+def test_one_user_cannot_fill_the_store_for_the_others(service, free_bytes, quota):
+    chunk = SIMULATION.chunk(0)
     hog, ann = service.user("hog", max_bytes=quota), service.user("ann", max_bytes=2**20)
     large, small = (
         client.open(name, NEW.model_copy(update={"owner": name}))
@@ -237,6 +238,38 @@ def test_one_user_cannot_fill_the_store_for_the_others(service, tmp_path, monkey
         for index in range(1000):
             hog.put_chunk(large, index, chunk)
     ann.put_chunk(small, 0, chunk)
+
+
+@pytest.mark.parametrize("kind", ["invert", "regroup"])
+def test_an_upload_never_takes_the_room_of_an_accepted_run(service, free_bytes, kind):
+    service.add_node()
+    source, ann, hog = service.simulate(), service.user("ann"), service.user("hog")
+    if kind == "invert":
+        run, needed = ann.invert("obs", replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)), 4 * 512**2
+    else:
+        run, needed = ann.regroup("obs", "copy"), 2 * 8 * source.accepted.visibilities
+    large, chunk, hog.connection.patience = hog.open("large", NEW), SIMULATION.chunk(0), 0
+    with pytest.raises(UnavailableError, match="kept for queued runs"):
+        for index in range(1000):
+            hog.put_chunk(large, index, chunk)
+    assert index and free_bytes() > needed
+    hog.put_chunk(large, 0, chunk)  # a repeat needs no room
+    ann.cancel(run.id)
+    hog.put_chunk(large, index, chunk)
+
+
+def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(service, free_bytes):
+    service.add_node()
+    service.simulate(streamed=True)
+    ann, image = service.user("ann"), replace(IMAGE, size=768, pixel=IMAGE.pixel / 6)
+    ann.connection.patience = 0
+    first = ann.invert("obs", image)
+    before = service.contents()
+    with pytest.raises(UnavailableError, match="no room"):
+        ann.invert("obs", image)
+    assert service.contents() == before
+    ann.cancel(first.id)
+    ann.invert("obs", image)
 
 
 def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monkeypatch):

@@ -26,6 +26,7 @@ from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.quotas import Usage, receipt_bytes, record_bytes, require_queue_space
 from skyfacet.service.regrouping import regrouping_workflow
+from skyfacet.service.room import unwritten_bytes
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
@@ -58,7 +59,8 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     run = submission.run
     records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
-        context.holdings.require_room(caller, Usage(run.stored_bytes, records, receipt_bytes(run)))
+        usage = Usage(run.stored_bytes, records, receipt_bytes(run))
+        context.holdings.require_room(caller, usage, to_write=unwritten_bytes(run))
     context.catalog.admit()  # planning may have taken long
     if isinstance(new, NewRegroup):
         return _require_same_request(_submit_regrouping(context, new, submission, caller), new)
@@ -81,7 +83,7 @@ def _submit_regrouping(
     observations.require_own_stokes_siblings(new.name, new.owner)
     usage = Usage(copy_bytes(run.observation), record_bytes(run.observation))
     if not _has_reserved(context, new, run.id):
-        context.holdings.require_room(caller, usage)
+        context.holdings.require_room(caller, usage, to_write=0)  # the run has been given that
     reservation = partial(observations.reservation, new.name, new.owner, run.observation, run.id)
     return context.runs.submit(submission, reservation)
 

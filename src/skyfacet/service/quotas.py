@@ -6,10 +6,12 @@ import time
 from collections import defaultdict
 from collections.abc import Collection
 from dataclasses import astuple, dataclass, field
+from functools import partial
 
 from skyfacet.api.schemas import BusyError
 from skyfacet.catalog import Catalog
 from skyfacet.errors import ForbiddenError
+from skyfacet.service.room import StoreRoom
 from skyfacet.state.models import Models
 from skyfacet.state.observations import Observations
 from skyfacet.state.records import QueueEntry, Run, encode
@@ -93,6 +95,8 @@ class StorageUsage:
         self._runs = Runs(catalog, store)
         self._catalog_share = catalog_share
         self._accounts: dict[str, _CachedUsage] = {}
+        self._in_store: dict[str, _CachedUsage] = {}  # counted only while it is nearly full
+        self._room = StoreRoom(self._runs)
 
     def count(self, only: str | None = None, stored: bool = True) -> dict[str, Usage]:
         """Count the storage used by each owner, or by `only` one.
@@ -117,26 +121,46 @@ class StorageUsage:
                 usage[run.owner] += Usage(run.stored_bytes, record_bytes(run), receipt_bytes(run))
         return dict(usage)
 
-    def require_room(self, user: User, wanted: Usage, afresh: bool = True) -> None:
-        """Raise `ForbiddenError`, unless the user may store this much more.
+    def require_room(
+        self, user: User, wanted: Usage, afresh: bool = True, to_write: int | None = None
+    ) -> None:
+        """Raise `ForbiddenError` or `StoreFullError`, unless the user may store this much more.
 
         A recent count is used for the catalog's share, and unless `afresh` also for the user's
-        quota. Nothing is refused without a new count. Data of a user with no quota cost no read.
+        quota. Give `to_write` if the store needs other room than a quota is charged for.
         """
+        self._require_quota(user, wanted, afresh)
+        if not user.admin and (size := wanted.store if to_write is None else to_write):
+            self._room.require(size, partial(self._stored_bytes, user, size))
+
+    def _require_quota(self, user: User, wanted: Usage, afresh: bool) -> None:
+        """Nothing is refused without a new count. Data of a user with no quota cost no read."""
         has_quota = user.max_bytes is not None
         if not has_quota and (user.admin or not wanted.catalog):
             return
         account = self._accounts.setdefault(user.name, _CachedUsage())
         with account.lock:  # so that a user's many requests cause one count at a time
-            began = time.monotonic()
-            stale = began > account.expires or (afresh and has_quota)
+            stale = time.monotonic() > account.expires or (afresh and has_quota)
             if stale or self._refusal(user, account.usage, wanted):
-                account.usage = self.count(user.name, has_quota).get(user.name, Usage())
-                now = time.monotonic()
-                account.expires = now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))
+                self._recount(user, account, has_quota)
             if sentence := self._refusal(user, account.usage, wanted):
                 raise ForbiddenError(sentence)
             account.usage += wanted
+
+    def _stored_bytes(self, user: User, size: int) -> int:
+        """Return what a user stores, and count `size` more until the next count."""
+        account = self._in_store.setdefault(user.name, _CachedUsage())
+        with account.lock:
+            if time.monotonic() > account.expires:
+                self._recount(user, account, stored=True)
+            account.usage += Usage(size)
+            return account.usage.store - size
+
+    def _recount(self, user: User, account: _CachedUsage, stored: bool) -> None:
+        began = time.monotonic()
+        account.usage = self.count(user.name, stored).get(user.name, Usage())
+        now = time.monotonic()
+        account.expires = now + max(RECOUNT_SECONDS, RECOUNT_REST * (now - began))
 
     def _refusal(self, user: User, held: Usage, wanted: Usage) -> str | None:
         if user.max_bytes is not None and held.total + wanted.total > user.max_bytes:

@@ -22,7 +22,7 @@ from skyfacet.api.schemas import (
     Seal,
 )
 from skyfacet.data.contents import Contents
-from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError
+from skyfacet.errors import BadInputError, ForbiddenError, NotFoundError, StoreFullError
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.quotas import Usage, record_bytes
@@ -98,7 +98,7 @@ def declare_files(
     """
     try:
         context.holdings.require_room(caller, Usage(len(encode(new.description))), afresh=False)
-    except ForbiddenError:
+    except (ForbiddenError, StoreFullError):
         observation = context.observations.versioned(name)[0]
         if not context.observations.deliveries(observation).of(sender):  # it can only repeat itself
             raise
@@ -152,11 +152,11 @@ def _upload_check(
             _remember_writer(context, caller, name)
         try:
             context.holdings.require_room(caller, Usage(size), afresh=False)
-        except ForbiddenError:
+        except (ForbiddenError, StoreFullError):
             if not context.observations.has_accepted(name, indices):  # a repeat takes no room
                 raise
 
-    return None if known and caller.max_bytes is None else authorise
+    return None if caller.admin and caller.max_bytes is None else authorise
 
 
 @router.get("/{name}/contents")

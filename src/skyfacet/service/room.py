@@ -1,0 +1,77 @@
+"""Keeping room in the store for work that has been accepted, whatever the users' quotas are.
+
+The room that queued runs have yet to fill is not given to anything new. Of the rest, a user must
+leave free a share of what they store. So whoever has most is stopped first, and the others go on.
+Like a quota, this is not exact. It needs a store that tells its free space, which S3 does not.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from skyfacet.errors import StoreFullError, UnavailableError
+from skyfacet.state.observations import copy_bytes
+from skyfacet.state.records import Run
+from skyfacet.state.runs import ACTIVE, Runs, bytes_written
+
+LEFT_FREE = 1 / 16
+"""The bytes that a user must leave free for others, for each that they store."""
+
+MEASURE_SECONDS = 10.0
+"""How long the spare room is trusted, unless this process has given away half of it."""
+
+_RETRY_SECONDS = 5.0
+
+
+def unwritten_bytes(run: Run) -> int:
+    """Estimate the bytes that a run has yet to store, apart from its checkpoints."""
+    if run.kind == "regroup":
+        share = 1 if run.provenance.settings.get("shuffle", True) else 1 / 2  # without scratch
+        return round(share * copy_bytes(run.observation) * (1 - run.progress))
+    return max(run.stored_bytes - bytes_written(run), 0)
+
+
+class StoreRoom:
+    """One API process's estimate of the store's spare room. Safe to share between threads."""
+
+    def __init__(self, runs: Runs) -> None:
+        self._runs = runs
+        self._spare, self._used = math.inf, 0  # bytes, when they were measured
+        self._given = 0  # since then
+        self._expires = 0.0
+        self._measuring = threading.Lock()
+
+    def require(self, size: int, held: Callable[[], int]) -> None:
+        """Raise `StoreFullError`, unless a user who stores `held()` bytes may add `size`.
+
+        `held` may be slow, so it is called only when the store is nearly full.
+        """
+        if time.monotonic() > self._expires or 2 * (self._given + size) > self._spare:
+            self._measure()
+        left = self._spare - self._given - size
+        is_plenty = left >= LEFT_FREE * (self._used + self._given + size)
+        if not is_plenty and (left < 0 or left < LEFT_FREE * (held() + size)):
+            self._expires = 0.0  # the next try should see what has been freed
+            raise StoreFullError(
+                f"The store has no room for {size:,} bytes more of yours, since what is free is "
+                "kept for queued runs and other users: use `skyfacet delete`, or add disks.",
+                _RETRY_SECONDS,
+            )
+        self._given += size
+
+    def _measure(self) -> None:
+        """Measure the room. No request waits for another's measurement, or fails with its own."""
+        if not self._measuring.acquire(blocking=False):
+            return
+        try:
+            with suppress(UnavailableError):
+                health, spare = self._runs.store.health(), math.inf
+                if health.free_bytes is not None:
+                    queued = (run for run in self._runs.queued() if run.state in ACTIVE)
+                    spare = health.free_bytes - sum(map(unwritten_bytes, queued))
+                self._spare, self._used, self._given = spare, health.used_bytes or 0, 0
+        finally:
+            self._expires = time.monotonic() + MEASURE_SECONDS
+            self._measuring.release()
