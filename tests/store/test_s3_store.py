@@ -69,16 +69,17 @@ def test_a_slow_upload_in_parts_that_is_spoilt_on_its_way_replaces_nothing(s3_se
             body = self.rfile.read(size := int(self.headers.get("Content-Length", 0)))
             if len(body) < size:  # the sender has given up, and the gateway would wait for more
                 return
-            if self.command == "POST" and not named:  # the upload begins
+            if self.command == "POST" and key in self.path and not named:  # the upload begins
                 named.append(write(sound, key, data))
             gateway = HTTPSConnection(
                 s3_service.endpoints[0].removeprefix("https://"), context=trust
             )
-            sent = bytes(len(body)) if self.command == "PUT" else body
+            sent = bytes(len(body)) if self.command == "PUT" and key in self.path else body
             gateway.request(self.command, self.path, sent, dict(self.headers))
             with gateway.getresponse() as answer, suppress(ConnectionError):
                 self.send_response(answer.status)
-                self.send_header("ETag", answer.getheader("ETag", ""))
+                for name in filter(answer.getheader, ("ETag", "x-amz-checksum-sha256")):
+                    self.send_header(name, answer.getheader(name))
                 self.end_headers()
                 self.wfile.write(answer.read())
             gateway.close()
@@ -99,6 +100,7 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
 ):
     monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
     store, key, data, named = open_store(s3_service.url), uuid.uuid4().hex, os.urandom(100), []
+    store.put(uuid.uuid4().hex, data)  # the first put also tries the server's conditions
 
     def put_zeros(bucket, key, _, **options):
         monkeypatch.undo()
@@ -110,14 +112,13 @@ def test_a_slow_upload_in_parts_that_is_spoilt_before_it_is_hashed_replaces_noth
     assert read(store, named[0]) == data
 
 
-def test_an_upload_in_parts_is_checked_on_a_server_that_takes_no_condition(s3_service, monkeypatch):
+def test_an_upload_in_parts_that_changes_in_memory_is_not_completed(s3_service, monkeypatch):
     monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0)
     store = S3Store("skyfacet", "", s3_service.endpoints, ca=s3_service.keys.ca)
     key, memory, real = uuid.uuid4().hex, bytearray(s3.PART_BYTES + 1), s3.Bucket.put
+    store.put(uuid.uuid4().hex, b"first")
 
     def put(bucket, *args, **options):
-        if bucket.client_options.get("default_headers"):
-            raise GenericError("501 Not Implemented: NotImplemented")
         memory[-1] = 1
         return real(bucket, *args, **options)
 
@@ -126,3 +127,26 @@ def test_an_upload_in_parts_is_checked_on_a_server_that_takes_no_condition(s3_se
         store.put(key, memory)
     assert not exists(store, key)
     assert read(store, write(store, key, memory)) == memory
+
+
+@pytest.mark.parametrize("in_parts", [False, True])
+@pytest.mark.parametrize("server", ["ignores it", "says so"])
+def test_a_server_that_takes_no_condition_is_only_read(s3_service, monkeypatch, in_parts, server):
+    """There, a spoilt repeat whose writer died would have replaced the named object."""
+    monkeypatch.setattr(s3, "LARGEST_SINGLE_PUT", 0 if in_parts else 100)
+    sound, store = (
+        S3Store("skyfacet", "", s3_service.endpoints, ca=s3_service.keys.ca) for _ in "ab"
+    )
+    named, real = write(sound, uuid.uuid4().hex, b"sound"), s3.Bucket.put
+    plain = s3._connect("skyfacet", "", s3_service.endpoints[0], 20, s3_service.keys.ca)
+
+    def put(bucket, key, body, **options):
+        if server == "says so":
+            raise GenericError("501 Not Implemented: NotImplemented")
+        real(plain, key, b"wrong")
+
+    monkeypatch.setattr(s3.Bucket, "put", put)
+    monkeypatch.setattr(s3, "holds", lambda *_: False)  # it looked before the first put ended
+    with pytest.raises(UnavailableError, match="If-None-Match"):
+        store.put(named.key, b"sound")
+    assert read(store, named) == b"sound"

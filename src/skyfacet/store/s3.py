@@ -29,6 +29,7 @@ from skyfacet.store import (
 
 T = TypeVar("T")
 _Mode = Literal["create", "overwrite"]
+_Upload = Callable[[Ref, Sequence[Bytes], _Mode, Bucket], None]
 log = logging.getLogger(__name__)
 
 LARGEST_SINGLE_PUT = 64 * 2**20
@@ -58,6 +59,7 @@ class S3Store:
         ]
         self._gateways = Failover(buckets, patience=timeout / 2)
         self._is_alternative = False
+        self._proved = set[_Upload]()  # the kinds of upload whose condition the server honours
 
     def alternative(self) -> Self:
         """Return a client of the same store that uses another gateway, for retrying a
@@ -69,12 +71,12 @@ class S3Store:
 
     def put(self, key: str, *parts: Bytes) -> None:
         ref = ref_to(check_key(key), *parts)
-        if ref.size <= LARGEST_SINGLE_PUT:
-            upload = partial(_upload, key, b"".join(parts))
-        elif holds(self, ref):  # the server would say so only after the last part
+        send = _upload if ref.size <= LARGEST_SINGLE_PUT else _upload_in_parts
+        if send is _upload_in_parts and holds(self, ref):  # the server would say so only at the end
             return
-        else:
-            upload = partial(_upload_in_parts, ref, parts)
+        if send not in self._proved:
+            self._require_condition(send)
+        upload = partial(send, ref, [b"".join(parts)] if send is _upload else parts)
         is_new = self._request_with_failover(partial(_create, upload))
         if not is_new and needs_putting(self, ref, *parts):
             self._request_with_failover(partial(upload, "overwrite"))
@@ -101,6 +103,19 @@ class S3Store:
     def health(self) -> Health:
         """Return an empty report, since S3 has no way to ask about space or copies."""
         return Health()
+
+    def _require_condition(self, send: _Upload) -> None:
+        """Raise unless the server can refuse a put to a key that is taken.
+
+        If it cannot, a slow repeat that is spoilt could replace an object that has been named.
+        """
+        if self._request_with_failover(partial(_ignores_condition, send)):
+            raise UnavailableError(
+                f"The server of {self._name} does not honour If-None-Match, so it is only read: "
+                "upgrade it, or move to another store with `skyfacet copy`.",
+                5.0,
+            )
+        self._proved.add(send)
 
     def _request_with_failover(self, request: Callable[[Bucket], T]) -> T:
         """Send a request to the bucket, retrying on other gateways.
@@ -141,8 +156,8 @@ def _connect(bucket: str, prefix: str, endpoint: str, timeout: float, ca: Path |
     )
 
 
-def _upload(key: str, body: bytes, mode: _Mode, bucket: Bucket) -> None:
-    bucket.put(key, body, mode=mode, use_multipart=False)
+def _upload(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> None:
+    bucket.put(ref.key, b"".join(parts), mode=mode, use_multipart=False)
 
 
 def _upload_in_parts(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Bucket) -> None:
@@ -158,16 +173,26 @@ def _upload_in_parts(ref: Ref, parts: Sequence[Bytes], mode: _Mode, bucket: Buck
 
 
 def _create(upload: Callable[[_Mode, Bucket], None], bucket: Bucket) -> bool:
-    """Put an object unless the key is taken, or the server cannot tell. Return whether it did."""
+    """Put an object unless the key is taken, and return whether it did."""
     try:
         upload("create", bucket)
     except (exceptions.AlreadyExistsError, exceptions.PreconditionError, FileExistsError):
         return False
+    return True
+
+
+def _ignores_condition(send: _Upload, bucket: Bucket) -> bool:
+    """Tell whether a key can be created twice, or the server takes no such request."""
+    ref = ref_to(f"probes/{secrets.token_hex(16)}", b"x")
+    upload = partial(send, ref, [b"x"])
+    try:
+        is_ignored = _create(upload, bucket) and _create(upload, bucket)
     except exceptions.BaseError as error:
         if "NotImplemented" not in str(error):
             raise
-        return False
-    return True
+        return True
+    bucket.delete(ref.key)
+    return is_ignored
 
 
 def _download(key: str, length: int | None, start: int, bucket: Bucket) -> memoryview:
