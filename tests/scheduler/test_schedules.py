@@ -10,6 +10,7 @@ from skyfacet.scheduler.invert import (
     FinishFacetOrder,
     InvertSchedule,
     SaveCheckpointOrder,
+    SaveFinishedOrder,
     TrimLogOrder,
 )
 from skyfacet.scheduler.messages import (
@@ -724,11 +725,6 @@ class TestWaitingEnds:
         cuts.report(Worker("gd", "d", GIB), hosts[0], 0.0)
         assert len(cuts.cut_off(hosts, 4, 0.0)) == 1
 
-    @pytest.mark.xfail(
-        strict=True,
-        raises=AssertionError,
-        reason="Only a step's last commit names tiles: see the known issues in README.md.",
-    )
     def test_a_pause_loses_no_facet_that_has_finished(self) -> None:
         schedule = inverting(units=1)
         grid(schedule, G1)
@@ -738,7 +734,13 @@ class TestWaitingEnds:
         schedule.worker_lost(B, 0.0)
         schedule.winding_down = True
         schedule.tick(1.0)
-        assert not (schedule.tiles and schedule.can_suspend_without_loss)
+        assert schedule.tiles and not schedule.can_suspend_without_loss
+        for unsaved in ((0, 1), (1,)):
+            schedule.tick(2.0)
+            assert taken(schedule, SaveFinishedOrder) == [SaveFinishedOrder(unsaved)]
+            assert not schedule.can_suspend_without_loss
+            schedule.on_finished_facets_saved(unsaved[:1])
+        assert schedule.can_suspend_without_loss
 
     def test_a_pause_does_not_wait_for_a_facet_that_has_no_room(self) -> None:
         schedule = inverting()

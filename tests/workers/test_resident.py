@@ -1,3 +1,4 @@
+import pickle
 import weakref
 from dataclasses import replace
 from fractions import Fraction
@@ -10,7 +11,9 @@ from skyfacet.data.chunks import Tally
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
+from skyfacet.state.artifacts import refs_in
 from skyfacet.state.backends import open_catalog, open_store
+from skyfacet.state.checkpoints import write_finished_checkpoint
 from skyfacet.store import WRITE_ATTEMPTS, find_damage
 from skyfacet.transform import cut_contributions
 from skyfacet.workers.facet import WorkerFacet
@@ -47,6 +50,21 @@ def test_half_a_unit_poisons_the_facet(facet: ResidentFacet) -> None:
     for use in (facet.snapshot, facet.finish, lambda: facet.apply(2, *unit())):
         with pytest.raises(RuntimeError, match="half changed"):
             use()
+
+
+def test_a_finished_facet_comes_back_from_its_checkpoint_with_its_tiles(facet, store) -> None:
+    facet.apply(0, *unit())
+    result, tally = facet.finish()
+    for copy in write_finished_checkpoint(store, "run", 0, facet.ledger, result):
+        store.delete(next(refs_in(result)).key)
+        assert ResidentFacet(facet._facet, copy).finish() == (result, tally)
+        assert not any(find_damage(store, refs_in(result)))
+
+
+@pytest.mark.parametrize("value", [print, Path, np.load, open_store, ResidentFacet])
+def test_a_checkpoint_holds_only_plain_values(facet, store, value) -> None:
+    with pytest.raises(pickle.UnpicklingError):
+        write_finished_checkpoint(store, "run", 0, facet.ledger, value)
 
 
 def test_no_weight_on_the_grid_is_a_plain_error(facet: ResidentFacet) -> None:

@@ -66,6 +66,13 @@ class FinishFacetOrder:
 
 
 @dataclass(frozen=True)
+class SaveFinishedOrder:
+    """An order to save checkpoints of finished facets, since the pass stops before its end."""
+
+    facets: tuple[int, ...]
+
+
+@dataclass(frozen=True)
 class TrimLogOrder:
     """An order for a gridder to drop a unit from its log, since every facet has it durably."""
 
@@ -114,6 +121,7 @@ class InvertSchedule(Schedule):
         self._units_saved = [0] * facet_count
         self._saving: dict[FacetIncarnation, float] = {}  # since when
         self._written: set[FacetIncarnation] = set()  # those of them that only await a commit
+        self._is_saving_finished = False
         self._resting: dict[Worker, float] = {}  # until when
         self._leaving: dict[FacetIncarnation, float] = {}  # with the time when we stop waiting
         self._moved: set[int] = set()  # away by our choice, and not by a fault
@@ -146,13 +154,17 @@ class InvertSchedule(Schedule):
 
     @property
     def can_suspend_without_loss(self) -> bool:
-        """Whether all work is saved, so that the pass could be suspended at no cost.
+        """Whether all work is saved, so that the pass could be suspended at no cost."""
+        return self._is_at_rest() and not any(map(self._is_unsaved, self.tiles))
+
+    def _is_at_rest(self) -> bool:
+        """Tell whether nothing is under way, and all sums are saved.
 
         A facet that has every unit is not saved, but is about to be finished.
         """
         serving = self.facets.current.keys() - self.facets.away - self.tiles.keys()
         busy = self._saving or any(self._is_unsaved(f) or self._is_whole(f) for f in serving)
-        return self._is_drained() and not busy and not self.done
+        return self._is_drained() and not (busy or self._is_saving_finished or self.done)
 
     def _is_drained(self) -> bool:
         awaited = (each.awaited - self.facets.homeless for each in self._griddings.values())
@@ -304,10 +316,12 @@ class InvertSchedule(Schedule):
         forgotten = np.flatnonzero(self._has[:, facet] & ~ledger)
         self._lacking += self._has[:, facet].astype(int) - ledger
         self._has[:, facet] = ledger
-        self._units_in[facet] = self._units_saved[facet] = int(ledger.sum())
+        self._units_in[facet] = int(ledger.sum())
         self._shares_in[facet] = float(self._shares[ledger].sum())
         if incarnation in self._adopted:  # what it holds may be in no checkpoint
             self._units_saved[facet] = 0
+        elif facet not in self.tiles:
+            self._units_saved[facet] = self._units_in[facet]
         for gridding in list(self._griddings.values()):
             gridding.awaited.discard(facet)
             self._offer(gridding, [incarnation])
@@ -358,6 +372,12 @@ class InvertSchedule(Schedule):
             for gridding in list(self._griddings.values()):
                 gridding.awaited.discard(incarnation.facet)
                 self._free_unit_if_added(gridding)
+
+    def on_finished_facets_saved(self, facets: Iterable[int]) -> None:
+        """Note that a `SaveFinishedOrder` has ended, and that these facets need no other."""
+        self._is_saving_finished = False
+        for facet in facets:
+            self._units_saved[facet] = self.plan.unit_count
 
     def _retire(self, incarnation: FacetIncarnation) -> None:
         self.facets.finish(incarnation.facet)
@@ -419,6 +439,9 @@ class InvertSchedule(Schedule):
         if self.winding_down and self._is_drained():
             self._resting.clear()
             self._save_due = [min(due, now) for due in self._save_due]
+            if self._is_at_rest() and (unsaved := sorted(filter(self._is_unsaved, self.tiles))):
+                self._is_saving_finished = True
+                self.actions.append(SaveFinishedOrder(tuple(unsaved)))
         self._resting = {host: until for host, until in self._resting.items() if now < until}
         # Others may be waiting for this run's memory, so its facets must share their commits.
         busy = self._saving.keys() - self._written if self.winding_down else self._saving

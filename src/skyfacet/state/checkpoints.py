@@ -1,20 +1,28 @@
-"""Checkpoints of facets, each stored with the ledger of the work units that it includes."""
+"""Checkpoints of facets, each stored with the ledger of the work units that it includes.
 
+A facet that has finished has no sums any more. Its checkpoint holds what it has written instead.
+"""
+
+import io
+import pickle
 import secrets
 import struct
-from dataclasses import dataclass, field
-from typing import Self
+from dataclasses import dataclass, field, is_dataclass
+from enum import Enum
+from typing import Any, Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
+from skyfacet.state.artifacts import refs_in
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder
-from skyfacet.store import Ref, Store, read, write_new
+from skyfacet.store import Bytes, Ref, Store, read, write_new
 
 _LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 64
+_NUMPY_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct"}  # from which its values are rebuilt
 
 COPIES = 2
 """The copies of each checkpoint. Reported progress must survive one damaged object."""
@@ -43,11 +51,40 @@ class Ledger:
 
 
 @dataclass(frozen=True)
+class FinishedFacet:
+    """What a facet's accumulator returned as it finished, and the bytes of each object in that."""
+
+    result: Any
+    objects: dict[Ref, memoryview]
+
+
+@dataclass(frozen=True)
 class _Header:
     shape: tuple[int, int]
     unit_count: int
     bitmap: bytes
     tally: Tally
+    result: bytes = b""  # of a finished facet, pickled
+
+
+class _ValueReader(pickle.Unpickler):
+    """Unpickles only plain values, so that whoever can write to the store cannot run code."""
+
+    def find_class(self, module: str, name: str) -> Any:
+        package = module.partition(".")[0]
+        if (package == "numpy" and name in _NUMPY_NAMES) or (module, name) == (
+            "fractions",
+            "Fraction",
+        ):
+            return super().find_class(module, name)
+        if module.startswith(("skyfacet.data", "skyfacet.operations", "skyfacet.science")):
+            kind = super().find_class(module, name)
+            is_own = isinstance(kind, type) and kind.__module__ == module
+            if is_own and (is_dataclass(kind) or issubclass(kind, tuple | Enum)):
+                return kind
+        if (module, name) == (Ref.__module__, Ref.__name__):
+            return Ref
+        raise pickle.UnpicklingError(f"A checkpoint cannot hold a {module}.{name}.")
 
 
 def write_checkpoint(
@@ -59,17 +96,38 @@ def write_checkpoint(
 
     It holds the length of a JSON header, the header, and little-endian float64 [y, x].
     """
-    bitmap = np.packbits(ledger.units).tobytes()
     rows, columns = pixels.shape
-    header = encode(_Header((rows, columns), len(ledger.units), bitmap, ledger.tally))
-    header += b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
-    keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
     body = np.ascontiguousarray(pixels, "<f8").ravel().data.cast("B")  # there may be none
-    return write_new(store, keys, _LENGTH.pack(len(header)), header, body)
+    return _write(store, run_id, facet, _header(ledger, (rows, columns)), body)
 
 
-def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]]:
-    """Read a checkpoint, and return its ledger and its pixels, which may be read-only.
+def write_finished_checkpoint(
+    store: Store, run_id: str, facet: int, ledger: Ledger, result: object
+) -> tuple[Ref, ...]:
+    """Store a checkpoint of a facet that has finished with this result, as `write_checkpoint` does.
+
+    In place of pixels it holds the objects that the result names, end to end. So each copy is
+    enough by itself, as for any checkpoint, and no tile's damage can undo reported progress.
+    """
+    pickled = pickle.dumps(result, protocol=4)
+    _ValueReader(io.BytesIO(pickled)).load()  # so that nothing is stored that would fail its reader
+    objects = (read(store, ref) for ref in refs_in(result))
+    return _write(store, run_id, facet, _header(ledger, (0, 0), pickled), *objects)
+
+
+def _header(ledger: Ledger, shape: tuple[int, int], result: bytes = b"") -> bytes:
+    bitmap = np.packbits(ledger.units).tobytes()
+    header = encode(_Header(shape, len(ledger.units), bitmap, ledger.tally, result))
+    return header + b" " * (-(_LENGTH.size + len(header)) % _ALIGNMENT)
+
+
+def _write(store: Store, run_id: str, facet: int, header: bytes, *body: Bytes) -> tuple[Ref, ...]:
+    keys = [f"{folder(run_id)}checkpoints/{facet}-{secrets.token_hex(12)}" for _ in range(COPIES)]
+    return write_new(store, keys, _LENGTH.pack(len(header)), header, *body)
+
+
+def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64] | FinishedFacet]:
+    """Read a checkpoint. Return its ledger, and its result or its pixels, which may be read-only.
 
     Raises `DamagedError`.
     """
@@ -77,5 +135,11 @@ def read_checkpoint(store: Store, ref: Ref) -> tuple[Ledger, NDArray[np.float64]
     start = _LENGTH.size + _LENGTH.unpack_from(data)[0]
     header = decode(_Header, data[_LENGTH.size : start])
     units = np.unpackbits(np.frombuffer(header.bitmap, np.uint8), count=header.unit_count)
-    pixels = np.frombuffer(data, "<f8", offset=start).reshape(header.shape)
-    return Ledger(units.astype(bool), header.tally), pixels
+    ledger = Ledger(units.astype(bool), header.tally)
+    if not header.result:
+        return ledger, np.frombuffer(data, "<f8", offset=start).reshape(header.shape)
+    result, objects = _ValueReader(io.BytesIO(header.result)).load(), {}
+    for named in refs_in(result):
+        objects[named] = data[start : start + named.size]
+        start += named.size
+    return ledger, FinishedFacet(result, objects)

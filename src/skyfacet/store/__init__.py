@@ -166,7 +166,7 @@ def write_new(store: Store, keys: Sequence[str], *parts: Bytes) -> tuple[Ref, ..
         raise
 
 
-def mend(store: Store, ref: Ref, data: bytes) -> None:
+def mend(store: Store, ref: Ref, data: Bytes) -> None:
     """Write a named object again, if it is lost or damaged and these are its very bytes."""
     if (len(data), checksum(data)) == (ref.size, ref.checksum) and damage_to(store, ref):
         write(store, ref.key, data)

@@ -36,6 +36,7 @@ from skyfacet.scheduler.messages import (
     describe_error,
 )
 from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.images import Region
 from skyfacet.store import Ref, Store
 from skyfacet.system.killable import StoppedError
@@ -85,8 +86,8 @@ class _State:
     """The facets that are resident or being loaded, each with a lock that its loader holds."""
     facets: dict[FacetIncarnation, ResidentFacet] = field(default_factory=dict)
     results: dict[FacetIncarnation, tuple[Any, Tally]] = field(default_factory=dict)
-    """What finished facets have written. The catalog names none of it until all have finished, so
-    without this a new coordinator would have to make them again."""
+    """What finished facets have written. The catalog names none of it until the pass ends or
+    stops, so without this a new coordinator would have to make them again."""
     models: dict[FacetIncarnation, list[ModelTerm]] = field(default_factory=dict)
     surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
     outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
@@ -230,6 +231,10 @@ class FacetWorker(WorkerActor[_State]):
         self, job: str, incarnation: FacetIncarnation
     ) -> tuple[tuple[Ref, ...], NDArray[np.bool_]]:
         return _resident(self._state(job).facets, incarnation).snapshot().save()
+
+    def save_finished(self, run: str, facet: int, ledger: Ledger, result: Any) -> tuple[Ref, ...]:
+        """Write the checkpoint of a facet that has finished, here or on another worker."""
+        return write_finished_checkpoint(self._store, run, facet, ledger, result)
 
     def finish(self, job: str, incarnation: FacetIncarnation) -> tuple[Any, Tally]:
         state = self._state(job)

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
-from skyfacet.operations.base import Reduce
-from skyfacet.state.checkpoints import Ledger, read_checkpoint, write_checkpoint
-from skyfacet.store import Ref, Store
+from skyfacet.operations.base import Accumulator, Reduce
+from skyfacet.state.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
+from skyfacet.store import Ref, Store, mend
 from skyfacet.transform import Subgrid
 from skyfacet.workers.facet import WorkerFacet
 
@@ -34,6 +34,22 @@ class FacetSnapshot:
         return copies, self.ledger.units
 
 
+@dataclass(frozen=True)
+class _FinishedSums:
+    """The accumulator of a facet that had finished before it was saved. Its ledger is full."""
+
+    result: Any
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        raise RuntimeError("A finished facet takes no more units.")
+
+    def snapshot(self) -> NDArray[np.float64]:
+        raise RuntimeError("A finished facet has no sums.")
+
+    def finish(self, tally: Tally) -> Any:
+        return self.result
+
+
 class ResidentFacet:
     """A facet's running sums in memory, with the ledger of the units that they include.
 
@@ -45,7 +61,14 @@ class ResidentFacet:
         self.ledger, sums = Ledger.empty(facet.job.unit_count), None
         if checkpoint:
             self.ledger, sums = read_checkpoint(facet.store, checkpoint)
-        self._facet, self._accumulator = facet, facet.job.operation.accumulator(facet, sums)
+        self._facet = facet
+        self._accumulator: Accumulator
+        if isinstance(sums, FinishedFacet):
+            for ref, data in sums.objects.items():
+                mend(facet.store, ref, data)
+            self._accumulator = _FinishedSums(sums.result)
+        else:
+            self._accumulator = facet.job.operation.accumulator(facet, sums)
         self._lock = threading.Lock()
         self._poisoned = False
 

@@ -1,9 +1,11 @@
 """Carrying out a `Reduce` operation: units flow from the gridders into checkpointed facets."""
 
 import asyncio
+import random
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
-from itertools import count
+from itertools import compress, count, starmap
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +14,8 @@ from skyfacet.coordinator.fleet import WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.base import (
     CONTROL_SECONDS,
+    PATIENCE,
+    SLOWEST_STORE,
     FacetError,
     MisreadError,
     Pass,
@@ -26,16 +30,23 @@ from skyfacet.scheduler.invert import (
     FinishFacetOrder,
     InvertSchedule,
     SaveCheckpointOrder,
+    SaveFinishedOrder,
     SendOffersOrder,
     TrimLogOrder,
 )
 from skyfacet.scheduler.locality import ChunkHolders
-from skyfacet.scheduler.messages import DeliveryReport, FacetIncarnation, UnitOffer, Worker
+from skyfacet.scheduler.messages import (
+    DeliveryReport,
+    FacetIncarnation,
+    UnitOffer,
+    Worker,
+)
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
 from skyfacet.state.artifacts import StoredImage, refs_in
-from skyfacet.state.checkpoints import COPIES
+from skyfacet.state.checkpoints import COPIES, Ledger
 from skyfacet.state.commits import FencedRun
+from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
@@ -48,6 +59,9 @@ Nothing is held back while no unit is being gridded, as at the end of a pass."""
 
 ROOM_FOR_RESULT = 1.5
 """Checkpoints leave this many times the step's result free, since its size is an estimate."""
+
+SAVE_ATTEMPTS = 5
+"""How often the saving of a finished facet may fail, other than by an outage of the store."""
 
 _NO_ROOM = (
     "The store is nearly full, so checkpoints were skipped to leave room for the result: "
@@ -72,6 +86,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._model = model
         self._collecting: set[Worker] = set()
         self._gridders_idle = asyncio.Event()
+        self._failed_saves = Counter[int]()  # of each finished facet
         self._holders: ChunkHolders | None = None
         self._unnamed: dict[FacetIncarnation, tuple[tuple[Ref, ...], NDArray[np.bool_]]] = {}
         """The copies and the ledger of each checkpoint that is written, and waits for a commit."""
@@ -101,6 +116,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                 self.schedule.on_checkpoint_save_ended(incarnation, self._now())
             case FinishFacetOrder(incarnation):
                 await self._retry_facet_call(incarnation, self._finish_facet)
+            case SaveFinishedOrder(facets):
+                self.schedule.on_finished_facets_saved(await self._save_finished_facets(facets))
             case TrimLogOrder(attempt):
                 self._free_later(attempt, from_log=True)
             case _:
@@ -214,9 +231,6 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         replace.
         """
         if not await self._has_room_for_checkpoint():
-            async with self._committing:
-                if _NO_ROOM not in self._fenced.run.warnings:
-                    await retry_until_available(self._fenced.warn, _NO_ROOM)
             await asyncio.sleep(STORE_PAUSE)  # a facet that is to move asks again at once
             return
         copies, ledger = await self._call_facet_worker(
@@ -246,8 +260,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             self.schedule.counts["checkpoints"] += len(checkpoints)
         return garbage
 
-    async def _has_room_for_checkpoint(self) -> bool:
-        """Tell whether the checkpoints under way would leave room for the step's result.
+    async def _has_room_for_checkpoint(self, more: int = 0) -> bool:
+        """Tell whether the checkpoints under way, and `more`, leave room for the result, or warn.
 
         Only the step's end frees them, so it could never end if they took that room.
         """
@@ -261,8 +275,13 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         )
         known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
         size = max(known, default=2 * result // layout.facet_count)  # sums are in double precision
-        wanted = COPIES * size * self.schedule.saves_under_way + ROOM_FOR_RESULT * result
-        return free is None or free >= wanted
+        wanted = COPIES * size * (self.schedule.saves_under_way + more) + ROOM_FOR_RESULT * result
+        if free is None or free >= wanted:
+            return True
+        async with self._committing:
+            if _NO_ROOM not in self._fenced.run.warnings:
+                await retry_until_available(self._fenced.warn, _NO_ROOM)
+        return False
 
     async def _finish_facet(self, incarnation: FacetIncarnation) -> None:
         tile, tally = await self._call_facet_worker(
@@ -271,6 +290,43 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         await self._confirm(ref.key for ref in refs_in(tile))
         self.schedule.on_facet_succeeded(incarnation, self._now())
         self.schedule.on_facet_finished(incarnation, tile, tally)
+
+    async def _save_finished_facets(self, facets: Sequence[int]) -> list[int]:
+        """Save one of these finished facets on each worker, and return those that are settled.
+
+        A facet that cannot be saved holds up no pause. It goes on from its last checkpoint.
+        """
+        # The run's own hosts have memory set aside for a checkpoint.
+        hosts = sorted(self.schedule.facets.counts() or self._fleet.facet_workers)
+        batch = dict(zip(facets, random.sample(hosts, len(hosts)), strict=False))
+        if not (batch and await self._has_room_for_checkpoint(len(batch))):
+            return list(facets)
+        settled = await asyncio.gather(*starmap(self._save_finished_facet, batch.items()))
+        return list(compress(batch, settled))
+
+    async def _save_finished_facet(self, facet: int, host: Worker) -> bool:
+        """Write and commit a finished facet's checkpoint. Return False to have it tried again."""
+        (result, tally), units = self.schedule.tiles[facet], self.job.unit_count
+        arguments = self.job.run, facet, Ledger(np.ones(units, bool), tally), result
+        seconds = PATIENCE + self.schedule.plan.facet_bytes / SLOWEST_STORE
+        try:
+            copies = await self._fleet.call(host, seconds, FacetWorker.save_finished, *arguments)
+            await self._confirm(copy.key for copy in copies)
+        except UnavailableError as error:
+            self._pause_for_store(host.node, error)
+            await asyncio.sleep(STORE_PAUSE)
+            return False
+        except Exception as error:
+            self._log.warning("Facet %d was not saved on %s: %r", facet, host.name, error)
+            self._failed_saves[facet] += 1
+            return self._failed_saves[facet] >= SAVE_ATTEMPTS
+        saved, facets = {facet: Checkpoint(copies, units, 1.0)}, self.job.layout.facet_count
+        async with self._committing:
+            await self._await_budget()
+            garbage = await retry_until_available(self._fenced.name_checkpoints, saved, facets)
+        self.schedule.counts["checkpoints"] += 1
+        await self._discard(garbage)
+        return True
 
     def _gather_results(self) -> PassResults:
         facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
