@@ -19,3 +19,5 @@ The pause then took at most 0.5 s. With 32 such senders the cluster took 23 comm
 **Review.** A second review ran two to five commands and reads of one user in 20,000 random orders of their catalog calls, with one sender leaving unseen. No late command committed, and every order ended within 199 steps.
 Without the deletion of the key, 14 did commit late. Two commands cannot keep refusing each other, since one rewrites the key only to raise its seconds, which are bounded, and each deletes it at most twice.
 The replaced test is as strict: its first case sends the same GET, and its assertions are unchanged.
+
+**Since then.** [The probe is gone](../required-fences.md), so a request gives way for a fixed 0.1 s.

@@ -1,6 +1,6 @@
 # A pause discards finished facets while another is being rebuilt
 
-Scripts: `pause-discards-finished-facets`. State: open.
+Scripts: `pause-discards-finished-facets`. State: fixed.
 
 Found by: an independent tester of the fixes.
 
@@ -8,8 +8,8 @@ Found by: an independent tester of the fixes.
 
 **Cause.** A facet that has every unit is transformed in place, and its tile is named only by the step's last commit. It has no newer checkpoint, and can no longer make one.
 
-**Fix.** None. Saving each whole facet first would write every grid once more in every pass, and a pause that waited for the pass could take hours. A checkpoint that names a finished tile would mend it. That changes the commit protocol, and was found too late to be tried safely.
+**Fix.** A pass that stops [saves each finished facet as a checkpoint](../finished-facets.md) that holds its result.
 
-**Test.** `tests/scheduler/test_schedules.py` has `test_a_pause_loses_no_facet_that_has_finished`, which is expected to fail.
+**Test.** `test_a_pause_loses_no_facet_that_has_finished` in `tests/scheduler/test_schedules.py`, and `tests/simulation/test_pausing.py`.
 
-**Cost.** None.
+**Cost.** Such a pause reads each finished tile once, and writes it twice. Other passes pay nothing.

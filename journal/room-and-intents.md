@@ -1,0 +1,36 @@
+# Room for accepted work, and objects that nothing names
+
+## Room
+
+**Problem.** [A user without a quota filled the store](bugs/user-without-a-quota-fills-the-store.md), and an accepted run stood still.
+
+| option | outcome |
+|---|---|
+| a default quota, or keeping unused quotas free | rejected on the bug's page |
+| keep only the results of queued runs free | too little: everyone's ingests still stop |
+| keep the last twentieth for small users | not built. A folder on a disk that other files have nearly filled has no size to take a twentieth of |
+| keep those results free, and have each user leave a sixteenth of what they store | chosen. One user can have 16/17 of the store, and the next 16/17 of the rest |
+
+Counting a user's bytes reads every open row, so it is done only when less than a sixteenth of all that is stored is free. Otherwise an API process asks the store
+for its space, and reads the queue, every 10 s. If that fails, the last figure stands, so an outage of Ceph's monitors refuses nothing.
+
+**Limits.** Each process gives away up to half of the spare room before it looks again, so many together can overshoot on a small store. Checkpoints have no room kept, and are skipped when it is short.
+Admins are exempt, as they are in the catalog: a run's size is an upper estimate, and the only user of a laptop should be able to try. S3 does not tell its space.
+
+## Intents
+
+**Problem.** [A request whose commit failed left its objects](bugs/refused-regroup-keeps-its-name.md). It cannot delete them, since the commit may yet happen.
+
+| option | outcome |
+|---|---|
+| sweep the folders that the catalog does not know | rejected: after a restore they are the only trace of newer data |
+| delete such objects after an hour | rejected: a frozen request could then name them |
+| commit an intent, and void it by a commit before sweeping | chosen. `state/intents.py` has the protocol |
+
+A run's documents have keys that follow from their content, so a frozen sweeper could delete what a later try had written. Voiding therefore uses up the id, as a deletion does.
+A client that keeps trying keeps its intent fresh. A restored catalog can bring back an intent whose record was committed later, so a folder with chunks or results is never swept.
+The cost is one more commit for a submission, and for an opening with contents.
+
+**What failed.** The first version's `open` did not delete its intent, so the sweeper would have taken the contents of an ingest that was idle and empty. Two new tests caught that.
+
+`test_an_open_that_loses_the_name_leaves_no_object` now also races after the intent. There the sweeper removes the object, where the loser used to.
