@@ -16,3 +16,5 @@ Each operation has its own type of result, with arrays and nested tuples. Declar
 that knows only arrays, fractions and Skyfacet's plain values. So renaming a result's class, or changing its fields, is a change of the stored format.
 
 **Test.** `tests/simulation/test_pausing.py` loses one facet of four at the end of every pass of seven kinds of run, and pauses. It demands 75% of that pass saved, and the right result.
+
+**A blemish.** By reading, a paused run with no resident facet is shown at rest while these checkpoints are still being written, so its progress can rise a moment later.

@@ -34,3 +34,6 @@ The cost is one more commit for a submission, and for an opening with contents.
 **What failed.** The first version's `open` did not delete its intent, so the sweeper would have taken the contents of an ingest that was idle and empty. Two new tests caught that.
 
 `test_an_open_that_loses_the_name_leaves_no_object` now also races after the intent. There the sweeper removes the object, where the loser used to.
+
+The further commit changed the simulation's draws, and `test_spoilt_writes_lose_no_sample_of_a_regrouping` then failed with no violation: the users of its one episode had cancelled all four runs, so no copy was checked.
+Over six episodes, 61 runs completed, against 56 before. The test still plays that episode, with the same demands. Only if every run was cancelled does it play the next too.

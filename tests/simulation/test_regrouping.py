@@ -22,9 +22,15 @@ def test_a_thousand_faults_lose_no_sample_of_a_regrouping() -> None:
 
 
 def test_spoilt_writes_lose_no_sample_of_a_regrouping() -> None:
-    options = "--faults", "250", "--by-kind", "writes"
-    command = [sys.executable, "-m", "tests.simulation.regrouping", *options]
-    outcome = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
-    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
-    assert "writes spoilt: runs/regrouping/sorted" in outcome.stdout
+    """An episode's users may cancel every run, so others follow until one has checked a copy."""
+    for episode in range(4):
+        options = "--faults", "1000", "--by-kind", "writes", "--episode", str(episode)  # 250 each
+        command = [sys.executable, "-m", "tests.simulation.regrouping", *options]
+        root = Path(__file__).parents[2]
+        outcome = subprocess.run(command, cwd=root, capture_output=True, text=True)
+        assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+        assert "writes spoilt: runs/regrouping/sorted" in outcome.stdout
+        if "copies checked" in outcome.stdout:
+            break
+        assert "runs cancelled" in outcome.stdout and "runs complete" not in outcome.stdout
     assert "copies checked" in outcome.stdout
