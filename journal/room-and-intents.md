@@ -14,7 +14,7 @@
 Counting a user's bytes reads every open row, so it is done only when less than a sixteenth of all that is stored is free. Otherwise an API process asks the store
 for its space, and reads the queue, every 10 s. If that fails, the last figure stands, so an outage of Ceph's monitors refuses nothing.
 
-**Limits.** Each process gives away up to half of the spare room before it looks again, so many together can overshoot on a small store. Checkpoints have no room kept, and are skipped when it is short.
+**Limits.** Each process gives away up to 1/256 of the spare room before it looks again, and uploads under way are not seen, so the room is not exact. The first version gave half, with which two processes could fill the store. Checkpoints have no room kept, and are skipped when it is short.
 Admins are exempt, as they are in the catalog: a run's size is an upper estimate, and the only user of a laptop should be able to try. S3 does not tell its space.
 
 ## Intents

@@ -20,7 +20,10 @@ LEFT_FREE = 1 / 16
 """The bytes that a user must leave free for others, for each that they store."""
 
 MEASURE_SECONDS = 10.0
-"""How long the spare room is trusted, unless this process has given away half of it."""
+"""How long the spare room is trusted, unless this process has given away its share of it."""
+
+SHARES = 256
+"""A process's share is one of so many, since all the others may be giving room away as well."""
 
 _RETRY_SECONDS = 5.0
 
@@ -48,7 +51,7 @@ class StoreRoom:
 
         `held` may be slow, so it is called only when the store is nearly full.
         """
-        if time.monotonic() > self._expires or 2 * (self._given + size) > self._spare:
+        if time.monotonic() > self._expires or SHARES * (self._given + size) > self._spare:
             self._measure()
         left = self._spare - self._given - size
         is_plenty = left >= LEFT_FREE * (self._used + self._given + size)
