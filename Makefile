@@ -54,6 +54,8 @@ chaos: test-tools .venv/dev.stamp
 		--faults 15 --overlap 1 --rest 12
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster up --only random-signal \
 		--faults 15 --overlap 1 --rest 12
+	$(BIN)/python -m tests.faults.racks --seed $(SEED) --founder $(BIN)/python --another
+	$(BIN)/python -m tests.faults.racks --seed $(SEED) --racks 7 --redundancy 4+2
 	$(BIN)/python -m tests.faults corners --seed $(SEED)
 	$(BIN)/python -m tests.faults commands --seed $(SEED)
 

@@ -87,8 +87,8 @@ def campaign(
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
     everyone = Users(users, shape, team if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
-    folder = _new_folder(out)
-    _conclude(folder, plan.run(folder))
+    folder = new_folder(out)
+    conclude(folder, plan.run(folder))
 
 
 @app.command()
@@ -118,7 +118,7 @@ def load(
     """Load a cluster that runs elsewhere, while something else applies the faults."""
     if audit and not catalog:
         raise typer.BadParameter("Give --catalog, or else --no-audit.")
-    folder, address = _new_folder(out), Address(parse_urls(url), token)
+    folder, address = new_folder(out), Address(parse_urls(url), token)
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists) if audit else None
     work = Load(
         folder, Users(users, Shape(pixels, chunks, rows), team), seed, address, store, catalog
@@ -130,13 +130,13 @@ def load(
     if fault_log and fault_log.exists():
         work.note_logged_faults(fault_log)
     print("Everything has been read once more, and is being judged.", file=sys.stderr)
-    _conclude(folder, judge(folder))
+    conclude(folder, judge(folder))
 
 
 @app.command()
 def check(folder: Path) -> None:
     """Judge the records of an earlier campaign or load again."""
-    _conclude(folder, judge(folder))
+    conclude(folder, judge(folder))
 
 
 @app.command()
@@ -144,7 +144,7 @@ def commands(seed: int = 1, out: Out = None) -> None:
     """Try files and the command line: exit codes, bad input, kills, and jobs with no service."""
     from tests.audit.commands import Stranger
 
-    raise typer.Exit(not Stranger(_new_folder(out).absolute() / "audit", seed).try_everything())
+    raise typer.Exit(not Stranger(new_folder(out).absolute() / "audit", seed).try_everything())
 
 
 @app.command()
@@ -152,10 +152,10 @@ def corners(seed: int = 1, out: Out = None) -> None:
     """Try the rare cases that were found by reading the code."""
     from tests.audit.corners import Corners
 
-    raise typer.Exit(not Corners(_new_folder(out).absolute(), seed).try_everything())
+    raise typer.Exit(not Corners(new_folder(out).absolute(), seed).try_everything())
 
 
-def _new_folder(out: Path | None) -> Path:
+def new_folder(out: Path | None) -> Path:
     if out and out.exists() and any(out.iterdir()):
         raise typer.BadParameter(f"{out} is in use: give a new folder.")
     folder = out or Path(tempfile.mkdtemp(prefix="skyfacet-faults-"))
@@ -163,7 +163,7 @@ def _new_folder(out: Path | None) -> Path:
     return folder
 
 
-def _conclude(folder: Path, verdict: Verdict) -> None:
+def conclude(folder: Path, verdict: Verdict) -> None:
     text = msgspec.json.format(msgspec.json.encode(verdict)).decode()
     (folder / "verdict.json").write_text(text)
     print(text)

@@ -58,6 +58,15 @@ def test_a_cluster_on_ceph_keeps_the_promises(tmp_path: Path) -> None:
     assert_promises_kept(campaign(tmp_path, "ceph", 5, kinds), kinds)
 
 
+def test_a_site_gains_racks_and_then_loses_one(tmp_path: Path) -> None:
+    if reason := sandbox.obstacle():
+        pytest.skip(reason)
+    command = [sys.executable, "-m", "tests.faults.racks", f"--founder={sys.executable}"]
+    command += ["--machines=6", "--nodes=2", "--losses=1", "--no-audit", f"--out={tmp_path}"]
+    verdict = Verdict(**json.loads(subprocess.check_output(command, cwd=REPOSITORY)))
+    assert_promises_kept(verdict, ["gain-racks", "destroy-rack"])
+
+
 def test_the_audit_finds_the_promises_kept(tmp_path: Path) -> None:
     kinds = ["crash-after-checkpoint-commit", "kill-facet-worker", "withhold-chunk"]
     users = "--audit", "--imagers=1", "--astronomers=1", "--calibrators=0", "--pushers=0"
