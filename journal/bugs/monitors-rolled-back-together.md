@@ -18,4 +18,8 @@ In the trial above, all five OSDs now refuse to start, and say why.
 
 **Cost.** With several monitors, each OSD now makes as many requests as with a lone one: two more reads and one more write in each period. That was not timed.
 
-**What is left.** An OSD that has not counted since the snapshot has nothing to notice, and starts. Nor does a running one notice if the monitors are all rolled back within the ten seconds for which it repeats a count.
+**A count that is sent again.** A running OSD did not notice if the monitors were all rolled back within the ten seconds for which it repeats a count, since one new key of two excused them.
+The count now has three keys, and the middle value decides, so one request can neither hide a rollback nor feign one. That costs one more write and two more reads in each period.
+`test_a_count_that_is_sent_again_cannot_hide_the_monitors_rollback` tries each request, with one monitor and with three.
+
+**The limit.** An OSD that has been stopped since the snapshot starts, because its disk and the monitors' are just as they were then. The OSDs that remember more refuse to start and keep their data, and `site status` fails.

@@ -1,6 +1,6 @@
 # A snapshot from the last moments before a crash cannot be told from the disk itself
 
-Scripts: none, since it was found by reasoning about [the proof that a disk is current](old-osd-disk-loses-data.md). State: partly fixed.
+Scripts: none, since it was found by reasoning about [the proof that a disk is current](old-osd-disk-loses-data.md). State: fixed.
 
 Found by: reading the code.
 
@@ -41,7 +41,7 @@ The count is kept under two keys in turn, since a request that was under way is 
 `tests/site/test_ceph_disks.py::test_only_the_lack_of_a_write_that_enough_others_call_final_shows_a_rollback`,
 `tests/site/test_ceph_disks.py::test_an_osd_whose_logs_cannot_be_read_withdraws_those_of_its_last_start`,
 `tests/site/test_ceph_disks.py::test_a_new_osd_that_loses_power_at_once_does_not_blame_the_monitors`,
-`tests/site/test_ceph_disks.py::test_a_count_that_is_sent_again_cannot_hide_a_lone_monitors_rollback`,
+`tests/site/test_ceph_disks.py::test_a_count_that_is_sent_again_cannot_hide_the_monitors_rollback`,
 `tests/site/test_ceph_disks.py::test_after_a_power_cut_the_osds_wait_for_a_lost_one_until_it_is_given_up` and
 `tests/site/test_ceph_disks.py::test_osds_do_not_serve_under_a_lone_monitor_that_was_rolled_back`.
 
@@ -82,22 +82,24 @@ was never started. That OSD now starts, stalls while it is called ready, and the
 These cost availability. With copies, a held OSD now reads its logs too, which takes as long as with a code. A summoned OSD is away for that long, and so are its other groups if several are summoned. Each OSD of a code asks the monitors one more question a second.
 A launcher of an earlier version answers no summons, so the held OSD waits until that machine is upgraded, or for `--trust-disk`.
 
-**Why it stays open.** Three cases are left.
+**The last three cases** were closed by [acknowledging only what every copy holds](../whole-writes.md), and by demanding three voters. No rule about disks could close them.
 
 *With a code, a write that the others do not yet call final.* They note that a moment after it is acknowledged. If they lose their power in that moment, and one disk is rolled back to just before the write, every disk is as it would be
 had the power failed during the write. To keep every such write would mean replacing disks after each power cut, or changing how Ceph chooses a log.
-`tests/site/test_ceph_disks.py::test_a_write_that_is_not_yet_called_final_shows_a_rollback` is expected to fail.
+A writer now makes the write final itself, with a second one, before it acknowledges it: `tests/site/test_ceph_disks.py::test_a_coded_stripe_is_final_as_soon_as_its_writer_goes_on`.
 
 *With copies, the one other OSD that has a write fails just as the rolled-back one comes up,* or an operator gives `--trust-disk`. That is still harmful if the two had to start together, because each lacked a write of the other's,
 or if the lagging OSD joins only afterwards. Ceph peers with the OSDs that are up, and has no way to bring up two as one. It takes three faults: an OSD that lags, a rollback, and a failure within about a second.
-`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_fails_as_it_comes_up` prolongs that second, loses all of its 20 objects, and is expected to fail.
+`tests/site/test_ceph_disks.py::test_an_osds_last_snapshot_cannot_undo_writes_whose_other_holder_fails_as_it_comes_up` prolongs that second, and lost all of its 20 objects.
+It now passes, since no write that a lagging OSD lacks is acknowledged: see also `tests/store/test_whole_writes.py`.
 
 No rule for letting an OSD in can close this, since the holder can fail just after any decision, and Ceph cannot make one OSD's start depend on another's being up. So the test was also tried with the flag `nodown` on the holder.
 No group became active while it was dead, but all 20 objects were lost once it was started again: a launcher marks its own OSD down after a crash, which that flag does not prevent.
-A whole fix may be possible, and has not been written. Every restart and fence would have to wait for the OSDs that have yet to peer with that one, and something would have to lift the flag when a launcher dies.
+A whole fix of that kind was not written. Every restart and fence would have to wait for the OSDs that have yet to peer with that one, and something would have to lift the flag when a launcher dies.
 Until it did, a second crash would stop the store, even where no disk had been rolled back.
 
 *A lone etcd member.* Its disk has the only copy of a commit, so the rollback itself destroys the commit, and no wait could bring it back. Nor can anything be sure to notice. Take one site that lost its power
 just before a commit arrived, and another that acknowledged it, lost its power and was rolled back. Every disk of the two is the same, the store's included, unless the commit was also written to another disk before it was
 acknowledged, and that is what a second member is. A mark in the store is one more sample. The same holds for the last two seconds of a lone monitor.
-`tests/site/test_disks.py::test_a_snapshot_from_after_the_last_count_is_old` is expected to fail. Run three members and three monitors.
+So a site of several machines is refused unless it has three members and three monitors: `tests/site/test_racks.py::test_a_site_that_one_disk_or_rack_could_harm_is_refused`.
+A site of one machine keeps [the limit](../../docs/ceph.md#limits).
