@@ -27,6 +27,7 @@ and against the writers of 111f88ec during an upgrade.
 ## What it costs
 
 A site needs a spare machine or rack to keep writing, and a new site must have one. A slow OSD is no longer fenced if writes need it.
+An index with `min_size` 3 cannot be read on a site that is down to two machines, as it could before.
 A put now needs the monitors' quorum at that moment, where it relied on their word of up to 5 s before.
 
 One cluster had three monitors and four OSDs, or seven for the code, on five cores and one disk of a machine that was busy with other work. It had two pairs of pools, one made by each release.
