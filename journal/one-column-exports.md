@@ -52,6 +52,15 @@ A spare file that anything has written to is never replaced, and nor is one of a
 The rules that compared weights with corrected data, or factored them by antenna, are gone. Old corrected columns hold uncorrected values under the export's flags, so they get NaN there in the same commit.
 The tests use sets that 111f88ec itself exported to.
 
+## The trial of killed exports
+
+With new seeds, 1,463 kills on 12 kinds of set left none harmed: 514 of the plain export, 619 with flags and 330 of a new set.
+
+Two more trials, which ran beside the others, hung. While a draft is being closed, its `table.dat` is a link into `/proc/self/fd`. Drafts of new sets and of flag versions lie outside any table,
+so a neighbour's search for a joined set found one, followed the link to a pipe of its own, and waited for ever. The search now opens no link.
+
+A full disk harmed no set either. But if it strikes as casacore writes a header, the process aborts with no sentence: in 3 of 45 tries, against 8 of 45 before.
+
 ## Tests that changed
 
 - `test_ms_originals.py` tested the guessing. What concerns kept and ingested columns is now `test_ms_ownership.py`. The rest gave way to one stricter demand, that every other column and keyword is unchanged, and to `test_ms_restoring.py`.

@@ -173,6 +173,18 @@ def test_a_joined_set_is_found_from_the_link_by_which_it_knows_its_part(tmp_path
         check_model_target(links[0])
 
 
+def test_the_search_for_a_joined_set_does_not_follow_the_link_in_another_exports_draft(tmp_path):
+    """It leads to one of the searcher's own descriptors, which may be a pipe or its lock."""
+    path, (reading, writing) = build(tmp_path / "a.ms"), os.pipe()
+    (draft := tmp_path / "new.ms.skyfacet.partial" / "draft").mkdir(parents=True)
+    (draft / "table.dat").symlink_to(f"/proc/self/fd/{reading}")
+    with os.fdopen(reading, "rb") as pipe:
+        os.write(writing, b"unread")
+        os.close(writing)
+        assert search.joined_set_with(path) is None
+        assert pipe.read() == b"unread"
+
+
 def test_joining_leaves_no_trace_in_a_part(tmp_path):
     parts = [build(tmp_path / f"{n}.ms") for n in (0, 1)]
 

@@ -20,13 +20,21 @@ def joined_set_with(path: Path) -> Path | None:
     near = {each for own in {given, real} for each in (*own.parents[:2], *own.parent.glob("*/"))}
     farther = (each for each in _outwards([given.parent, real.parent]) if each not in near)
     for folder in (*sorted(near), *islice(farther, _FARTHER_FOLDERS)):
-        with suppress(OSError, RuntimeError), (folder / "table.dat").open("rb") as file:
+        with (
+            suppress(OSError, RuntimeError),
+            open(folder / "table.dat", "rb", opener=_unless_a_link) as file,
+        ):
             text = file.read() if b"ConcatTable" in file.read(_HEAD_BYTES) else b""
             if any(os.fsencode(each.name) in text for each in (given, real)):
                 with closing(Table(str(folder), lockoptions="autonoread", ack=False)) as whole:
                     if real in (Path(part).resolve() for part in whole.partnames(True)):
                         return folder
     return None
+
+
+def _unless_a_link(path: str, flags: int) -> int:
+    """Open a file. In another export's draft it may be a link to one of our own descriptors."""
+    return os.open(path, flags | os.O_NOFOLLOW)
 
 
 def _outwards(starts: list[Path]) -> Iterator[Path]:
