@@ -56,6 +56,7 @@ nav:
       - docs/cleaning.md
       - docs/calibration.md
       - docs/selfcal.md
+      - docs/beams.md
       - docs/formats.md
       - docs/exports.md
       - docs/regrouping.md

@@ -329,14 +329,14 @@ def test_a_table_with_bands_cannot_be_refined() -> None:
 
 
 def test_a_search_that_lacks_memory_uses_a_coarser_image(monkeypatch) -> None:
-    whole = refine._coarse_image
+    whole = refine.coarse_image
 
     def small_only(uvw, values, weights, image):
         if image.size > 120:
             raise BadInputError("Too large.")
         return whole(uvw, values, weights, image)
 
-    monkeypatch.setattr(refine, "_coarse_image", small_only)
+    monkeypatch.setattr(refine, "coarse_image", small_only)
     cluster, places, _ = with_own_gains()
     found = cluster.gains(refined(cluster, Refinement(search=True))).directions[0]
     assert np.hypot(*(places[1] - (found.l, found.m))) < 0.1 * cluster.simulation.image.pixel

@@ -35,7 +35,7 @@ class Finished:
     image: np.ndarray  # restored, [y, x] in Jy/beam
     model: np.ndarray  # [y, x] in Jy/pixel
     beam: Beam
-    has_gains: bool
+    has_gains: bool  # that were solved for, unlike those of 1 that only subtract sources
     reads: float  # of all the visibilities
 
 
@@ -70,23 +70,26 @@ class InlineService(InlineWorkers):
         builder = WorkflowBuilder(self._context, "run", planner, finer_planner=planner)
         return build_workflow(builder, new), builder.documents
 
-    def unfinished(self, until: str, **request: Any) -> Run:
-        """Return the record of a self-calibration that has just come to the step `until`."""
+    def unfinished(self, until: str | tuple[str, ...], **request: Any) -> Run:
+        """Return the record of a self-calibration that has just come to a step named `until`."""
         new = NewSelfcal(owner="tester", observation="sky", **request)
         workflow, documents = self._build(new)
         fields = {"owner": new.owner, "kind": new.kind, "observation": workflow.data.observation}
         fields |= {"provenance": Provenance(settings=new.model_dump(mode="json"))}
         run = new_submission(workflow, documents, checkpoint_seconds=1, **fields).run
-        agenda = workflow.agenda(self._take_steps(workflow, documents, until))
+        names = (until,) if isinstance(until, str) else until
+        agenda = workflow.agenda(self._take_steps(workflow, documents, names))
         return replace(run, state="running", agenda=agenda)
 
     def _take_steps(
-        self, workflow: Workflow, documents: RunDocuments, until: str | None = None
+        self, workflow: Workflow, documents: RunDocuments, until: tuple[str, ...] = ()
     ) -> list[Step]:
         finished = list[Step]()
         for ref, contents in documents.contents.items():
             self.store.put(ref.key, contents)
-        while (history := workflow.replay(finished)).forecast and history.forecast[0].name != until:
+        while (history := workflow.replay(finished)).forecast:
+            if history.forecast[0].name in until:
+                break
             step, data = workflow.agenda(finished).steps[-1], history.forecast[0].data
             self.observation = data.observation
             self.plan = Plan.decode(documents.contents[data.plan])
@@ -104,6 +107,6 @@ class InlineService(InlineWorkers):
             pixels := self.pixels(image),
             self.pixels(model.result) if model else 0 * pixels,
             image.image(self.store).beam,
-            "gains" in workflow.aliases(history),
+            workflow.aliases(history).get("gains") not in (None, "survey-sources"),
             sum(each.accepted.visibilities for each in passes) / self._visibilities,
         )

@@ -22,7 +22,7 @@ KINDS = {
 }
 GAUSSIANS = {"cleaning": replace(FINAL_CLEANING, multiscale=True)}
 LINE = {"rejected_fraction": 0.01, "outliers_peak": 20, "outliers_noise": 1}
-NO_SKY = {"outliers_peak": 0, "outliers_noise": 1}
+NO_SKY = {"outliers_peak": 0, "outliers_noise": 0.1}
 each_kind = pytest.mark.parametrize("kind", KINDS)
 
 
@@ -237,7 +237,8 @@ FINDINGS = {
     "flux_lost": [0, 0, 0.2],
     "rejected_fraction": [0, 0.01],
     "outliers_peak": [0, 20],
-    "outliers_noise": [1],
+    "outliers_noise": [0.1],
+    "transients": [0, 1],
     "gridded_weight": [1] * 5 + [0.9],
 }
 
@@ -259,6 +260,24 @@ def test_whatever_is_found_a_run_without_gains_gives_cleaning_alone(kind):
         assert "gains" in state.run.agenda.aliases or is_cleaning_alone(state), seed
 
 
+@each_kind
+def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
+    findings = FINDINGS | {"outliers_noise": [0.1, 1], "converged": [1], "rms": [1]}
+    for seed in range(8):
+        state, dice = begun(kind, surveys=True), random.Random(seed)
+        while not state.over:
+            found = {name: dice.choice(each) for name, each in findings.items()}
+            if "Survey" in state.run.step.operation["type"]:
+                state = state.end(**found, outside_sources=dice.choice([0, 1]))
+            else:
+                state = end(state, **found)
+        names = [cycle.name for cycle in cycle_infos(state.run)]
+        assert len(set(names)) == len(names), seed
+        assert state.name == "image" and not state.run.step.thin, seed
+        assert not state.latest("image").operation.survey, seed
+        assert reads(state) <= (state.workflow.max_reads or math.inf), seed
+
+
 def test_gains_are_kept_where_outliers_ruled_the_image_of_cleaning_alone():
     """The cycles then begin from the dirty image, so none of them measures that residual."""
     state = finished("whole", {"rms": 9, "noise": 9, "converged": 1}, phase_rms=3)
@@ -270,6 +289,28 @@ def test_thinned_cycles_of_slight_errors_make_their_own_model():
     state = finished("thinned", {"rms": 1.5}, phase_rms=3)
     series = [step.series for step in state.run.steps if step.kind == "model"]
     assert "3" in series[: series.index(UNCALIBRATED)] and "gains" in state.run.agenda.aliases
+
+
+def test_gains_that_bare_what_cleaning_alone_had_absorbed_have_not_diverged():
+    state = finished("whole", {"rms": 9, "noise": 0.2}, phase_significance=5)
+    assert "gains" in state.run.agenda.aliases and not state.run.warnings
+
+
+@pytest.mark.parametrize(("doubted", "outside", "kept"), [(1, 2, 0), (0, 2, 1), (1, 1, 1)])
+def test_errors_that_only_late_solves_show_are_not_clear_beside_aliases(doubted, outside, kept):
+    alone, image = ({"rms": each, "deepest_negative": -1} for each in (1, 0.9))
+    solve = {"phase_rms": 20, "phase_significance": 30, "outside_sources": outside}
+    run = Evidence(image=image, solve=solve, alone=alone, varies=True, doubted=bool(doubted))
+    assert bool(objection(run)) != kept
+
+
+@pytest.mark.parametrize(
+    ("found", "rejects"), [({}, True), (LINE, False), ({"thermal_noise": 1}, False)]
+)
+def test_a_run_that_keeps_no_gains_still_leaves_out_interference(found, rejects):
+    state = finished("whole", {}, **{"phase_rms": 3, "outliers_noise": 1} | found)
+    assert "gains" not in state.run.agenda.aliases
+    assert bool(state.latest("image").operation.outliers) == rejects
 
 
 def test_a_cycle_goes_on_while_it_cleans_what_new_gains_have_bared():

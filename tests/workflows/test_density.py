@@ -64,3 +64,8 @@ def test_whatever_is_found_a_residual_is_cleaned_with_a_psf_of_its_own_density(k
         cycles = [cycle.name for cycle in cycle_infos(state.run)]
         assert len(set(cycles)) == len(cycles), seed
         assert counts_what_is_kept(state), seed
+
+
+def test_under_a_limit_no_image_is_needed_to_show_that_a_solve_left_an_antenna_out():
+    state = finished(begun("firm limit", **UNIFORM), {}, unsolved_fraction=0.1)
+    assert counts_what_is_kept(state) and reads(state) <= 4.3

@@ -20,15 +20,18 @@ from skyfacet.operations.predict import Predict
 from skyfacet.operations.regroup import Gather, Scatter, SortLoads
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.restore import Restore
+from skyfacet.operations.sky_survey import AddSources, InvertAndSurvey, SkySurvey
 from skyfacet.operations.solve import ResidualAndSolve, Solve
 from skyfacet.state.records import Step
 
 OPERATIONS: list[type[Operation]] = [
+    AddSources,
     Average,
     Copy,
     Density,
     Gather,
     Invert,
+    InvertAndSurvey,
     MeasureOutliers,
     MinorCycle,
     Predict,
@@ -37,6 +40,7 @@ OPERATIONS: list[type[Operation]] = [
     ResidualAndSolve,
     Restore,
     Scatter,
+    SkySurvey,
     Solve,
     SortLoads,
 ]

@@ -34,9 +34,11 @@ from skyfacet.operations.density import (
     gain_table,
     open_weigher,
 )
+from skyfacet.operations.surveyed import surveyed_sky
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.amplitudes import amplitudes_of, image_error, with_own_error
+from skyfacet.science.calibration.sky_survey import visibilities_of
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
@@ -79,6 +81,7 @@ class Invert(Reduce):
     band_densities: tuple[BandDensity, ...] = ()  # instead, if each sub-band is weighted by itself
     gains: Input | None = None  # by which the data are corrected
     outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
+    survey: Input | None = None  # whose lines and flares are subtracted, as a part of the model
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
@@ -108,7 +111,13 @@ class Invert(Reduce):
         The chunk keeps the tally that it was stored with.
         """
         subtraction, weigh = self.subtraction(job, store), self.chunk_weigher(job, store)
-        return lambda stored: weigh(subtraction.residuals(stored, None).chunk)
+        sky = surveyed_sky(self.survey, store) if self.survey else None
+
+        def prepare(stored: Chunk) -> Chunk:
+            model = visibilities_of(sky, stored.sampling, steady=False) if sky else None
+            return weigh(subtraction.residuals(stored, model).chunk)
+
+        return prepare
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
         return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
@@ -281,6 +290,36 @@ class _SumsWithPeak(ImageSums):
     def finish(self, tally: Tally) -> ImagePart:
         tiles, pixels = self._write(tally)
         return ImagePart(tiles, seen_peak(self._facet, pixels))
+
+
+@dataclass(frozen=True)
+class ImageAndOtherSums:
+    """One facet's running sums of both pixels and something else, such as the terms of a solve.
+
+    One ledger and one checkpoint cover the two, so they never disagree.
+    """
+
+    image: Accumulator
+    other: Accumulator
+
+    @staticmethod
+    def split(facet: Facet, saved: NDArray[np.float64] | None, sub_bands: int) -> tuple[Any, Any]:
+        """Return the two parts of a checkpoint, if there is one."""
+        if saved is None:
+            return None, None
+        rows, columns = (e.stop - e.start for e in facet.job.layout.facet_region(facet.index))
+        pixels, other = np.split(saved.ravel(), [sub_bands * rows * columns])
+        return pixels.reshape(-1, columns), other
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self.image.add(subgrids, contributions[:-1])
+        self.other.add(subgrids, contributions)
+
+    def snapshot(self) -> NDArray[np.float64]:
+        return np.concatenate([self.image.snapshot().ravel(), self.other.snapshot().ravel()])[None]
+
+    def finish(self, tally: Tally) -> tuple[Any, Any]:
+        return self.image.finish(tally), self.other.finish(tally)
 
 
 def seen_peak(facet: Facet, pixels: Pixels) -> float:

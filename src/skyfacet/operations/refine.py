@@ -34,6 +34,7 @@ from skyfacet.science.calibration import (
     GainSolveSetup,
     Refinement,
     SkyCircle,
+    Span,
     outside,
 )
 from skyfacet.science.calibration.antenna_sums import (
@@ -65,6 +66,7 @@ from skyfacet.science.calibration.refinement import (
     refine_fast_terms,
     refine_spectrum,
 )
+from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, draw_sample
 from skyfacet.science.calibration.subtraction import ResidualRows, Residuals, Subtraction
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
@@ -93,7 +95,7 @@ class _Terms(NamedTuple):
 
     fast: FastTerms
     slow: Floats | None = None
-    sample: outside.Samples | None = None
+    sample: Samples | None = None
 
 
 class _RefinedShard(NamedTuple):
@@ -122,6 +124,7 @@ class ChainRefinement:
         scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
         only_measures: As for `Solver`.
         has_delays: Likewise.
+        lines: Frequencies that have no say. Any delay would fit a line that ruled the sums.
     """
 
     def __init__(
@@ -137,6 +140,7 @@ class ChainRefinement:
         scale: float | None = None,
         only_measures: bool = False,
         has_delays: bool = False,
+        lines: Sequence[Span] = (),
     ) -> None:
         if any(
             len(each.intervals.bands) > 1 for each in (solving, old.solving if old else solving)
@@ -145,11 +149,11 @@ class ChainRefinement:
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
-        self.only_measures, self.has_delays = only_measures, has_delays
+        self.only_measures, self.has_delays, self.lines = only_measures, has_delays, lines
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
-        self.given = _as_chain(store, old, solving)
+        self.given = as_chain(store, old, solving)
         self.table = self.given.constant_within(solving.intervals.times)
         """The gains that the step starts from, by which its sums must therefore be corrected."""
         self.bins = BandpassBins(solving.bins)
@@ -252,7 +256,7 @@ def _is_absolute(stored: StoredGains) -> bool:
     return stored.amplitudes_applied and not stored.solving.calibration.normalise
 
 
-def _as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) -> ChainTable:
+def as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) -> ChainTable:
     """Open any table of one band as a chain. No table at all is a chain of ones."""
     if stored is None:
         ones = np.zeros(len(solving.intervals.antennas), SOLUTION)
@@ -291,7 +295,7 @@ class _UnitSums:
         known = {"model_is_final": not refinement.settings.model_moves}
         known["has_delays"] = refinement.has_delays
         self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power, **known)
-        self._samples = [np.empty(0, outside.SAMPLE)]
+        self._samples = [np.empty(0, SAMPLE)]
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
         """Add a chunk to the sums, and return its residuals against the model as it was given."""
@@ -316,16 +320,12 @@ class _UnitSums:
             rows = rows._replace(residuals=residuals, model=scale * rows.model)
         if self._refinement.only_measures:  # what the directions add is on the data's scale already
             rows = rows._replace(corrected=rows.corrected._replace(added=None))
+        for low, high in self._refinement.lines:
+            beside = rows.sampling.frequencies.clip(low, high) != rows.sampling.frequencies
+            rows = rows._replace(weights=rows.weights * beside, heard=rows.heard * beside)
         self._sums.add(rows)
         if self._refinement.searches:
-            job, solving = self._refinement.job, self._refinement.solving
-            weights = weights_for_solving(solving, rows.weights, rows.sampling)
-            weights = weights * rows.corrected.good.all(axis=1, keepdims=True)
-            count = job.observation.accepted.visibilities
-            drawn = outside.draw_sample(
-                rows.sampling, rows.residuals, weights, job.layout.image, count
-            )
-            self._samples.append(drawn)
+            self._samples.append(sample_of(rows, self._refinement.solving, self._refinement.job))
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:
         fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
@@ -340,6 +340,14 @@ class _UnitSums:
         sizes = [each.fast.solutions.nbytes + each.fast.sums.nbytes for each in terms]
         sizes[-1] += slow.nbytes + sample.nbytes
         return terms.__getitem__, sizes
+
+
+def sample_of(rows: ResidualRows, solving: GainSolveSetup, job: Job) -> Samples:
+    """Draw a block's share of the sample, from what a solve would use."""
+    weights = weights_for_solving(solving, rows.weights, rows.sampling)
+    weights = weights * rows.corrected.good.all(axis=1, keepdims=True)
+    count = job.observation.accepted.visibilities
+    return draw_sample(rows.sampling, rows.residuals, weights, job.layout.image, count)
 
 
 def _times_of(blocks: list[range]) -> range:
@@ -360,27 +368,22 @@ class _FacetSums:
         antennas, directions = len(intervals.antennas), len(self._table.directions)
         self._fast = np.zeros((len(_times_of(self._blocks)), antennas, columns_for(directions)))
         self._slow = SlowSums(antennas * self._is_last, len(refinement.solved_bins), directions)
-        self._samples = [np.empty(0, outside.SAMPLE)]
+        sample = None
         if sums is not None:
             ends = np.cumsum([self._fast.size, self._slow.flat.size])
             fast, self._slow.flat[:], sample = np.split(sums.ravel(), ends)
             self._fast[:] = fast.reshape(self._fast.shape)
-            self._samples = [sample.copy().view(outside.SAMPLE)]
+        self._reservoir = Reservoir(facet.job.layout.image, sample)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
         terms: _Terms = contributions[-1]
         self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
         if terms.slow is not None and terms.sample is not None:
             self._slow.flat += terms.slow
-            self._samples += [terms.sample.copy()] if len(terms.sample) else []
-            if sum(map(len, self._samples)) > 3 * outside.SAMPLES:
-                self._samples = [self._sample()]
-
-    def _sample(self) -> outside.Samples:
-        return outside.trim_sample(np.concatenate(self._samples), self._facet.job.layout.image)
+            self._reservoir.add(terms.sample)
 
     def snapshot(self) -> Floats:
-        parts = self._fast.ravel(), self._slow.flat, self._sample().view(np.float64)
+        parts = self._fast.ravel(), self._slow.flat, self._reservoir.saved()
         return np.concatenate(parts)[None]
 
     def finish(self, tally: Tally) -> _RefinedShard:
@@ -452,7 +455,9 @@ class _FacetSums:
         if refinement.searches:
             image, band = self._facet.job.layout.image, self._table.band
             wanted = known, refinement.chain.solved, refinement.new_regions
-            new = outside.find_outside_sources(self._sample(), image, band, *wanted, _coarse_image)
+            new = outside.find_outside_sources(
+                self._reservoir.kept(), image, band, *wanted, coarse_image
+            )
             sources += [each for each in new if not self._is_remnant(each)]
         return tuple(sources)
 
@@ -461,20 +466,21 @@ class _FacetSums:
 
         It would take flux from that one, since the data can hardly tell the two apart. A source
         that the beam does tell apart gets little of the other's flux, and so is no remnant.
-        Nor is there one beside a finished model, from which cleaning has taken all that it can.
+        Beside a finished model, from which cleaning has taken all that it can, only a faint one is.
         """
         image, band = self._facet.job.layout.image, self._table.band
         y, x = (round(image.size // 2 + each / image.pixel) for each in (source.m, -source.l))
         is_near = all(-_EDGE_REACH <= each < image.size + _EDGE_REACH for each in (y, x))
-        is_unfinished = self._refinement.settings.model_moves
-        if not (is_near and is_unfinished and source.name.startswith(OUTSIDE_PREFIX)):
+        if not (is_near and source.name.startswith(OUTSIDE_PREFIX)):
             return False
         pixels = self._read_model((y, x), _EDGE_REACH)[0]
         rows, columns = np.nonzero(pixels)
         places = cosines_of(image, rows + y - _EDGE_REACH, columns + x - _EDGE_REACH)
         points = np.column_stack([*places, pixels[rows, columns]])
-        beside = outside.apparent_flux(self._sample(), image, points, source.l, source.m)
-        return bool(flux_of(source, band, np.array(band)).mean() < _MAX_REMNANT * beside)
+        beside = outside.apparent_flux(self._reservoir.kept(), image, points, source.l, source.m)
+        most = _MAX_REMNANT * beside * self._refinement.settings.model_moves
+        most = max(most, outside.MAX_ARTEFACT * pixels.sum())
+        return bool(flux_of(source, band, np.array(band)).mean() < most)
 
     def _patches(self) -> tuple[list[Patch], list[Patch], Candidates]:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
@@ -528,7 +534,7 @@ class _FacetSums:
         return np.pad(self._facet.read(model, (y, x), "model", plane), margins)
 
 
-def _coarse_image(
+def coarse_image(
     uvw: Floats, values: Visibilities, weights: Floats, image: ImageGeometry
 ) -> NDArray[np.floating]:
     """Make a rough dirty image of samples whose uvw are in wavelengths."""

@@ -16,7 +16,7 @@ from skyfacet.science.calibration import (
 )
 from skyfacet.science.calibration.antenna_sums import blocks_of_shard, columns_for, time_blocks
 from skyfacet.science.calibration.gain_table import BLOCK_ROWS, BLOCK_SAMPLES, chain_dtype
-from skyfacet.science.calibration.outside import SAMPLE, SAMPLES
+from skyfacet.science.calibration.samples import SAMPLE, SAMPLES
 from skyfacet.state.gains import CHAIN_CACHE_BYTES
 
 SEARCH_BYTES = 256 * MIB

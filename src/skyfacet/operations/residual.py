@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 from skyfacet.data.chunks import Chunk
 from skyfacet.operations.base import Dataset, Gridding, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
+from skyfacet.operations.surveyed import with_whole_model
 from skyfacet.science.calibration.subtraction import Residuals
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 
@@ -27,7 +28,7 @@ class Residual(Invert):
         weigh = unit.cached(self.chunk_weigher)
 
         def residuals() -> Iterator[Chunk]:
-            for stored, model in unit.with_model():
+            for stored, model in with_whole_model(unit, self.model, self.survey):
                 found = subtract(stored, model)
                 chunk = weigh(found.chunk)
                 sums = noise_sums(chunk, stored.weights, unit.job.layout.image)

@@ -1,11 +1,13 @@
 """Restore: the residual plus the model convolved with the beam, and a list of its sources."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
 
 import numpy as np
 
+from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.operations.survey import (
@@ -16,11 +18,13 @@ from skyfacet.operations.survey import (
     box_statistics,
     residual_statistics,
 )
+from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
 from skyfacet.science.deconvolution.restoring import find_sources, index_map, restore_sub_band
+from skyfacet.state.artifacts import StoredGains
 from skyfacet.store import Ref, Store
 
 
@@ -37,6 +41,8 @@ class Restore(ResidualOperation):
     KIND = "restored"
     MAKES = ("image", "sources")
 
+    gains: Input | None = None
+    """Those of the residual. The sources that they subtract beyond the edge are restored too."""
     rival_model: Input | None = None
     """The model of an image without gains, whose sources this one is compared with."""
     rival_residual: Input | None = None  # of that model, if it is to be restored too
@@ -51,7 +57,9 @@ class Restore(ResidualOperation):
     def prepare(self, job: Job, store: Store) -> CleaningInputs:
         materials, psf = super().prepare(job, store), self.psf.image(store)
         beams = tuple(fitted_beam(psf.plane(plane), store) for plane in materials.joined)
-        return replace(materials, band_beams=beams)
+        gains = self.gains.read(store).gains if self.gains else None
+        outside = _outside_sources(gains, materials) if gains else ()
+        return replace(materials, band_beams=beams, outside=tuple(outside))
 
     def survey(self, facet: Facet, materials: CleaningInputs) -> tuple[FacetBoxes, FacetStatistics]:
         own, found = super().survey(facet, materials)
@@ -125,6 +133,16 @@ class Restore(ResidualOperation):
             statistics |= ModelPeak.figures(peaks, statistics["rms"])
         manifest = replace(manifest, sources_have_indices=True, sources_have_islands=True)
         return Result(replace(manifest, sources=sources), statistics)
+
+
+def _outside_sources(gains: StoredGains, materials: CleaningInputs) -> Iterator[tuple[float, ...]]:
+    residual, spectra = materials.residual, materials.spectra
+    bands = spectra.bands if spectra else weighted_bands(residual.band_weights, residual.pointing)
+    frequencies = np.array([band.frequency for band in bands])
+    for each in gains.chain.directions if gains.chain else ():
+        if not each.inside:
+            fluxes = flux_of(each, gains.solving.intervals.bands[0], frequencies)
+            yield each.l, each.m, *fluxes.tolist(), float(weight_shares(bands) @ fluxes)
 
 
 def _restored_sub_band(state: FacetBoxes, band: int, pixel: float) -> Pixels:

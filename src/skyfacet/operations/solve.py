@@ -28,9 +28,10 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.operations.density import gain_table
-from skyfacet.operations.invert import INTERVAL_AXES_BYTES
+from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
 from skyfacet.operations.refine import ONE_FIT, ChainRefinement
 from skyfacet.operations.residual import Residual
+from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration import (
@@ -81,7 +82,7 @@ class Solver:
         return solving.with_joined_intervals(self.pooling) if joins else solving
 
     def method(
-        self, job: Job, store: Store, model: Input | None, gains: Input | None
+        self, job: Job, store: Store, model: Input | None, gains: Input | None, survey: Input | None
     ) -> "_BaselineSolve | ChainRefinement":
         """Return the parts of this solve that run on gridders, on facets and on the coordinator."""
         solving = self.read(job, store)
@@ -93,8 +94,9 @@ class Solver:
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
         sky, known = model.image(store), (self.scale, self.only_measures, self.has_delays)
+        lines = surveyed_sky(survey, store).lines if survey else []
         return ChainRefinement(
-            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known
+            job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, lines
         )
 
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:
@@ -114,6 +116,7 @@ class Solve(Reduce):
     solver: Solver
     gains: Input | None = None  # those to refine, or by which outliers are recognised
     outliers: float = 0.0  # as for `Invert`
+    survey: Input | None = None  # likewise. Without a model, its steady points are the model too
 
     @property
     def rejects_outliers(self) -> bool:
@@ -125,7 +128,7 @@ class Solve(Reduce):
     def grid(self, unit: Unit) -> Gridding:
         subtraction, tally = unit.cached(self._subtraction), Tally()
         sums = unit.cached(self._method).unit_sums(subtraction, unit.bundles)
-        for chunk, model in unit.with_model():
+        for chunk, model in with_whole_model(unit, self.model, self.survey):
             sums.add(chunk, model)
             tally += chunk.tally
         return _with_terms(Gridding.empty(tally), *sums.terms())
@@ -138,7 +141,7 @@ class Solve(Reduce):
         return Result(gathered.manifest(gains=gains), _statistics(gains) | more)
 
     def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
-        return self.solver.method(job, store, self.model, self.gains)
+        return self.solver.method(job, store, self.model, self.gains, self.survey)
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
         return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
@@ -164,14 +167,9 @@ class ResidualAndSolve(Residual):
         return _with_terms(self.grid_data_minus_model(unit, sums.residuals), *sums.terms())
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        pixels = None
-        if sums is not None:
-            shape = [each.stop - each.start for each in facet.job.layout.facet_region(facet.index)]
-            shape[0] *= self.sub_band_count
-            pixels, sums = np.split(sums.ravel(), [math.prod(shape)])
-            pixels = pixels.reshape(shape)
+        pixels, sums = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
         gains = self._method(facet.job, facet.store).accumulator(facet, sums)
-        return _ImageAndGainSums(super().accumulator(facet, pixels), gains)
+        return ImageAndOtherSums(super().accumulator(facet, pixels), gains)
 
     def result(self, gathered: PassResults) -> Result:
         manifest, statistics = super().result(
@@ -182,7 +180,7 @@ class ResidualAndSolve(Residual):
         return Result(replace(manifest, gains=gains), statistics | _statistics(gains) | more)
 
     def _method(self, job: Job, store: Store) -> "_BaselineSolve | ChainRefinement":
-        return self.solver.method(job, store, self.model, self.gains)
+        return self.solver.method(job, store, self.model, self.gains, self.survey)
 
 
 @dataclass(frozen=True)
@@ -316,32 +314,12 @@ class _GainSums:
         return _SolvedShard(tiles, SolveStatistics.total(fits))
 
 
-@dataclass(frozen=True)
-class _ImageAndGainSums:
-    """One facet's running sums of both pixels and gain terms.
-
-    One ledger and one checkpoint cover the two, so they never disagree.
-    """
-
-    image: Accumulator
-    gains: Accumulator
-
-    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self.image.add(subgrids, contributions[:-1])
-        self.gains.add(subgrids, contributions)
-
-    def snapshot(self) -> NDArray[np.float64]:
-        return np.concatenate([self.image.snapshot().ravel(), self.gains.snapshot().ravel()])[None]
-
-    def finish(self, tally: Tally) -> tuple[Any, _SolvedShard]:
-        return self.image.finish(tally), self.gains.finish(tally)
-
-
 def _statistics(gains: StoredGains) -> dict[str, float]:
     summary = gains.summary
     return {
         "times": len(gains.solving.intervals.times),
         "flagged_fraction": summary.flagged / summary.solutions if summary.solutions else 1.0,
+        "unsolved_fraction": 1 - summary.solutions / gains.solving.intervals.solutions,
         "snr": summary.snr,
         "moved_sky": float(any(summary.shift)),
         "phase_rms": summary.phase_rms,

@@ -25,7 +25,7 @@ from skyfacet.science.deconvolution.minor_cycles import (
     drop_last_digits,
     relative_slices,
 )
-from skyfacet.science.deconvolution.restoring import add_far_wings, restore
+from skyfacet.science.deconvolution.restoring import add_far_wings, add_point, restore
 from skyfacet.state.artifacts import Manifest, StoredImage
 from skyfacet.state.images import read_region
 from skyfacet.store import Ref, Store
@@ -47,6 +47,8 @@ class CleaningInputs:
     sidelobe: float = 0.0  # how wrong that PSF may be, as a fraction of its peak
     highest_sidelobe: float = 0.0  # of that PSF
     band_beams: tuple[Beam | None, ...] = ()  # for restoring each of the `joined`
+    outside: tuple[tuple[float, ...], ...] = ()
+    """What the gains subtracted: l, m, and Jy in each of the `joined` and the whole band."""
 
 
 class FacetStatistics(NamedTuple):
@@ -123,7 +125,10 @@ class FacetBoxes:
     def add_far_wings(
         self, scene: BoxImages, beam: Beam, restored: Pixels, band: int | None = None
     ) -> None:
-        """Complete a box's restored image, of the whole band or of one, if its beam is wide."""
+        """Complete a box's restored image, of the whole band or of one, with light from afar."""
+        for l, m, *fluxes in self.materials.outside:
+            point = l, m, fluxes[-1 if band is None else band]
+            add_point(restored, scene.box.whole, point, beam, self._facet.job.layout.image)
         if (model := self.materials.model) is None:
             return
         spectra, store = self.materials.spectra, self._facet.store

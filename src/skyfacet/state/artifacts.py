@@ -17,7 +17,7 @@ from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.directions import Chain
+from skyfacet.science.calibration.directions import Chain, SurveyedSky
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]
@@ -161,6 +161,7 @@ class Manifest:
     accuracy: float | None = None
     """The relative error that the step is within, if it has bounded that. It is the accuracy that
     was asked for, unless the result cancels so nearly that no kernel could reach it."""
+    surveyed: SurveyedSky | None = None
 
     @property
     def source_columns(self) -> int:

@@ -21,6 +21,7 @@ class Candidate:
     model: Input | None = None
     gains: Input | None = None
     outliers: float = 0.0  # their threshold, as for `Invert`
+    survey: Input | None = None  # likewise
     warnings: tuple[str, ...] = ()
 
     def then(self, step: StepOutcome) -> Self:

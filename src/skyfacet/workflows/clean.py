@@ -123,7 +123,8 @@ class Cleaner(Generic[C]):
         That step measures the last major cycle, and if that diverged, the one before is restored.
         """
         candidate = self.ready_to_clean(candidate, None)
-        restore = Restore(**self._images(candidate), cleaning=self.settings.cleaning, **rival)
+        gains, cleaning = gains_of(candidate.residual), self.settings.cleaning
+        restore = Restore(**self._images(candidate), cleaning=cleaning, gains=gains, **rival)
         candidate = self.run(candidate, name, restore, self._cleaning_dataset(candidate))
         last = next(each for each in reversed(self.history.outcomes) if each.kind == "model")
         if last in candidate.rounds and not last.data.thin and self.has_diverged(candidate, last):
@@ -216,6 +217,7 @@ class Cleaner(Generic[C]):
             density=candidate.density_of(psf),
             gains=candidate.gains,
             outliers=candidate.outliers,
+            survey=candidate.survey,
             psf=psf.result,
             band_edges=self.settings.band_edges,
         )

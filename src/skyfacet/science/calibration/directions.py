@@ -5,11 +5,13 @@ from __future__ import annotations
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from itertools import count
-from typing import Any
+from typing import Any, Literal
 
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError
-from skyfacet.science.calibration import BRIGHT_PREFIX
+from skyfacet.science.calibration import BRIGHT_PREFIX, Span
+
+Axis = Literal["time", "frequency"]
 
 
 @dataclass(frozen=True)
@@ -93,6 +95,33 @@ class Chain:
             replace(each, points=tuple(replace(p, **place(p)) for p in each.points), **place(each))
             for each in self.directions
         )
+
+
+@dataclass(frozen=True)
+class Transient:
+    """A point that shines only in some bins of time or of frequency: a flare or a line."""
+
+    l: float
+    m: float
+    axis: Axis
+    edges: tuple[float, ...]  # of the bins, ascending, in seconds since MJD 0 or in Hz
+    fluxes: tuple[float, ...]  # [bin], Jy
+
+
+@dataclass(frozen=True)
+class SurveyedSky:
+    """What the survey before a self-calibration has found."""
+
+    band: Span  # of the points' spectra, in Hz
+    outside: tuple[Direction, ...] = ()
+    inside: tuple[PointSource, ...] = ()  # the brightest, which serve only for the first solve
+    transients: tuple[Transient, ...] = ()
+    lone_outliers: bool = False  # of the data themselves, and not of their residuals
+
+    @property
+    def lines(self) -> list[Span]:
+        """The frequencies that hold a spectral line, in Hz."""
+        return [(e.edges[0], e.edges[-1]) for e in self.transients if e.axis == "frequency"]
 
 
 def unused_name(prefix: str, names: Iterable[str]) -> str:

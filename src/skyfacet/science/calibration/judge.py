@@ -148,13 +148,14 @@ def _sources_stay_bright(run: Evidence) -> str | None:
     """A halved residual excuses what the errors had added to the sources.
 
     Errors of amplitude may have brightened them. Errors of phase scatter a share of each into false
-    peaks, half of which are positive. Any of them may have been a sidelobe of a source outside.
+    peaks, half of which are positive. Any of them may have been an artefact of a source outside.
     """
     most, solve = MAX_FLUX_LOST, run.solve
     if run.has_halved(run.image):
         brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
         most = max(most, brightened, (1 - coherence(solve)) / 2)
-        most = 1 if solve.get("outside_sources") and not phases_look_random(solve) else most
+        has_outside = solve.get("outside_sources") or solve.get("surveyed_sources")
+        most = 1 if has_outside and not phases_look_random(solve) else most
     if run.lost > most:
         return f"with gains the sources lost {run.lost:.0%} of their brightness"
     return None

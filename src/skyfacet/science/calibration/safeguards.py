@@ -52,7 +52,7 @@ _SHIFT_SIGMAS = 5.0  # errors that never change pass this once in 500 times
 _INCOHERENT = 0.25  # of 67 degrees: the random phases of a far shift give this on five antennas
 _COHERENT = 0.7  # of 34 degrees, which a far shift passes however high the sidelobes are
 _NEAR_SHIFT = 4.0  # under two beams, where `shift` sees it and no sidelobe can be mistaken
-_AT_THE_NOISE = 1.1  # times the thermal noise
+AT_THE_NOISE = 1.1  # times the thermal noise
 _NO_CHANGE = 0.1  # the significance of a refinement's change, which is about 1 for each real term
 STILL_CHANGING = 10.0
 MUCH_INTERFERENCE = 0.02
@@ -103,7 +103,7 @@ def calibration_may_help(solve: Figures, rms: float, thermal: float | None) -> b
     """
     if "change" not in solve:
         return worth_applying(solve)
-    is_noisy = bool(thermal and rms > _AT_THE_NOISE * thermal)
+    is_noisy = bool(thermal and rms > AT_THE_NOISE * thermal)
     return solve["change_significance"] > _NO_CHANGE or bool(solve["outside_sources"]) or is_noisy
 
 
@@ -135,6 +135,15 @@ def phases_look_random(solve: Figures) -> bool:
     """
     highest = min(max(SIDELOBE_MARGIN * solve.get("sidelobe", 0), _INCOHERENT), _COHERENT)
     return coherence(solve) < highest
+
+
+def survey_may_be_speckle(solve: Figures, anchored: bool) -> bool:
+    """Return whether the phases that fit a survey's sources are so large as to have made them.
+
+    Random phases scatter a source into speckles, and gains can gather it on any one of those. If a
+    user's model has `anchored` the sky, the run does not depend on the survey, and takes no risk.
+    """
+    return coherence(solve) < (_COHERENT if anchored else _INCOHERENT)
 
 
 def coherence(solve: Figures) -> float:
@@ -265,6 +274,11 @@ def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
     """Return whether the image of the outliers has a source that matters beside this `noise`."""
     peak = outliers["outliers_peak"]
     return peak > max(_VISIBLE_SIGMAS * noise, chance_peak(outliers["outliers_noise"], pixels))
+
+
+def outliers_matter(outliers: Figures, noise: float) -> bool:
+    """Return whether a residual's `noise` would be clearly lower without its outliers."""
+    return outliers["outliers_noise"] > math.sqrt(1 - AT_THE_NOISE**-2) * noise
 
 
 def thermal_warning(image: Figures, residual: Figures, out_of_reads: bool = False) -> str | None:

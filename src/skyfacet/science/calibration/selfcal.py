@@ -25,6 +25,9 @@ FINAL = "final"
 UNCALIBRATED = "uncalibrated"
 """The series that cleans without gains, for comparison, and then solves against that model."""
 
+FLAGGED = "flagged"
+"""The series that cleans without the outliers, in a run that keeps no gains."""
+
 WANTED_SNR = 5.0
 """The wanted signal to noise of a gain. Below it many are flagged, and the rest are 10 degrees
 off."""

@@ -91,6 +91,16 @@ def add_far_wings(
                     restored[place] += _convolved_within(kernel, inside)
 
 
+def add_point(
+    restored: Pixels, region: Region, point: tuple[float, ...], beam: Beam, image: ImageGeometry
+) -> None:
+    """Add a point of (l, m, Jy) to the [y, x] pixels of a region, if its beam reaches them."""
+    (l, m, flux), (rows, columns) = point, np.ogrid[region]
+    north, west = ((each - image.size / 2) * image.pixel for each in (rows, columns))
+    if max(np.abs(north - m).min(), np.abs(west + l).min()) < _REACH * beam.major:
+        restored += flux * _gaussian(beam, north - m, west + l)
+
+
 def _convolved_within(kernel: NDArray[np.float64], components: Pixels) -> NDArray[np.float64]:
     """Return their convolution at those offsets where the kernel covers all the components."""
     shape = [scipy.fft.next_fast_len(side) for side in kernel.shape]

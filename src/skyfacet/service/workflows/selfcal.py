@@ -114,6 +114,7 @@ def selfcal_workflow(
         if parent
         else {}
     )
+    refines = all(each.solver.refinement for each in stages)
     has_room = (max_reads or math.inf) >= READS_WITH_DIRTY
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
@@ -128,6 +129,7 @@ def selfcal_workflow(
         max_reads=max_reads,
         judges_sample=is_firm and bool(thinned),
         comparison=comparison,
+        surveys=bool(comparison) and refines and new.strategy.outside and not parent,
         anchored=bool(model) or legacy.anchored,
         screened=bool(parent and not stages and has_screened(parent, new.strategy.outliers)),
         branch=str(first - 1) if parent else None,

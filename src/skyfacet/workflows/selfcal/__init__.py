@@ -6,6 +6,7 @@
 | module       | holds                                                         |
 |--------------|---------------------------------------------------------------|
 | `attempt`    | where a run stands, and the ways of going back                |
+| `surveying`  | sources outside the image, lines and flares                   |
 | `cycles`     | one cycle's major cycles, and when they end                   |
 | `solving`    | what each solve solves for, and whether its gains are applied |
 | `comparison` | cleaning alone, and the evidence for `calibration.judge`      |
@@ -21,7 +22,7 @@ from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
 from skyfacet.workflows.forecast import Forecaster
-from skyfacet.workflows.selfcal import comparison, cycles
+from skyfacet.workflows.selfcal import comparison, cycles, surveying
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, Verdict
 from skyfacet.workflows.selfcal.forecast import forecast_selfcal
 from skyfacet.workflows.selfcal.imaging import Imager
@@ -37,18 +38,25 @@ class SelfCalibrate(SelfcalSettings):
 
     def recipe(self, history: StepHistory) -> Attempt:
         imager = Imager(self, history)
-        attempt = cycles.with_starting_model(imager, imager.dirty_image(self._start))
+        attempt = surveying.with_surveyed_sky(imager, imager.dirty_image(self._start))
+        attempt = cycles.with_starting_model(imager, attempt)
         while attempt.stages:
-            attempt = cycles.next_cycle(imager, attempt)
+            attempt = cycles.next_cycle(imager, surveying.with_transients_measured(imager, attempt))
             if attempt.first_cycle is FirstCycle.UNPROVEN:
                 attempt = comparison.begin_from_cleaning_alone(imager, attempt)
             elif _is_time_to_judge_sample(imager, attempt):
                 attempt = comparison.screen_outliers(imager, attempt)
                 attempt = comparison.judged(imager, attempt, "thin-image")
+                attempt = surveying.with_transients_put_back(imager, attempt)
+        if attempt.survey and attempt.verdict is Verdict.PENDING:
+            attempt = comparison.judged(imager, attempt, "steady-image")
+        attempt = surveying.with_transients_put_back(imager, attempt)
         if attempt.verdict is not Verdict.CLEANING_ALONE:
             attempt = _final_clean(imager, comparison.screen_outliers(imager, attempt))
         if attempt.verdict is Verdict.PENDING:
             attempt = comparison.judged(imager, attempt, "image")
+        if attempt.verdict is Verdict.CLEANING_ALONE:
+            attempt = comparison.without_interference(imager, attempt)
         if attempt.last.name != "image":
             attempt = imager.restore(attempt)
         expire_old_images(attempt, imager.series_begun)

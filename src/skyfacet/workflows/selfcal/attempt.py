@@ -2,14 +2,18 @@
 
 from dataclasses import dataclass, replace
 from enum import Enum, auto
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from skyfacet.operations import ResidualAndSolve, Solve
-from skyfacet.operations.base import Dataset
+from skyfacet.operations.base import Dataset, Input
+from skyfacet.science.calibration.selfcal import UNCALIBRATED
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import Candidate, gains_of
 from skyfacet.workflows.forecast import label_of
 from skyfacet.workflows.selfcal.settings import SelfcalStage
+
+SURVEY = "survey"
+"""What begins the names of the survey's steps."""
 
 
 class FirstCycle(Enum):
@@ -50,6 +54,7 @@ class Attempt(Candidate):
     verdict: Verdict
     in_cycle: bool = False  # a cycle is under way, and may have another major cycle
     alone: Candidate | None = None  # of cleaning without gains, once that has been done
+    outside: Input | None = None  # gains of 1 that subtract the survey's sources outside the image
     screened: bool = False  # the outliers have been searched for sky
     pooling: int = 1  # how many solution intervals an adaptive solve joins
     afresh: bool = False  # the model holds large errors or is out of place, so is to be made again
@@ -60,6 +65,16 @@ class Attempt(Candidate):
         return [each for each in self.steps if isinstance(each.operation, Solve | ResidualAndSolve)]
 
     @property
+    def dirty_image(self) -> StepOutcome:
+        """The one from which the cycles began, whose pass made the first survey."""
+        return self.at_dirty_image().residual
+
+    @property
+    def has_surveyed_sky(self) -> bool:
+        """Whether the survey has found anything, so that the dirty image will not do to clean."""
+        return bool(self.outside or self.survey)
+
+    @property
     def has_amplitudes(self) -> bool:
         """Whether the present gains correct amplitudes, and not only phases."""
         applied = (each for each in self.solves if each.result == self.gains)
@@ -67,12 +82,19 @@ class Attempt(Candidate):
 
     @property
     def quietest_round(self) -> StepOutcome:
-        """The round that found the least noise, in as much of the data as the last saw."""
+        """The round that found the least noise, in as much of the data as the last saw.
+
+        Cleaning alone does not count. Its model has absorbed the errors, which true gains lay bare.
+        """
         rounds = self.rounds
         alike = (each for each in rounds if each.data.thin == rounds[-1].data.thin)
-        return min(alike, key=lambda each: each.statistics["noise"])
+        own = (each for each in alike if UNCALIBRATED not in each.operation.inputs["residual"])
+        return min(own, key=lambda each: each.statistics["noise"], default=rounds[-1])
 
     # Going back
+
+    def at_dirty_image(self) -> Self:
+        return replace(super().at_dirty_image(), gains=self.outside)
 
     def without_first_cycle(self) -> "Attempt":
         """Leave out the first cycle, so that the run cleans all the data without gains next."""
@@ -87,7 +109,7 @@ class Attempt(Candidate):
         earlier, series = self.steps[: self.steps.index(bad)], self.last.series
         good = next(each for each in earlier[::-1] if each.kind == "image" and not each.expired)
         gains = gains_of(good)
-        if self.alone and not gains:
+        if self.alone and gains in (None, self.outside):
             return self.without_gains(f"in cycle {series} {cause}")
         later = self.steps[self.steps.index(good) :]
         first = next((each for each in self.rounds if each in later), bad)
@@ -107,15 +129,16 @@ class Attempt(Candidate):
         """Choose cleaning alone. If that was of a sample, all the data have yet to be cleaned."""
         alone = self.alone
         assert alone
+        less = ", less the bright sources outside it" if self.outside else ""
         verdict = (
             f"Self-calibration has left the data as they are, because {reason}. "
-            "The image is that of cleaning alone."
+            f"The image is that of cleaning alone{less}."
         )
         return replace(
             self,
             steps=alone.steps,
             model=alone.model,
-            gains=None,
+            gains=self.outside,
             outliers=0.0,
             warnings=tuple(dict.fromkeys([*self.warnings, verdict, *alone.warnings])),
             stages=(),

@@ -8,7 +8,13 @@ from skyfacet.operations import MeasureOutliers, Residual
 from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
-from skyfacet.science.calibration.selfcal import FEW_OUTLIERS, FINAL, FINAL_CLEANING, UNCALIBRATED
+from skyfacet.science.calibration.selfcal import (
+    FEW_OUTLIERS,
+    FINAL,
+    FINAL_CLEANING,
+    FLAGGED,
+    UNCALIBRATED,
+)
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged_gains
 from skyfacet.workflows.candidate import gains_of, is_empty
@@ -22,6 +28,7 @@ _SKY_AMONG_OUTLIERS = (
     "No outliers are left out of the image, because they add up to a source, as a spectral line or "
     "a flare does. Flag any interference first."
 )
+_INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
 _NO_STEP = 1e-6
 
 
@@ -47,7 +54,7 @@ def begin_from_cleaning_alone(imager: Imager, attempt: Attempt) -> Attempt:
     solver = solving.solver_for(settings, attempt, major_cycle)
     solved = solving.solve(imager, attempt, major_cycle, solver, name)
     attempt = replace(solving.with_longer_intervals(solved, stage), alone=solved)
-    found, rms = solved.last.statistics, rounds[-1].statistics["rms"]
+    found, rms = solving.as_evidence(solved, solved.last.statistics), rounds[-1].statistics["rms"]
     if not has_enough_unflagged_gains(found):
         if attempt.pooling == solved.pooling:
             return attempt.without_gains(describe_flagging(found))
@@ -70,12 +77,14 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
 
     Without gains nothing is rejected. The solves leave outliers out in either case.
     """
-    if attempt.screened or not attempt.outliers:
+    if attempt.screened or attempt.survey or not attempt.outliers:
         return attempt
     attempt = replace(attempt, screened=True)
     if attempt.gains:
-        attempt = _image_outliers(imager, attempt)
-        if _SKY_AMONG_OUTLIERS not in attempt.warnings:
+        rejected = attempt.residual.statistics.get("rejected_fraction", 0)
+        if rejected > (0 if imager.settings.thinned else FEW_OUTLIERS):  # or they are only noise
+            attempt = keeping_sky_among_outliers(imager, attempt)
+        if attempt.outliers:
             return attempt
     elif attempt.verdict is Verdict.PENDING:  # so it will end with cleaning alone
         return attempt
@@ -83,18 +92,17 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
     return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, imager.latest_series)
 
 
-def _image_outliers(imager: Imager, attempt: Attempt) -> Attempt:
-    """Image the outliers, of the thinned data if there are any, unless they are only noise."""
+def keeping_sky_among_outliers(imager: Imager, attempt: Attempt, series: str = "") -> Attempt:
+    """Image the outliers, of any thinned data, and reject no more if they add up to a source."""
     sample, rounds = imager.settings.thinned, attempt.rounds
-    rejected = attempt.residual.statistics.get("rejected_fraction", 0)
     noise = rounds[-1].statistics["noise"] if rounds else imager.settings.inherited_noise
-    if not (rounds or noise) or rejected <= (0 if sample else FEW_OUTLIERS):
+    if not (rounds or noise):
         return attempt
     data = sample or attempt.residual.data
     measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
-    attempt = imager.run(attempt, "outliers", measure, data, imager.latest_series)
-    holds_sky = safeguards.outliers_hold_sky(attempt.last.statistics, noise, data.pixels)
-    return attempt.warn(_SKY_AMONG_OUTLIERS) if holds_sky else attempt
+    attempt = imager.run(attempt, "outliers", measure, data, series or imager.latest_series)
+    holds_sky = _outliers_are_sky(imager, attempt, noise)
+    return replace(attempt, outliers=0.0).warn(_SKY_AMONG_OUTLIERS) if holds_sky else attempt
 
 
 def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
@@ -108,7 +116,8 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
     settings = imager.settings
     alone = sum(each.series == UNCALIBRATED for each in attempt.rounds)
     needed = min(alone + 1, FINAL_CLEANING.nmiter) if alone else FINAL_CLEANING.nmiter
-    if not (attempt.gains and needed <= settings.cleaning.nmiter and imager.may_read(needed)):
+    has_room = needed <= settings.cleaning.nmiter and imager.may_read(needed)
+    if not (attempt.gains and attempt.model and has_room):
         return attempt
     solve, is_doubtful = figures_of_gains(imager, attempt), _sky_may_vary(imager, attempt)
     is_chosen = attempt.verdict is not Verdict.PENDING or settings.model or settings.branch
@@ -137,6 +146,25 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     return attempt.without_gains(objection)
 
 
+def without_interference(imager: Imager, alone: Attempt) -> Attempt:
+    """Clean again without the outliers, if they are no sky and have spoilt cleaning alone."""
+    settings, thermal, rounds = imager.settings, imager.thermal_noise(alone), alone.rounds
+    if not (settings.outliers and rounds) or _SKY_AMONG_OUTLIERS in alone.warnings:
+        return alone
+    found = _figures_of_alone(imager, alone) or rounds[-1].statistics
+    if thermal and found["rms"] <= safeguards.AT_THE_NOISE * thermal:
+        return alone
+    attempt, data = replace(alone, outliers=settings.outliers), settings.data
+    measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
+    attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, FLAGGED)
+    is_loud = safeguards.outliers_matter(attempt.last.statistics, found["noise"])
+    if not is_loud or _outliers_are_sky(imager, attempt, found["noise"]):
+        return replace(attempt, outliers=0.0)
+    attempt = attempt if is_empty(rounds[-1]) else replace(attempt, model=None)
+    attempt = imager.make_residual(attempt, f"residual-{FLAGGED}-0", data, FLAGGED)
+    return imager.major_cycles(attempt, FLAGGED, data).warn(_INTERFERENCE)
+
+
 def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
     """Return the statistics of the solve whose gains corrected the present residual, if any."""
     gains = gains_of(attempt.residual)
@@ -147,7 +175,7 @@ def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
 def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
     """Clean as `Clean` does, with no gains, no outliers and no limit on reads."""
     alone = replace(attempt.at_dirty_image(), outliers=0.0)
-    if imager.settings.outliers or alone.residual.data.thin != data.thin:
+    if imager.settings.outliers or alone.has_surveyed_sky or alone.residual.data.thin != data.thin:
         alone = imager.make_residual(alone, f"residual-{UNCALIBRATED}-0", data, UNCALIBRATED)
     return imager.major_cycles(alone, UNCALIBRATED, data)
 
@@ -174,7 +202,7 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
     ended_freely = not settings.judges_sample and len(final) < settings.cleaning.nmiter
     return judge.Evidence(
         image=image,
-        solve=solve and solving.with_sidelobe(attempt, solve),
+        solve=solve and solving.as_evidence(attempt, solve),
         alone=_figures_of_alone(imager, attempt),
         as_deep=final[depth] if depth < len(final) else None,
         solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
@@ -207,6 +235,17 @@ def _reached_the_noise(imager: Imager, attempt: Attempt) -> bool:
     alone = imager.round_after_cleaning_alone
     limits = imager.thermal_noise(attempt), alone.statistics["rms"] if alone else None
     return not own or all(is_at_the_noise(own[-1].statistics, each) for each in limits)
+
+
+def _outliers_are_sky(imager: Imager, attempt: Attempt, noise: float) -> bool:
+    """Return whether the last step's image of them has a source that could be real.
+
+    If the sky is blank without them, then the survey has seen the same ones among the data.
+    """
+    first, step = imager.first_model, attempt.last
+    if attempt.dirty_image.statistics.get("lone_outliers") and first and is_empty(first):
+        return False
+    return safeguards.outliers_hold_sky(step.statistics, noise, step.data.pixels)
 
 
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:

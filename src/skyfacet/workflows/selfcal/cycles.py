@@ -7,7 +7,7 @@ from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
-from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle
+from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle
 from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS
 
@@ -33,6 +33,10 @@ def with_starting_model(imager: Imager, attempt: Attempt) -> Attempt:
         if attempt.last.kind == "solve":
             attempt = replace(attempt, gains=attempt.last.result)
         return imager.make_residual(attempt, f"residual-{series}", data, series)
+    if attempt.has_surveyed_sky and not settings.model:
+        return imager.make_residual(
+            attempt, f"residual-{stages[0].series}-0", data, stages[0].series
+        )
     if not settings.model:
         return attempt
     attempt, series = replace(attempt, model=settings.model), FINAL
@@ -101,7 +105,8 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
     stage, round = major_cycle.stage, imager.history.outcomes[-1]
     data, fused = imager.data_for(attempt, stage), stage.cycle.fused
     solves = not (round is attempt.last and is_empty(round))
-    is_first = all("gains" not in each.operation.makes for each in attempt.steps)
+    tables = (each.name for each in attempt.steps if "gains" in each.operation.makes)
+    is_first = all(each.startswith(SURVEY) for each in tables)
     has_reads = data.thin or imager.may_read(FULL_READS)
     if solves and is_first and stage.solver.refinement and has_reads:
         attempt, solves = solving.first_gains(imager, attempt, major_cycle), fused

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 from skyfacet.operations import Invert, Psf, ResidualAndSolve, Solve
 from skyfacet.operations.base import Dataset, Operation
-from skyfacet.science.calibration.selfcal import FINAL, UNCALIBRATED
+from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workflows.forecast import Forecaster
 from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
@@ -21,7 +21,7 @@ def forecast_selfcal(settings: SelfcalSettings, ahead: Forecaster, attempt: Atte
     for name, (copy, data) in settings.copies.items():
         if copy.kind in ("model", "solve"):
             ahead.expect(name, copy, data, settings.branch or "")
-    if series == UNCALIBRATED:
+    if series in (UNCALIBRATED, FLAGGED):
         ahead.major_cycles(series, settings.cleaning, ahead.under_way.data)
     for stage in settings.stages:
         if stage in attempt.stages or (stage.series == series and attempt.in_cycle):

@@ -4,9 +4,9 @@ import math
 from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from skyfacet.operations import Density
+from skyfacet.operations import Density, InvertAndSurvey
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.calibration.selfcal import FINAL, UNCALIBRATED
+from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
@@ -35,6 +35,8 @@ class Imager(Cleaner[Attempt]):
             candidate = self.with_psf(candidate, data, "")
             precision = None if place else data.precision  # the first chooses the kernel for all
             dirty = replace(self.imaging(candidate, data), precision=precision)
+            if self.settings.surveys and name == self.settings.first_image:
+                dirty = InvertAndSurvey(**vars(dirty), solver=self.settings.stages[0].solver)
             candidate = self.run(candidate, name, dirty, data)
         return candidate
 
@@ -60,7 +62,7 @@ class Imager(Cleaner[Attempt]):
         return reads + more <= (self.settings.max_reads or math.inf)
 
     def may_go_on(self, candidate: Attempt, series: str) -> bool:
-        return series == UNCALIBRATED or candidate.residual.data.thin or self.may_read(1)
+        return series in (UNCALIBRATED, FLAGGED) or candidate.residual.data.thin or self.may_read(1)
 
     # When cleaning ends
 
@@ -182,13 +184,18 @@ class Imager(Cleaner[Attempt]):
     def _has_flags(self, attempt: Attempt, gains: Input | None) -> bool:
         """Return whether gains take samples away, by their solve or by an image made with them.
 
-        A solve counts no flag for an antenna that it had no data for, as below its `min_uv`.
+        A solve counts no flag for an antenna that it had no data for, as below its `min_uv`. An
+        image shows whether that had samples, but under a limit on reads it may come too late.
         """
         if not gains:
             return False
         done = [each for each in self.history.outcomes if not each.is_coarse]
-        own = (e.statistics for e in done if e.reads_visibilities and e.result == gains)
-        if next(own, self.settings.inherited_figures).get("flagged_fraction", 1):
+        own = (
+            e.statistics for e in done if e.result == gains and e.name not in self.settings.copies
+        )
+        solve = next(own, self.settings.inherited_figures)
+        may_have = self.settings.max_reads and solve.get("unsolved_fraction")
+        if solve.get("flagged_fraction", 1) or may_have:
             return True
         images = (each for each in done if each.kind == "image")
         alike = [each for each in images if attempt.density_of(each) == attempt.first_density]
@@ -220,7 +227,7 @@ class Imager(Cleaner[Attempt]):
     @property
     def round_after_cleaning_alone(self) -> StepOutcome | None:
         """The first round of cycles that go on from cleaning alone, whose residual it measured."""
-        for before, after in pairwise(self.history.outcomes):
+        for before, after in pairwise(e for e in self.history.outcomes if e.kind != "survey"):
             if before.name.startswith(f"gains-{UNCALIBRATED}") and after.kind == "model":
                 return after
         return None

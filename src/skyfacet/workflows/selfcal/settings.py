@@ -41,6 +41,7 @@ class SelfcalSettings(Clean):
     """Whether the gains are judged on the thinned data, since all cannot be read so often."""
     comparison: SelfcalStage | None = None
     """The solve that follows a clean without gains. Without one, no comparison is made."""
+    surveys: bool = False  # it first looks for sky that the model's pixels cannot hold
     anchored: bool = False  # a model that the user gave, and not the data, says where the sky is
     screened: bool = False  # the outliers of its parent's last model are known to hold no source
     branch: str | None = None  # the series of another run that this one goes on from

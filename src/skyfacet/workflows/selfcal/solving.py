@@ -30,7 +30,8 @@ MAX_FIRST_REFINEMENTS = 4
 def first_gains(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
     """Solve in passes of their own, until the gains are near enough to make an image with."""
     settings, stage = imager.settings, major_cycle.stage
-    solver = stage.starter or solver_for(settings, attempt, major_cycle)
+    starter = None if attempt.gains else stage.starter
+    solver = starter or solver_for(settings, attempt, major_cycle)
     attempt = accept(imager, solve(imager, attempt, major_cycle, solver), major_cycle)
     for number in range(2, 2 + MAX_FIRST_REFINEMENTS * bool(stage.solver.refinement)):
         last = imager.history.outcomes[-1]
@@ -84,7 +85,13 @@ def solve(
 ) -> Attempt:
     """Solve against the present model, in a pass that makes no image."""
     stage, outliers = major_cycle.stage, imager.settings.outliers
-    operation = Solve(model=attempt.model, solver=solver, gains=attempt.gains, outliers=outliers)
+    operation = Solve(
+        model=attempt.model,
+        solver=solver,
+        gains=attempt.gains,
+        outliers=outliers,
+        survey=attempt.survey,
+    )
     name, data = name or f"gains-{major_cycle.label}", imager.data_for(attempt, stage)
     return imager.run(attempt, name, operation, data, stage.series)
 
@@ -131,7 +138,7 @@ def accept(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt
 def with_new_gains(attempt: Attempt) -> Attempt:
     """Apply the last step's gains, or none if they would add more error than they remove."""
     is_worth_it = safeguards.worth_applying(attempt.last.statistics)
-    return replace(attempt, gains=attempt.last.result if is_worth_it else None)
+    return replace(attempt, gains=attempt.last.result if is_worth_it else attempt.outside)
 
 
 def with_longer_intervals(attempt: Attempt, stage: SelfcalStage) -> Attempt:
@@ -155,7 +162,8 @@ def scale_of_bright_model(settings: SelfcalSettings, attempt: Attempt) -> float 
 
 def has_found_outside_source(attempt: Attempt) -> bool:
     """Return whether the last solve found a new source outside the image."""
-    counts = [0, 0, *(each.statistics.get("outside_sources", 0) for each in attempt.solves)]
+    found = (each.statistics for each in attempt.steps)
+    counts = [0, 0, *(each["outside_sources"] for each in found if "outside_sources" in each)]
     return counts[-1] > counts[-2]
 
 
@@ -165,25 +173,34 @@ def is_centred(settings: SelfcalSettings, attempt: Attempt) -> bool:
     return any(each.get("moved_sky") for each in solves)
 
 
-def with_sidelobe(attempt: Attempt, solve: Figures) -> Figures:
-    """Add the PSF's highest sidelobe to a solve's statistics, as the safeguards want them."""
+def as_evidence(attempt: Attempt, solve: Figures) -> Figures:
+    """Return a solve's statistics as the safeguards want them.
+
+    They gain the PSF's highest sidelobe. The sources outside that the survey found are counted
+    apart, since no gains had a part in finding them, and cleaning alone subtracts them too.
+    """
     last = attempt.rounds[-1].statistics if attempt.rounds else {}
-    return {**solve, "sidelobe": last.get("sidelobe", 0)}
+    first = attempt.dirty_image.statistics["outside_sources"] if attempt.outside else 0
+    later = max(solve.get("outside_sources", 0) - first, 0)
+    counts = {"surveyed_sources": first, "outside_sources": later}
+    return {**solve, **counts, "sidelobe": last.get("sidelobe", 0)}
 
 
 def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
     centred = is_centred(settings, attempt)
-    return safeguards.reason_to_doubt_positions(with_sidelobe(attempt, solve), centred)
+    return safeguards.reason_to_doubt_positions(as_evidence(attempt, solve), centred)
 
 
 def _is_promising(attempt: Attempt) -> bool:
     """Return whether a first solve lets the cycles go on before any clean without gains.
 
     Slight phases can lead no model astray, and thinned cycles cost little. So those make their own
-    model, since that of cleaning alone would keep some of the errors.
+    model, since that of cleaning alone would keep some of the errors. Beside a line or a flare they
+    do not, as the judge would then take their many rounds for good gains.
     """
     found = attempt.last.statistics
-    is_slight = attempt.last.data.thin and found["phase_rms"] <= safeguards.CLEAR_PHASE_DEGREES
+    is_cheap = attempt.last.data.thin and not attempt.survey
+    is_slight = is_cheap and found["phase_rms"] <= safeguards.CLEAR_PHASE_DEGREES
     return has_enough_unflagged_gains(found) and (is_slight or safeguards.errors_are_clear(found))
 
 

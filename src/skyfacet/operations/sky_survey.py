@@ -1,0 +1,196 @@
+"""SkySurvey: a pass that looks for sky which no model image can hold, in a sample of the data.
+
+Gridders draw the sample, and the last facet searches it. See `calibration.sky_survey`.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.operations.base import (
+    Accumulator,
+    Dataset,
+    Facet,
+    Gridding,
+    Input,
+    Job,
+    PassResults,
+    PerFacet,
+    Reduce,
+    Result,
+    Unit,
+    Visibilities,
+)
+from skyfacet.operations.invert import ImageAndOtherSums, Invert
+from skyfacet.operations.refine import ONE_FIT, as_chain, coarse_image, sample_of
+from skyfacet.operations.solve import Solver
+from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
+from skyfacet.science.calibration import GainSummary, transients
+from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
+from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
+from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.samples import SAMPLE, Reservoir
+from skyfacet.science.calibration.sky_survey import survey
+from skyfacet.science.calibration.subtraction import ResidualRows, Subtraction
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.gains import TILE_BYTES
+from skyfacet.store import Ref, Store
+from skyfacet.transform import Subgrid
+
+
+@dataclass(frozen=True, kw_only=True)
+class SkySurvey(Reduce):
+    """Find bright sources outside the image, lines and flares.
+
+    Given a `model` and an earlier `survey`, it only measures that one's lines and flares again.
+    """
+
+    KIND = "survey"
+    MAKES = ()
+
+    solver: Solver  # whose band and limits on uv hold for the sample
+    gains: Input | None = None  # by which the data are corrected
+    survey: Input | None = None
+
+    def result_bytes(self, data: Dataset) -> int:
+        return 0
+
+    def grid(self, unit: Unit) -> Gridding:
+        sample, tally = _UnitSample(self, unit), Tally()
+        for chunk, model in with_whole_model(unit, self.model, self.survey):
+            tally += sample.add(chunk, model).tally
+        return sample.sent_with(Gridding.empty(tally))
+
+    def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
+        saved = None if sums is None else sums.ravel()[1:]
+        return _FacetSample(self, facet, Reservoir(facet.job.layout.image, saved))
+
+    def result(self, gathered: PassResults) -> Result:
+        sky: SurveyedSky = gathered.parts[-1]
+        found = {"outside_sources": float(len(sky.outside)), "transients": len(sky.transients)}
+        found["lone_outliers"] = float(sky.lone_outliers)
+        return Result(gathered.manifest(surveyed=sky), found)
+
+    def subtraction(self, job: Job, store: Store) -> Subtraction:
+        stored = self.gains.read(store).gains if self.gains else None
+        return Subtraction(job.layout.image, as_chain(store, stored, self.solver.read(job, store)))
+
+
+@dataclass(frozen=True, kw_only=True)
+class InvertAndSurvey(Invert):
+    """Make the dirty image and survey the sky, in one read of the data."""
+
+    solver: Solver  # as for `SkySurvey`
+
+    def grid(self, unit: Unit) -> Gridding:
+        sample, prepare = _UnitSample(self._survey, unit), unit.cached(self.chunk_preparer)
+        chunks = (sample.add(*each) for each in with_whole_model(unit, None, None))
+        return sample.sent_with(unit.invert(map(prepare, chunks)))
+
+    def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
+        pixels, sample = ImageAndOtherSums.split(facet, sums, self.sub_band_count)
+        image = super().accumulator(facet, pixels)
+        return ImageAndOtherSums(image, self._survey.accumulator(facet, sample))
+
+    def result(self, gathered: PassResults) -> Result:
+        tiles, skies = map(list, zip(*gathered.parts, strict=True))
+        manifest, statistics = super().result(replace(gathered, parts=tiles))
+        found = self._survey.result(replace(gathered, parts=skies)).statistics
+        return Result(replace(manifest, surveyed=skies[-1]), statistics | found)
+
+    @property
+    def _survey(self) -> SkySurvey:
+        return SkySurvey(solver=self.solver)
+
+
+class _UnitSample:
+    """One work unit's share of the sample. It keeps the outliers, since lines and flares are."""
+
+    def __init__(self, operation: SkySurvey, unit: Unit) -> None:
+        self._job, self._subtraction = unit.job, unit.cached(operation.subtraction)
+        self._solving, self._drawn = unit.cached(operation.solver.read), [np.empty(0, SAMPLE)]
+
+    def add(self, stored: Chunk, model: Visibilities) -> Chunk:
+        self._subtraction.residuals(stored, model, self._draw)
+        return stored
+
+    def sent_with(self, gridding: Gridding) -> Gridding:
+        terms = [self._drawn[0]] * (self._job.layout.facet_count - 1)
+        terms.append(np.concatenate(self._drawn))
+        return gridding.with_terms(terms.__getitem__, terms[-1].nbytes, terms[-1].nbytes)
+
+    def _draw(self, rows: ResidualRows) -> None:
+        self._drawn.append(sample_of(rows, self._solving, self._job))
+
+
+@dataclass(frozen=True)
+class _FacetSample:
+    operation: SkySurvey
+    facet: Facet
+    reservoir: Reservoir
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self.reservoir.add(contributions[-1])
+
+    def snapshot(self) -> Floats:
+        return np.concatenate([[0.0], self.reservoir.saved()])[None]  # which is never empty
+
+    def finish(self, tally: Tally) -> SurveyedSky:
+        operation, job, store = self.operation, self.facet.job, self.facet.store
+        [band], samples = operation.solver.read(job, store).intervals.bands, self.reservoir.kept()
+        known = surveyed_sky(operation.survey, store) if operation.survey else SurveyedSky(band)
+        if len(samples) < FEWEST_SAMPLES:
+            return known
+        with ONE_FIT:
+            sky = Pursuit(samples, job.layout.image, band, coarse_image)
+            if not operation.survey:
+                return survey(sky, is_corrected=bool(operation.gains))
+            again = tuple(transients.refit(sky, each) for each in known.transients)
+        return replace(known, transients=again)
+
+
+@dataclass(frozen=True, kw_only=True)
+class AddSources(PerFacet):
+    """Write a chain of gains that subtracts the sources which a survey found outside the image."""
+
+    KIND = "survey"
+    MAKES = ("gains",)
+
+    found: Input  # by a `SkySurvey`
+    solver: Solver  # whose intervals the chain has
+    gains: Input | None = None  # of a plain solve, or None for gains of 1
+
+    def result_bytes(self, data: Dataset) -> int:
+        return self.solver.table_bytes
+
+    def finish(self, facet: Facet, state: None, orders: None) -> list[Ref]:
+        if facet.index:
+            return []
+        solving = self.solver.read(facet.job, facet.store)
+        table, dtype = as_chain(facet.store, self._plain(facet.store), solving), chain_dtype(0)
+        times, antennas = range(len(solving.intervals)), len(solving.intervals.antennas)
+        step, tiles = max(TILE_BYTES // (antennas * dtype.itemsize), 1), []
+        for first in times[::step]:
+            plain = np.stack([table.row(each) for each in times[first : first + step]])
+            solutions = np.zeros(plain.shape, dtype)
+            solutions[list(SOLUTION.names or ())] = plain
+            tiles.append(facet.write("gains", solutions.tobytes()))
+        bandpass = np.zeros((antennas, len(BandpassBins(solving.bins))), "<c8")
+        return [*tiles, facet.write("gains", bandpass.tobytes())]
+
+    def result(self, gathered: PassResults) -> Result:
+        solving, plain = self.solver.read(gathered.job, gathered.store), self._plain(gathered.store)
+        ones = GainSummary(solving.intervals.solutions, 0, 0.0, 0.0, 0.0, 0.0, 1.0)
+        summary = replace(plain.summary, shift=ones.shift) if plain else ones
+        chain = Chain(surveyed_sky(self.found, gathered.store).outside, (), ((0.0,) * FAST_TERMS,))
+        amplitudes = bool(plain and plain.amplitudes_applied)
+        gains = StoredGains(solving, summary, tuple(gathered.parts[0]), amplitudes, chain)
+        flagged = {"flagged_fraction": summary.flagged / summary.solutions}
+        return Result(gathered.manifest_like(self.found, gains=gains), flagged)
+
+    def _plain(self, store: Store) -> StoredGains | None:
+        return self.gains.read(store).gains if self.gains else None

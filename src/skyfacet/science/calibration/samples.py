@@ -1,0 +1,124 @@
+"""A random sample of a pass's visibilities, of a size that does not depend on the data.
+
+Sources that no model image can hold are looked for in it: see `pursuit`.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.science.calibration.chain import Floats, Visibilities
+
+SAMPLES = 2**18
+"""The most samples that are kept of short baselines, and the most of long ones."""
+
+SAMPLE = np.dtype(
+    [
+        *[("rank", "<f8"), ("uvw", "<f8", 3), ("time", "<f8"), ("frequency", "<f8")],
+        *[("value", "<c8"), ("weight", "<f8")],
+    ]
+)
+"""The record of one sample, with uvw in wavelengths. Those of the lowest rank are kept."""
+
+SEARCH_PIXELS = 768
+
+NEAR, FAR = 2.1, 8.4
+"""The widths of the two coarse images in which sources are looked for, in widths of the image."""
+
+SHORT = 0.3
+"""The longest baseline in a coarse image, in cycles for each of its pixels."""
+
+_WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
+
+Samples = NDArray[np.void]
+
+
+def search_geometry(
+    image: ImageGeometry, width: float = NEAR, most: int = SEARCH_PIXELS
+) -> ImageGeometry:
+    """Return the pixels of a coarse image that is so many times as wide as this one."""
+    size, field = min(most, int(width) * image.size), image.size * image.pixel
+    return ImageGeometry(size, max(min(width * field, _WIDEST), field) / size)
+
+
+def draw_sample(
+    sampling: Sampling,
+    residuals: Visibilities,
+    weights: NDArray[np.float32],
+    image: ImageGeometry,
+    visibilities: int,
+) -> Samples:
+    """Draw a block's share of the sample. The same block always gives the same samples.
+
+    Args:
+        sampling: The block's coordinates.
+        residuals: [row, channel], Jy.
+        weights: [row, channel].
+        image: The image of the pass.
+        visibilities: How many there are in the whole pass.
+    """
+    rate = SAMPLES / visibilities
+    oversampled = max((search_geometry(image).pixel / image.pixel / 4) ** 2, 2) * rate
+    seed = sampling.window, sampling.first_channel, *sampling.uvw[0].copy().view(np.uint64).tolist()
+    random = np.random.default_rng(seed)
+    count = random.binomial(residuals.size, min(oversampled, 1))
+    places = random.choice(residuals.size, count, replace=False, shuffle=False)
+    rows, channels = np.divmod(places, residuals.shape[1])
+    samples = np.empty(count, SAMPLE)
+    samples["rank"] = random.random(count) * min(oversampled, 1)
+    samples["time"] = 0 if sampling.times is None else sampling.times[rows]
+    samples["frequency"] = sampling.frequencies[channels]
+    samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
+    samples["value"], samples["weight"] = residuals[rows, channels], weights[rows, channels]
+    wanted = (samples["rank"] < rate) | _is_short(samples, image)
+    return samples.compress(wanted & (samples["weight"] > 0))
+
+
+class Reservoir:
+    """The samples of lowest rank among all that are added, whatever order they come in."""
+
+    def __init__(self, image: ImageGeometry, saved: Floats | None = None) -> None:
+        self._image = image
+        self._parts = [np.empty(0, SAMPLE) if saved is None else saved.copy().view(SAMPLE)]
+
+    def add(self, samples: Samples) -> None:
+        self._parts += [samples.copy()] if len(samples) else []
+        if sum(map(len, self._parts)) > 3 * SAMPLES:
+            self._parts = [self.kept()]
+
+    def kept(self) -> Samples:
+        samples = np.concatenate(self._parts)
+        order = np.argsort(samples["rank"])
+        short = _is_short(samples, self._image)[order]
+        return samples.take(np.concatenate([order[short][:SAMPLES], order[~short][:SAMPLES]]))
+
+    def saved(self) -> Floats:
+        return self.kept().view(np.float64)
+
+
+def lengths_of(samples: Samples) -> Floats:
+    return np.hypot(*samples["uvw"][:, :2].T)
+
+
+def phasors(turns: Floats) -> Visibilities:
+    """Return exp(2 pi i turns), ten times as fast as NumPy's complex exponential."""
+    angles = ((turns - np.rint(turns)) * math.tau).astype(np.float32)
+    out = np.empty(angles.shape, np.complex64)
+    out.real, out.imag = np.cos(angles), np.sin(angles)
+    return out
+
+
+def even_weights(samples: Samples, image: ImageGeometry) -> Floats:
+    """Weight down crowded parts of the uv plane, where a compact core would blur the search."""
+    u, v, _ = samples["uvw"].T * np.where(samples["uvw"][:, 1] < 0, -1, 1)
+    cells = np.floor(np.array([u, v]) * search_geometry(image).pixel * 64).astype(np.int64)
+    keys = np.unique(cells[0] * 2**32 + cells[1], return_inverse=True)[1]
+    sums = np.bincount(keys, samples["weight"])
+    return samples["weight"] / (1 + sums[keys] / (2 * np.median(sums)))
+
+
+def _is_short(samples: Samples, image: ImageGeometry) -> NDArray[np.bool_]:
+    return lengths_of(samples) * search_geometry(image).pixel < SHORT

@@ -1,0 +1,57 @@
+"""The survey that precedes self-calibration, for sky that no model image can hold.
+
+That is bright sources outside the image, lines and flares. See docs/selfcal.md.
+"""
+
+import numpy as np
+
+from skyfacet.data.chunks import Sampling
+from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration import transients
+from skyfacet.science.calibration.chain import Visibilities, spectra_of, towards
+from skyfacet.science.calibration.directions import PointSource, SurveyedSky, Transient
+from skyfacet.science.calibration.outside import ROUNDS, Search, is_outside
+from skyfacet.science.calibration.pursuit import Pursuit
+from skyfacet.science.calibration.samples import phasors
+
+_LEAST_SOURCE = {False: 0.2, True: 0.05}
+_LEAST_TRANSIENT = {False: 0.8, True: 0.3}
+"""The shares of the sky's brightness that errors of gain may scatter into a false finding, by
+whether the phases have been corrected. A single dump averages fewer of them away."""
+
+
+def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
+    """Survey a sample of the data. Only beside other findings are the points inside complete."""
+    search, loud = Search(sky, _LEAST_SOURCE[is_corrected]), transients.are_loud(sky)
+    lone = transients.outliers_are_lone(sky)
+    sky.ignore(loud)
+    for _ in range(ROUNDS):
+        if not search.go_deeper(thorough=bool(loud.any() or search.outside)):
+            break
+        search.refit()
+    varying = transients.find_transients(sky, _LEAST_TRANSIENT[is_corrected])
+    if varying or search.outside:
+        sky.ignore(False)
+        search.refit()
+    inside = (each for each in search.others if not is_outside(sky.image, each.l, each.m))
+    return SurveyedSky(sky.band, tuple(search.outside), tuple(inside), tuple(varying), lone)
+
+
+def visibilities_of(sky: SurveyedSky, sampling: Sampling, steady: bool) -> Visibilities:
+    """Return the [row, channel] visibilities of a sky's transients, and of its `steady` points."""
+    assert sampling.times is not None
+    out, frequencies = np.zeros(sampling.shape, np.complex64), sampling.frequencies
+
+    def add(source: PointSource | Transient, fluxes: np.ndarray) -> None:
+        """Add a source whose fluxes are [row, 1] or [1, channel], channel by channel."""
+        paths = sampling.uvw @ towards(source.l, source.m) / SPEED_OF_LIGHT
+        fluxes = np.broadcast_to(fluxes, out.shape)
+        for channel in np.flatnonzero(fluxes.any(axis=0)):
+            out[:, channel] += fluxes[:, channel] * phasors(paths * frequencies[channel])
+
+    for each in sky.transients:
+        values = sampling.times[:, None] if each.axis == "time" else frequencies[None]
+        add(each, transients.fluxes_of(each, values))
+    for point in (*sky.inside, *(each.points[0] for each in sky.outside)) * steady:
+        add(point, spectra_of([point], sky.band, frequencies))
+    return out

@@ -1,0 +1,131 @@
+"""Lines and flares: points that shine only in some channels or at some times.
+
+No model image holds one, so gains that were solved without it would absorb it. Each shows as a run
+of times or channels in which most of a sample is louder than usual, and which one point explains.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration.directions import Axis, Transient
+from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
+from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
+
+_AXES: tuple[Axis, ...] = "time", "frequency"
+_MAX_BINS = 512
+_MAX_RUNS = 3  # that are tried along each axis, in one search
+_LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's own noise
+_MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
+_PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
+_MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
+_LONE = 0.1  # of the samples of one time and channel
+_ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
+
+
+def are_loud(sky: Pursuit) -> NDArray[np.bool_]:
+    """Return which samples lie in a run of times or channels that may hold a line or a flare."""
+    loud = np.zeros(len(sky.left), bool)
+    for axis in _AXES:
+        for edges in _loud_runs(sky, axis):
+            loud |= _within(sky, axis, edges)
+    return loud
+
+
+def find_transients(sky: Pursuit, share: float) -> list[Transient]:
+    """Find and subtract the lines and flares that have this share of the data's usual amplitude."""
+    least = share * float(np.median(np.abs(sky.samples["value"])))
+    tried = (_fit(sky, axis, edges, least) for axis in _AXES for edges in _loud_runs(sky, axis))
+    return [each for each in tried if each]
+
+
+def outliers_are_lone(sky: Pursuit) -> bool:
+    """Return whether loud samples are plainly no sky, which all the baselines would see at once."""
+    times, channels = (np.unique(sky.samples[each], return_inverse=True)[1] for each in _AXES)
+    _, cells, counts = np.unique(times * len(times) + channels, False, True, True)
+    sizes = sky.sizes()
+    loud = cells[sizes > USUAL_THRESHOLD * np.median(sizes)]
+    return bool((np.bincount(loud, minlength=len(counts)) < _LONE * counts).all())
+
+
+def subtract(sky: Pursuit, transient: Transient, sign: int = 1) -> None:
+    fluxes = fluxes_of(transient, sky.samples[transient.axis])
+    sky.left -= sign * fluxes * sky.wave(transient.l, transient.m)
+
+
+def refit(sky: Pursuit, transient: Transient) -> Transient:
+    """Fit the place and fluxes of a transient that has been subtracted from a sample again."""
+    subtract(sky, transient, -1)
+    part = _part_of(sky, transient.axis, transient.edges)
+    point = part and part.fit(transient.l, transient.m, sky.image.pixel)
+    if part and point:
+        transient = _measured(part, replace(transient, l=point.l, m=point.m))
+    subtract(sky, transient)
+    return transient
+
+
+def fluxes_of(transient: Transient, values: Floats) -> NDArray[np.float32]:
+    """Return a transient's flux in Jy at some times or frequencies, whichever it varies with."""
+    fluxes = np.array([0, *transient.fluxes, 0], np.float32)
+    return fluxes.take(np.searchsorted(transient.edges, values))
+
+
+def _loud_runs(sky: Pursuit, axis: Axis) -> Iterator[tuple[float, ...]]:
+    """Yield the edges of the bins of each run whose median is high, the loudest first."""
+    distinct = np.unique(sky.samples[axis])
+    count = min(len(distinct), _MAX_BINS, len(sky.left) // FEWEST_SAMPLES)
+    if count < 3:
+        return
+    padded = np.pad(distinct, 1, "reflect", reflect_type="odd")
+    edges = (padded[1:] + padded[:-1])[np.arange(count + 1) * len(distinct) // count] / 2
+    bins = edges.searchsorted(sky.samples[axis]) - 1
+    medians = np.array(scipy.ndimage.median(sky.sizes(), bins, np.arange(count)))
+    least = _LOUDER + _LOUDER_SIGMAS * _MEDIAN_NOISE / np.sqrt(np.bincount(bins))
+    runs = scipy.ndimage.find_objects(scipy.ndimage.label(medians > least * np.median(medians))[0])
+    for (run,) in sorted(runs, key=lambda each: -medians[each].max())[:_MAX_RUNS]:
+        yield tuple(edges[run.start : run.stop + 1].tolist())
+
+
+def _fit(sky: Pursuit, axis: Axis, edges: tuple[float, ...], least: float) -> Transient | None:
+    """Subtract the point that best explains a loud run of bins, if it explains most of it."""
+    part = _part_of(sky, axis, edges)
+    if not part:
+        return None
+    fitted = (part.fit(each.l, each.m, each.pixel) for each in part.peaks(1, 0)[:_PEAKS_TRIED])
+    point = max(filter(None, fitted), key=part.flux_of, default=None)
+    if not (point and part.is_compact(point)):
+        return None
+    found = _measured(part, Transient(point.l, point.m, axis, edges, ()))
+    others = ~_within(sky, axis, edges)
+    seen = (sky.samples["value"] * sky.wave(point.l, point.m).conj()).real
+    usual, before = np.median(sky.sizes()[others]) ** 2, np.median(part.sizes()) ** 2
+    subtract(part, found)
+    is_explained = np.median(part.sizes()) ** 2 - usual < _MAX_UNEXPLAINED * (before - usual)
+    least = max(least, _ABOVE_STEADY * float(np.median(seen[others])))
+    if not (is_explained and min(part.flux_of(point), np.median(seen[~others])) > least):
+        return None
+    subtract(sky, found)
+    return found
+
+
+def _within(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> NDArray[np.bool_]:
+    return np.asarray((edges[0] < sky.samples[axis]) & (sky.samples[axis] <= edges[-1]))
+
+
+def _part_of(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> Pursuit | None:
+    own = _within(sky, axis, edges)
+    part = sky.samples[own]
+    part["value"] = sky.left[own]
+    return Pursuit(part, sky.image, sky.band, sky.invert) if len(part) >= FEWEST_SAMPLES else None
+
+
+def _measured(part: Pursuit, transient: Transient) -> Transient:
+    """Give a transient the flux that each of its bins has left towards it."""
+    edges, seen = transient.edges, part.seen_at(transient.l, transient.m)
+    bins = np.searchsorted(edges[1:-1], part.samples[transient.axis])
+    sums, weights = (np.bincount(bins, part.weights * each, len(edges) - 1) for each in (seen, 1))
+    return replace(transient, fluxes=tuple((sums / weights.clip(1e-300)).tolist()))

@@ -1,0 +1,96 @@
+"""Giving the model the sky that its pixels cannot hold, before any gains can absorb it.
+
+Sources outside the image join the chain of gains, and stay subtracted. Lines and flares are a part
+of the model only while gains are solved and judged, and the final image has them again.
+"""
+
+from dataclasses import replace
+
+from skyfacet.operations import AddSources, SkySurvey, Solve
+from skyfacet.science.calibration.safeguards import CLEAR_SIGNIFICANCE, survey_may_be_speckle
+from skyfacet.science.calibration.selfcal import FINAL, FINAL_CLEANING
+from skyfacet.workflows.calibrate import has_enough_unflagged_gains
+from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, Verdict
+from skyfacet.workflows.selfcal.comparison import keeping_sky_among_outliers
+from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
+
+HAS_TRANSIENTS = (
+    "The sky seems to have a spectral line or a flare. The image and its model have that source's "
+    "mean, with artefacts around it."
+)
+
+
+def with_surveyed_sky(imager: Imager, dirty: Attempt) -> Attempt:
+    """Use what the dirty image's survey found: solve against it, and survey the corrected data."""
+    if not imager.settings.surveys:
+        return dirty
+    stage, sky = dirty.stages[0], dirty.last.result
+    data, attempt = imager.data_for(dirty, stage), _with_findings(imager, dirty, "")
+    attempt = replace(attempt, outside=attempt.gains)
+    if not (stage.starter and attempt.has_surveyed_sky and _has_reads(imager, attempt, stage, 3)):
+        return attempt
+    solve = Solve(solver=stage.starter, survey=sky, outliers=attempt.outliers)
+    attempt = imager.run(attempt, f"{SURVEY}-gains", solve, data, stage.series)
+    gains, found = attempt.last.result, attempt.last.statistics
+    if survey_may_be_speckle(found, imager.settings.anchored):
+        return dirty
+    if found["phase_significance"] < CLEAR_SIGNIFICANCE or not has_enough_unflagged_gains(found):
+        return attempt
+    if attempt.first_cycle is FirstCycle.UNPROVEN:
+        attempt = replace(attempt, first_cycle=FirstCycle.PROMISING)
+    again = SkySurvey(solver=stage.solver, gains=gains)
+    attempt = imager.run(replace(attempt, gains=gains), SURVEY, again, data, stage.series)
+    if not attempt.last.statistics["outside_sources"]:  # so those were artefacts of the errors
+        attempt = replace(attempt, outside=None)
+    attempt = _with_findings(imager, attempt, stage.series)
+    return attempt if attempt.has_surveyed_sky else dirty
+
+
+def with_transients_measured(imager: Imager, attempt: Attempt) -> Attempt:
+    """Measure any lines and flares again before a cycle, as better gains now show them."""
+    stage = attempt.stages[0]
+    if not (attempt.survey and attempt.rounds and _has_reads(imager, attempt, stage, 1)):
+        return attempt
+    again = SkySurvey(
+        solver=stage.solver, model=attempt.model, gains=attempt.gains, survey=attempt.survey
+    )
+    name, data = imager.history.unused(SURVEY), imager.data_for(attempt, stage)
+    attempt = imager.run(attempt, name, again, data, stage.series)
+    return replace(attempt, survey=attempt.last.result)
+
+
+def with_transients_put_back(imager: Imager, attempt: Attempt) -> Attempt:
+    """Stop subtracting lines and flares. The final clean begins again, if it has the rounds."""
+    if not attempt.survey:
+        return attempt
+    settings, series = imager.settings, attempt.stages[0].series if attempt.stages else FINAL
+    attempt = replace(attempt, survey=None, screened=True, verdict=Verdict.SETTLED)
+    attempt = attempt.warn(HAS_TRANSIENTS)
+    if attempt.outliers and attempt.model:
+        attempt = keeping_sky_among_outliers(imager, attempt, series)
+    else:
+        attempt = replace(attempt, outliers=0.0)
+    if attempt.stages:
+        return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, series)
+    rounds = FINAL_CLEANING.nmiter
+    if settings.model or settings.cleaning.nmiter < rounds or not imager.may_read(rounds):
+        return imager.make_residual(attempt, UNREJECTED, settings.data, FINAL)
+    return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
+
+
+def _with_findings(imager: Imager, attempt: Attempt, series: str) -> Attempt:
+    """Have later passes subtract what the last step's survey has found."""
+    sky, found = attempt.last.result, attempt.last.statistics
+    attempt = replace(attempt, survey=sky if found.get("transients") else None)
+    if not found.get("outside_sources"):
+        return attempt
+    chain = AddSources(found=sky, solver=attempt.stages[0].solver, gains=attempt.gains)
+    name = imager.history.unused(f"{SURVEY}-sources")
+    attempt = imager.run(attempt, name, chain, attempt.last.data, series)
+    return replace(attempt, gains=attempt.last.result)
+
+
+def _has_reads(imager: Imager, attempt: Attempt, stage: SelfcalStage, passes: int) -> bool:
+    share = imager.settings.share(imager.data_for(attempt, stage))
+    return imager.may_read(passes * share + FULL_READS)

@@ -1,0 +1,81 @@
+"""The survey for sources outside the image, lines and flares, and the runs that it guides."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from skyfacet.operations import SkySurvey
+from skyfacet.operations.base import Input
+from skyfacet.science.calibration.directions import SurveyedSky
+from tests.science.test_no_harm import BRIGHT, FAINT, from_model
+from tests.support.random_skies import PIXEL, Case, Source
+
+REGULAR = {"layout": "east-west", "antennas": 14, "dumps": 10, "channels": 4}
+
+
+def surveyed(case: Case) -> SurveyedSky:
+    steps = case.service.unfinished(("model-1-1", "survey-gains"), **case.request).steps
+    [dirty] = (each for each in steps if each.name == "dirty")
+    return Input(None, dirty.manifest).read(case.service.store).surveyed
+
+
+def places(sources) -> np.ndarray:
+    return np.array([(-each.l, each.m) for each in sources]) / PIXEL
+
+
+@pytest.mark.parametrize("place", [(64.5, 20), (120, -90), (-70, -480)])
+@pytest.mark.parametrize("array", [{}, REGULAR], ids=["compact", "grating lobes"])
+def test_a_source_outside_is_found_once_and_none_of_its_aliases(place, array):
+    sky = surveyed(Case(1, (*BRIGHT, Source(*place, 8)), degrees=20, **array))
+    assert places(sky.outside) == pytest.approx(np.array([place]), abs=0.3)
+    assert not sky.transients
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{}, REGULAR, {"interference": 100}, {"sources": (*BRIGHT, Source(5, 9, 10, 12)), **REGULAR}],
+    ids=["compact", "grating lobes", "interference", "diffuse"],
+)
+def test_nothing_is_found_in_a_steady_sky_within_the_image(changes):
+    sky = surveyed(replace(Case(2, BRIGHT, degrees=30, amplitude=0.1), **changes))
+    assert not sky.outside and not sky.transients
+
+
+@pytest.mark.parametrize(("when", "axis"), [({"channel": 9}, "frequency"), ({"dump": 9}, "time")])
+def test_a_line_or_a_flare_is_found_with_its_flux(when, axis):
+    sky = surveyed(Case(3, (*FAINT, Source(20, 10, 0.3, **when)), channels=16, interference=30))
+    [found] = sky.transients
+    assert found.axis == axis and found.fluxes == pytest.approx([16 * 0.3], rel=0.02)
+    assert places([found]) == pytest.approx(np.array([(20, 10)]), abs=0.05) and not sky.outside
+
+
+def test_a_survey_goes_on_from_its_checkpoints():
+    case = Case(1, (*BRIGHT, Source(120, -90, 8)))
+    sky, service = surveyed(case), case.service
+    survey = SkySurvey(solver=service.workflow(**case.request).stages[0].solver)
+    assert service.run(survey, restarts=True).read(service.store).surveyed == sky
+
+
+@pytest.mark.parametrize("degrees", [0, 30])
+def test_beside_a_far_source_the_image_reaches_the_noise(degrees):
+    case = Case(13, (*FAINT, Source(300, 170, 5)), degrees=degrees)
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # cleaning alone has 30
+
+
+def test_a_source_that_is_subtracted_on_the_edge_is_restored():
+    case = Case(4, (*FAINT, Source(63.6, 20, 2)))
+    run = case.service.selfcal(**case.request)
+    assert run.image[84, 127] > 1.8 and case.errors(run).image < 1.3
+
+
+def test_gains_are_solved_with_a_line_in_the_model():
+    case = Case.random(700015)
+    run = case.service.selfcal(**case.request)
+    assert case.trial(run).is_near and "spectral line" in run.history.warnings[0]
+
+
+def test_gains_gather_no_source_on_a_speckle_of_random_phases(monkeypatch):
+    case = Case(13, (*BRIGHT, Source(300, 170, 40)), antennas=24, degrees=150)
+    assert surveyed(case).outside
+    assert not from_model(monkeypatch, case, BRIGHT).history.latest("image").operation.gains
