@@ -40,6 +40,7 @@ def averaged(kind, seed=1):
         "whole lengths": (ends, LENGTH),
         "no lengths": (ends, 0),
         "overstated lengths": (ends, 3 * LENGTH),
+        "understated lengths": (random.uniform(-0.05, 0.05, len(DUMP)), 0.01),
         "centroids": (random.uniform(-10, 10, len(DUMP)), LENGTH),
         "staggered baselines": (12.0 * (BASELINE % 3 == 0), LENGTH),
     }[kind]
@@ -50,7 +51,7 @@ def averaged(kind, seed=1):
     "kind",
     [
         *("cut short", "cut at either end", "whole lengths", "no lengths"),
-        *("overstated lengths", "centroids", "staggered baselines"),
+        *("overstated lengths", "understated lengths", "centroids", "staggered baselines"),
     ],
 )
 def test_every_row_is_solved_and_selected_with_its_own_dump(tmp_path, kind):
@@ -61,7 +62,7 @@ def test_every_row_is_solved_and_selected_with_its_own_dump(tmp_path, kind):
     first, last = Selection(dumps=(2, 5)).times_of(contents)
     selected = (first <= START + times) & (START + times <= last)
     np.testing.assert_array_equal(selected, np.isin(DUMP, [2, 3, 4]))
-    assert contents.interval == pytest.approx(LENGTH * np.any(lengths), rel=0.05)
+    assert contents.interval == pytest.approx(min(LENGTH, np.max(lengths)), rel=0.05)
 
 
 def test_a_file_with_too_many_times_and_rows_to_list_still_has_dumps(tmp_path, monkeypatch):

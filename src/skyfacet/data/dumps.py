@@ -55,7 +55,7 @@ def middles_of(contents: Sequence[Contents]) -> list[float]:
         return []
     length = min(filter(None, (each.interval for each in contents)), default=0.0)
     times = {time for each in contents if not each.middles for time in each.dumps}
-    middles = _middles_of_times(sorted(times), length)
+    middles = middles_of_times(sorted(times), length)
     for own in dict.fromkeys(each.middles for each in contents):
         steps = (late - early for early, late in pairwise(own))
         near = (length or min(steps, default=_WIDEST_CLUSTER)) / 2
@@ -64,7 +64,7 @@ def middles_of(contents: Sequence[Contents]) -> list[float]:
     return middles
 
 
-def _middles_of_times(times: Sequence[float], length: float) -> list[float]:
+def middles_of_times(times: Sequence[float], length: float = 0.0) -> list[float]:
     """Find the dumps of data that declare only their distinct times, and perhaps a `length`."""
     spans = list[tuple[float, float]]()
     for first, last in _tight_clusters(times):

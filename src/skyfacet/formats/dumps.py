@@ -8,7 +8,7 @@ whole ones, and after baseline-dependent averaging the commonest length is that 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.dumps import REACH
+from skyfacet.data.dumps import REACH, middles_of_times
 from skyfacet.formats.archive import VisibilityReader
 
 _MAX_ROWS = 2**20  # of a larger file, only some baselines are looked at
@@ -43,7 +43,7 @@ def find_middles(archive: VisibilityReader, known: Floats) -> Floats:
             own = times[_around(times, candidates[place], _INSIDE * lengths[place])]
             middles.append(own[len(own) // 2] if len(own) else candidates[place])
             is_claimed[_around(candidates, middles[-1], REACH * lengths[place])] = True
-    return np.unique(middles)
+    return np.array(middles_of_times(np.unique(middles).tolist()))  # some files understate lengths
 
 
 def _around(times: Floats, middle: float, reach: float) -> slice:
