@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from skyfacet.science.calibration.loudness import Expected
 from tests.audit import nights, sky
 
 
@@ -17,10 +18,19 @@ class Chain:
         shape = len(self._axes["times"]), len(self._axes["antennas"])
         self._solved = len(info["chain"]["columns"])
         fields = [("gain", "<c8"), ("snr", "<f4"), ("flag", "u1"), ("slopes", "<c8", 2)]
-        fields.append(("directions", "<c8", (self._solved, 3)))
+        fields += [("directions", "<c8", (self._solved, 3)), ("levels", "<f4", 2)]
+        self._levels = info["chain"]["levels"]
         self.rows = np.frombuffer(b"".join(tiles[:-1]), np.dtype(fields)).reshape(shape)
         self._bandpass = np.frombuffer(tiles[-1], "<c8").reshape(shape[1], -1).astype(complex)
         self._channels = [low for window in info["solving"]["bins"] for low, _ in window]
+
+    def expected(self, rows: nights.Samples) -> Expected:
+        """The levels that the solve measured, for one sample of each row."""
+        usual, metres = self._levels, np.hypot(*rows["metres"][:, :2].T)
+        time = nights.intervals(rows, self._axes)[1]
+        own = np.array([self.rows["levels"][time, rows[each]] for each in "pq"]) / usual["overall"]
+        levels = [np.interp(metres, usual["metres"], each) for each in usual["by_length"]]
+        return Expected(np.transpose(levels), own.min(axis=2).max(axis=0), usual["inflation"])
 
     def corrected(self, samples: nights.Samples) -> np.ndarray:
         """The data over the gains, less what the directions add to the model."""

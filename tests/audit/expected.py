@@ -17,9 +17,6 @@ from tests.audit.chains import Chain
 from tests.audit.sky import REFERENCE
 from tests.audit.users import Line
 
-_DOUBT = 1e-4
-"""A residual as near as this to the threshold of outliers may fall on either side of it."""
-
 
 class Table(NamedTuple):
     solving: Line
@@ -37,9 +34,10 @@ class Model(NamedTuple):
 
 
 class Outliers(NamedTuple):
+    """The share that each sample keeps."""
+
     of_gains: np.ndarray
     of_images: np.ndarray
-    doubtful: np.ndarray
 
 
 class Pixels(NamedTuple):
@@ -99,6 +97,7 @@ class Data:
         y: np.ndarray,
         x: np.ndarray,
         spans: list[tuple[float, float]],
+        levels_hold: bool = False,
     ) -> list[Pixels]:
         """The image of each span of frequencies.
 
@@ -117,26 +116,31 @@ class Data:
                 if table.chain
                 else values / np.nan_to_num(errors, nan=1)
             )
-        residuals, doubts = values - subtracted, np.zeros(len(samples))
+        residuals = values - subtracted
         if self.outliers and step["kind"] != "psf" and "uncalibrated" not in step["name"]:
             known = subtracted if not step["name"].endswith("dirty") else None
-            outliers = self.find_outliers(samples, residuals, known)
-            residuals, doubts = residuals * ~outliers.of_images, abs(residuals) * outliers.doubtful
+            chain = table.chain if table else None
+            residuals *= self.find_outliers(samples, residuals, known, chain, levels_hold).of_images
         terms = np.array([residuals**0] if step["kind"] == "psf" else [residuals, subtracted])
         fringes, found = nights.fringes(samples, self.size, y, x).conj(), []
         for low, high in spans:
             own = weights * (low <= samples["frequency"]) * (samples["frequency"] <= high)
             own /= own.sum() or 1
             images = (terms * own @ fringes).real
-            found.append(Pixels(images[0], max(images, key=np.linalg.norm), doubts @ own))
+            found.append(Pixels(images[0], max(images, key=np.linalg.norm), 0.0))
         return found
 
     def find_outliers(
-        self, samples: nights.Samples, residuals: np.ndarray, model: np.ndarray | None
+        self,
+        samples: nights.Samples,
+        residuals: np.ndarray,
+        model: np.ndarray | None,
+        chain: Chain | None = None,
+        levels_hold: bool = False,
     ) -> Outliers:
         """By the product's own rule, applied to the audit's residuals in each neighbourhood."""
         found, weights = (
-            np.zeros((3, len(samples)), bool),
+            np.zeros((2, len(samples))),
             samples["weight"] * nights.on_grid(samples),
         )
         for own, levels in self._neighbourhoods(samples):
@@ -144,13 +148,10 @@ class Data:
             data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
             times = nights.DUMPS[samples["dump"][own[:, 0]]]
             pairs = np.column_stack([samples[each][own[:, 0]] for each in "pq"])
-            labels = times, pairs, levels.copy
-            usual, more, fewer = (
-                np.array([each.samples, each.samples | each.rows[:, None]]).reshape(2, -1)
-                for factor in (1, 1 - _DOUBT, 1 + _DOUBT)
-                for each in [find_outliers(*data, self.outliers * factor, *labels)]
-            )
-            found[:, own.ravel()] = [*usual, (more != fewer).any(axis=0)]
+            expected = chain.expected(samples[own[:, 0]]) if chain else None
+            labels = times, pairs, levels.copy, expected, levels_hold
+            shares = find_outliers(*data, self.outliers, *labels)
+            found[:, own] = shares.samples, shares.in_images
         return Outliers(*found)
 
     def _neighbourhoods(self, samples: nights.Samples) -> Iterator[tuple[np.ndarray, np.ndarray]]:

@@ -73,7 +73,7 @@ class Team(Load):
             for index in range(
                 self.insist("GET", f"{path}/gains?product={table}")["answer"]["tiles"]
             ):
-                self.insist("GET", f"{path}/gains/{index}?product={table}")
+                self.insist("GET", f"{path}/gains/{index}?levels=true&product={table}")
 
     def enrol(self, name: str, settings: Line) -> str:
         return self._enrol(name, settings)["token"]

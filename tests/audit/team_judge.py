@@ -216,8 +216,8 @@ class TeamJudge(Judge):
         spans = [(0, np.inf), *((each["low"], each["high"]) for each in sub_bands)]
         outs = [self._image(path, plane)[y, x] for plane in self._planes(path, name)]
         trials = []
-        for table in tables:
-            rights = data.images(bands, step, model, table, y, x, spans)
+        for levels_hold, table in ((holds, each) for holds in (True, False) for each in tables):
+            rights = data.images(bands, step, model, table, y, x, spans, levels_hold)
             pairs = [right.beside(out) for right, out in zip(rights, outs, strict=True)]
             trials.append((sky.error(*pairs[0]), table, pairs))
             if trials[-1][0] <= TOLERANCE:
@@ -242,9 +242,7 @@ class TeamJudge(Judge):
         values = model.predicted(samples, data.size)
         if data.outliers:  # such a run's plain solves all begin from no gains
             outliers = data.find_outliers(samples, samples["value"] - values, values)
-            if outliers.doubtful.any():
-                return
-            samples["weight"] *= ~outliers.of_gains
+            samples["weight"] *= outliers.of_gains
         samples["weight"] *= nights.solving_factors(samples, data.weighting_of_solves)
         right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]

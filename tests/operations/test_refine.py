@@ -621,18 +621,13 @@ def test_refining_keeps_the_flags_of_antennas_that_are_dead_for_a_part_of_the_tr
     assert after[~dead].mean() <= before[~dead].mean() / 2
 
 
-LOSES_FLAGS = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/refining-unflags-a-partial-outage.md"
-)
-
-
 @pytest.mark.parametrize(
     ("outage", "refinement"),
     [
         ({"noise": 10, "louder": 3}, CHAIN),
         ({"noise": 1, "louder": 10, "alive": 18}, CHAIN),
-        pytest.param({"noise": 3, "louder": 5}, CHAIN, marks=LOSES_FLAGS),
-        pytest.param({"noise": 10, "louder": 3}, Refinement(model_moves=True), marks=LOSES_FLAGS),
+        ({"noise": 3, "louder": 5}, CHAIN),
+        ({"noise": 10, "louder": 3}, Refinement(model_moves=True)),
     ],
 )
 def test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say(
@@ -670,13 +665,7 @@ def test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy() -> None
         (7, 2, 0.1, 4),
         (7, 1, 5, 4),
         (7, 2, 2, 3),
-        pytest.param(
-            *(12, 2, 5, 4),
-            marks=pytest.mark.xfail(
-                raises=AssertionError,
-                reason="journal/bugs/refining-keeps-flags-of-delayed-antennas.md",
-            ),
-        ),
+        (12, 2, 5, 4),
     ],
 )
 def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(antennas, delay, noise, seed):

@@ -7,8 +7,8 @@ from skyfacet.science.calibration import outliers
 from skyfacet.science.calibration.outliers import find_outliers
 
 
-def rejected_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
-    """Return which rows of an evenly spaced east-west array are rejected, and their dumps.
+def shares_of_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
+    """Return the share that each row of an evenly spaced east-west array keeps, and their dumps.
 
     `extra(dump, uv)` is added to the noise, in sigmas.
     """
@@ -22,7 +22,13 @@ def rejected_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
     uvw, weights = np.column_stack([uv.real, uv.imag, 0 * dump]), np.ones(noise.shape, np.float32)
     times = 10.0 * dump + 600 * np.searchsorted(pauses, dump, side="right")
     labels = times, np.tile(np.column_stack([first, second]), (dumps, 1))
-    return find_outliers(residuals, weights, 0 * residuals + model, uvw, 3.6, *labels).rows, dump
+    found = find_outliers(residuals, weights, 0 * residuals + model, uvw, 3.6, *labels)
+    return found.rows, dump
+
+
+def rejected_rows(*arguments, **options):
+    shares, dump = shares_of_rows(*arguments, **options)
+    return shares < 0.5, dump
 
 
 @pytest.mark.parametrize("misplaced", [0, 0.03])
@@ -63,17 +69,11 @@ def test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept(excuse):
     assert not rows.any()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
-)
-@pytest.mark.parametrize(
-    ("burst", "model"),
-    [(lambda dump: abs(dump - 50) < 5, 30), (lambda dump: np.exp(-(((dump - 50) / 10) ** 2)), 0)],
-    ids=["no brighter than a wrong gain", "with no sudden edge"],
-)
-def test_any_long_burst_is_rejected(burst, model):
-    rows, dump = rejected_rows(lambda dump, uv: 50 * burst(dump), model=model)
-    assert rows[abs(dump - 50) < 5].mean() > 0.97
+@pytest.mark.parametrize("hit", [[40], range(40, 46)], ids=["one dump", "a long burst"])
+def test_no_share_leaps_as_a_burst_grows(hit):
+    sizes = np.linspace(2, 8, 31)
+    shares = [shares_of_rows(lambda d, uv, size=size: size * np.isin(d, hit))[0] for size in sizes]
+    assert np.abs(np.diff(shares, axis=0)).max() < 0.3 < np.ptp(shares, axis=0).max()
 
 
 @pytest.mark.parametrize("dumps", [1, 3, 8, 100])

@@ -364,7 +364,7 @@ class User:
             stored = gains_of(api.runs, api.runs.get(id), product)[1]
             table = open_gains(api.store, stored)
             rows = [table.row(time) for time in range(len(DUMPS))]
-            parts = table.bins, table.bandpass, table.directions
+            parts = table.bins, table.bandpass, table.directions, table.levels
             return stored.solving, ChainTable(table.intervals, rows.__getitem__, *parts)
 
         return self._ask(read)

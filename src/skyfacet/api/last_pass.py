@@ -14,6 +14,9 @@ class LastPass(ResponseBody):
     has_model: bool = Field(description="It has none if the run found nothing to clean.")
     outliers: float = Field(description="The threshold of those that it rejected, or 0 for none.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
+    levels_hold: bool = Field(
+        default=False, description="It judged lone rows by the levels that its gains record."
+    )
     by_parts: bool = Field(
         default=False, description="It judged each whole chunk or part, as earlier versions did."
     )

@@ -303,7 +303,7 @@ class Api:
         return GainsInfo(**self._request("GET", f"{_run_path(run)}/gains{query}", LABORIOUS).json())
 
     def gain_tile(self, run: str, index: int, product: str) -> bytes:
-        path = f"{_run_path(run)}/gains/{index}?product={escape(product)}"
+        path = f"{_run_path(run)}/gains/{index}?product={escape(product)}&levels=true"
         return self._request("GET", path, BULK).content
 
     def predicted(self, run: str) -> list[int]:

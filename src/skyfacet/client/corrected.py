@@ -121,7 +121,7 @@ def with_outliers_marked(
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes}
+    rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes, "levels_hold": last.levels_hold}
     min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
     subtraction = Subtraction(last.image, table, last.outliers, min_uv=min_uv, **rule)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
@@ -146,8 +146,9 @@ def with_outliers_marked(
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
             for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
                 subtracted = sky[place] if last.has_model else None
-                left = subtraction.residuals(piece, subtracted).chunk
-                selected[place] = (left.visibilities == 0) & (left.weights > 0)
+                left = subtraction.residuals(piece, subtracted)
+                assert left.outliers is not None
+                selected[place] = left.outliers & (left.chunk.weights > 0)
             selected &= _within_limits(weighting, last.image, imaged.sampling)
         yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
 

@@ -174,7 +174,8 @@ def _fetch_solutions(api: Api, run: str, info: GainsInfo) -> GainTable:
         return GainTable(intervals, rows.__getitem__)
     bandpass, bins = np.frombuffer(tiles.pop(), "<c8").reshape(antennas, -1), info.solving.bins
     rows = np.frombuffer(bytearray().join(tiles), chain_dtype(chain.solved)).reshape(-1, antennas)
-    return ChainTable(intervals, rows.__getitem__, BandpassBins(bins), bandpass, chain.directions)
+    parts = BandpassBins(bins), bandpass, chain.directions, chain.levels
+    return ChainTable(intervals, rows.__getitem__, *parts)
 
 
 def fetch_gains(api: Api, run: str, product: str | None) -> "xarray.Dataset":

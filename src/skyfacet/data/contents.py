@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import pairwise
 
+from skyfacet.data.noise import NoiseBounds
 from skyfacet.errors import BadInputError
 
 MAX_ANTENNAS = 2**16
@@ -58,6 +59,8 @@ class Contents:
     """The usual length of a dump in seconds, or 0 if it is not known. No fingerprint has it."""
     middles: tuple[float, ...] = dataclasses.field(default=(), repr=False, compare=False)
     """The middle of each dump, ascending, if a dump's rows may differ in time: see `data.dumps`."""
+    noise: NoiseBounds | None = dataclasses.field(default=None, repr=False, compare=False)
+    """Bounds on the variance of a sample's real part times its weight, if they were measured."""
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -72,6 +75,8 @@ class Contents:
             raise BadInputError("Give the dumps' middles in ascending order, within the times.")
         if not 0 < len(self.antennas) <= MAX_ANTENNAS:
             raise BadInputError(f"Name from 1 to {MAX_ANTENNAS} antennas.")
+        if self.noise and not 0 <= self.noise[0] <= self.noise[1] < math.inf:
+            raise BadInputError("Give two finite bounds on the noise, the lesser first, or none.")
         if not 0 <= self.dish < math.inf:
             raise BadInputError("Give the dishes' diameter in metres, or 0.")
         if not 0 <= self.interval < math.inf:

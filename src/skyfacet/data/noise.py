@@ -1,7 +1,20 @@
 """The sums from which a pass estimates its noise. `science.thermal_noise` makes and reads them."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Self
+
+NoiseBounds = tuple[float, float]
+"""The least and the most that a sample's variance times its weight can be: see `formats.noise`."""
+
+
+def widest(parts: Iterable[NoiseBounds | None]) -> NoiseBounds | None:
+    """Return bounds that hold for any mixture of some data, or None if a part has none."""
+    given = list(parts)
+    known = [each for each in given if each]
+    if not known or len(known) < len(given):
+        return None
+    return min(least for least, _ in known), max(most for _, most in known)
 
 
 @dataclass(frozen=True)
@@ -33,7 +46,7 @@ class NoiseSums:
     variances: float = 0.0  # sum W^2 / w
     weights: float = 0.0  # sum W
     samples: int = 0
-    outliers: int = 0  # of those
+    outliers: float = 0.0  # of those, each by the share that it lost
     visibilities: int = 0  # that the chunks count for in a tally
 
     def __add__(self, other: Self) -> "NoiseSums":

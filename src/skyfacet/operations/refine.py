@@ -48,6 +48,7 @@ from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction
 from skyfacet.science.calibration.gain_sums import find_spans, weights_for_solving
 from skyfacet.science.calibration.gain_table import SOLUTION, ChainTable
+from skyfacet.science.calibration.loudness import median_levels, usual_levels
 from skyfacet.science.calibration.patches import (
     MARGIN,
     Candidates,
@@ -106,9 +107,10 @@ class _RefinedShard(NamedTuple):
     refitted: list[Patch]  # of the directions that there were
     in_regions: list[Patch]  # these two are for new ones
     candidates: Candidates
-    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these three come from the last facet
+    bandpasses: tuple[Ref, ...] = ()  # the old and the new; these four come from the last facet
     outside: tuple[Direction, ...] = ()
     bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
+    levels: Floats = np.zeros(0)  # as in `SlowSums`
 
 
 class ChainRefinement:
@@ -123,7 +125,6 @@ class ChainRefinement:
         imaging: Whether the pass also images its residuals.
         scale: As for `Solver`. The new directions have fluxes on the scale that this pass finds.
         only_measures: As for `Solver`.
-        has_delays: Likewise.
         lines: Frequencies that have no say. Any delay would fit a line that ruled the sums.
     """
 
@@ -139,7 +140,6 @@ class ChainRefinement:
         imaging: bool,
         scale: float | None = None,
         only_measures: bool = False,
-        has_delays: bool = False,
         lines: Sequence[Span] = (),
     ) -> None:
         if any(
@@ -149,7 +149,7 @@ class ChainRefinement:
         self.job, self.settings, self.solving, self.model = job, settings, solving, model
         self.amplitudes, self.chain = amplitudes, (old and old.chain) or Chain()
         self.imaging, self.scale, self._finds_scale = imaging, scale or 1.0, bool(scale)
-        self.only_measures, self.has_delays, self.lines = only_measures, has_delays, lines
+        self.only_measures, self.lines = only_measures, lines
         self._had_amplitudes = bool(old and old.amplitudes_applied)
         self._was_absolute = bool(old and _is_absolute(old))
         self._old_amplitude = old.summary.mean_amplitude if old and self._was_absolute else 1.0
@@ -193,7 +193,8 @@ class ChainRefinement:
             offsets[0] = 0
             offsets[0, 0] += math.log(unit) / 2
             summary = replace(summary, mean_amplitude=summary.mean_amplitude / unit**0.5)
-        from_outside = iter(self._outside_sources(last, total, offsets[0]))
+        common = total.amplitude_changes / (total.kept or 1) - offsets[0]
+        from_outside = iter(self._outside_sources(last, total, common))
         directions = [
             replace(each, points=sum((refitted[place] for place in each.patches), ()))
             if each.inside
@@ -216,6 +217,9 @@ class ChainRefinement:
         directions = with_new_directions(directions, offered, wanted, faintest, dominant, image)
         directions += from_outside
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
+        medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
+        levels = usual_levels(last.levels, median_levels(medians), math.exp(-2 * common[0]))
+        chain = replace(chain, levels=levels)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)
         antennas = total.good / len(self.solving.intervals.times) or 1
@@ -228,7 +232,6 @@ class ChainRefinement:
             "least_shift": least_shift,
             "possible_shift": possible_shift,
             "antennas": antennas,
-            "delayed_fraction": total.delayed / good,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
             "varying_sources": total.varying,
@@ -238,15 +241,15 @@ class ChainRefinement:
         }
 
     def _outside_sources(
-        self, last: _RefinedShard, total: RefinementStatistics, offsets: Floats
+        self, last: _RefinedShard, total: RefinementStatistics, fast: Floats
     ) -> Sequence[Direction]:
         """Return the sources outside the image, which the old gains measured, as the new ones will.
 
         Unless both are normalised, they differ in the flux scale and the spectrum that they leave.
+        `fast` is the change that all the antennas' log amplitudes share, as [term].
         """
         if self.solving.calibration.normalise and not self._was_absolute:
             return last.outside
-        fast = total.amplitude_changes / (total.kept or 1) - offsets
         slow = last.bandpass_change * (not total.spoils_bandpass)
         return [following_gains(e, self.table.band, fast, self.bins, slow) for e in last.outside]
 
@@ -269,7 +272,7 @@ def as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) 
         solutions = table.row(interval)
         if _is_absolute(stored):
             solutions = solutions.copy()
-            solutions["gain"][solutions["flag"] != Flag.GOOD] = stored.summary.mean_amplitude
+            solutions["gain"][solutions["flag"] != Flag.GOOD] *= stored.summary.mean_amplitude
         return solutions
 
     if not isinstance(table, ChainTable):
@@ -277,7 +280,9 @@ def as_chain(store: Store, stored: StoredGains | None, solving: GainSolveSetup) 
         return ChainTable(intervals, row, BandpassBins(()))
     if (stored.solving.bins, table.band) != (solving.bins, solving.intervals.bands[0]):
         raise BadInputError("A chain of gains can be refined only with the channels that it has.")
-    return ChainTable(table.intervals, row, table.bins, table.bandpass, table.directions)
+    return ChainTable(
+        table.intervals, row, table.bins, table.bandpass, table.directions, table.levels
+    )
 
 
 # On a gridder
@@ -292,9 +297,7 @@ class _UnitSums:
         self._refinement, self._subtraction = refinement, subtraction
         self._bundles = iter(bundles)
         power, bins = refinement.chain.typical_power, refinement.solved_bins
-        known = {"model_is_final": not refinement.settings.model_moves}
-        known["has_delays"] = refinement.has_delays
-        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power, **known)
+        self._sums = UnitAntennaSums(refinement.solving, refinement.table, bins, power)
         self._samples = [np.empty(0, SAMPLE)]
 
     def residuals(self, stored: Chunk, model: Visibilities) -> Residuals:
@@ -317,12 +320,14 @@ class _UnitSums:
     def _add(self, scale: float, rows: ResidualRows) -> None:
         if scale != 1:
             residuals = rows.residuals + (1 - scale) * rows.model
-            rows = rows._replace(residuals=residuals, model=scale * rows.model)
+            rows = rows._replace(residuals=residuals, model=scale * rows.model, medians=None)
         if self._refinement.only_measures:  # what the directions add is on the data's scale already
             rows = rows._replace(corrected=rows.corrected._replace(added=None))
         for low, high in self._refinement.lines:
             beside = rows.sampling.frequencies.clip(low, high) != rows.sampling.frequencies
-            rows = rows._replace(weights=rows.weights * beside, heard=rows.heard * beside)
+            rows = rows._replace(
+                weights=rows.weights * beside, heard=rows.heard * beside, medians=None
+            )
         self._sums.add(rows)
         if self._refinement.searches:
             self._samples.append(sample_of(rows, self._refinement.solving, self._refinement.job))
@@ -402,7 +407,8 @@ class _FacetSums:
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
-        return shard._replace(bandpasses=tuple(written), outside=sources, bandpass_change=change)
+        shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
+        return shard._replace(outside=sources, levels=self._slow.levels)
 
     @contextmanager
     def _turn_to_fit(self) -> Iterator[None]:

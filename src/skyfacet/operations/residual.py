@@ -1,19 +1,30 @@
 """Residual: the image of the data minus a model, by a predict and an invert in one pass."""
 
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 
 from skyfacet.data.chunks import Chunk
-from skyfacet.operations.base import Dataset, Gridding, PassResults, Result, Unit, Visibilities
+from skyfacet.data.contents import Contents
+from skyfacet.data.noise import NoiseBounds, widest
+from skyfacet.operations.base import Dataset, Gridding, Job, PassResults, Result, Unit, Visibilities
 from skyfacet.operations.invert import Invert
 from skyfacet.operations.surveyed import with_whole_model
-from skyfacet.science.calibration.subtraction import Residuals
+from skyfacet.science.calibration.subtraction import Residuals, Subtraction
 from skyfacet.science.thermal_noise import image_noise, noise_sums
+from skyfacet.state.records import decode
+from skyfacet.store import Store, read
 
 
 @dataclass(frozen=True, kw_only=True)
 class Residual(Invert):
     """Image the corrected data minus the visibilities of `model`, and measure their noise."""
+
+    levels_hold: bool = False
+    """Whether the model is that of the solve for `gains`, or has only been cleaned further."""
+
+    def subtraction(self, job: Job, store: Store) -> Subtraction:
+        return replace(super().subtraction(job, store), levels_hold=self.levels_hold)
 
     def effort(self, data: Dataset) -> float:
         return 2 * data.seconds
@@ -40,15 +51,28 @@ class Residual(Invert):
 
     def result(self, gathered: PassResults) -> Result:
         manifest, statistics = super().result(gathered)
-        return Result(manifest, statistics | thermal_noise_of(gathered))
+        return Result(
+            manifest, statistics | thermal_noise_of(gathered, self._noise_bounds(gathered))
+        )
+
+    def _noise_bounds(self, gathered: PassResults) -> NoiseBounds | None:
+        """Return the bounds that the ingest put on the noise, as the gains would correct them."""
+        store, refs = gathered.store, [each.contents for each in gathered.job.observation.originals]
+        bounds = widest(decode(Contents, read(store, ref)).noise if ref else None for ref in refs)
+        gains = self.gains.read(store).gains if bounds and self.gains else None
+        if not (bounds and gains and gains.amplitudes_applied):
+            return bounds
+        mean = 1.0 if gains.solving.calibration.normalise else gains.summary.mean_amplitude
+        spread = math.exp(4 * min(gains.summary.amplitude_rms, 3) ** 2)  # the mean of 1 / |g g|^2
+        return bounds[0] / spread / mean**4, bounds[1] * spread / mean**4
 
 
-def thermal_noise_of(gathered: PassResults) -> dict[str, float]:
+def thermal_noise_of(gathered: PassResults, bounds: NoiseBounds | None = None) -> dict[str, float]:
     """Return the image's thermal noise and its share of outliers, as far as they are known."""
     tally = gathered.counted[0]
     weight_sum, sums = float(tally.gridded_weight), tally.noise
     if not sums or sums.visibilities != tally.visibilities:
         return {}  # the pass went on from a checkpoint of an older version, which lacks the sums
-    thermal = image_noise(sums, weight_sum) if weight_sum else None
+    thermal = image_noise(sums, weight_sum, bounds) if weight_sum else None
     rejected = {"rejected_fraction": sums.outliers / sums.samples} if sums.outliers else {}
     return rejected | ({"thermal_noise": thermal} if thermal else {})

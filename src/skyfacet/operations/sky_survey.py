@@ -171,7 +171,8 @@ class AddSources(PerFacet):
         if facet.index:
             return []
         solving = self.solver.read(facet.job, facet.store)
-        table, dtype = as_chain(facet.store, self._plain(facet.store), solving), chain_dtype(0)
+        table = as_chain(facet.store, self._plain(facet.store), solving)
+        dtype = chain_dtype(0, levels=False)
         times, antennas = range(len(solving.intervals)), len(solving.intervals.antennas)
         step, tiles = max(TILE_BYTES // (antennas * dtype.itemsize), 1), []
         for first in times[::step]:

@@ -73,8 +73,6 @@ class Solver:
     model. A refinement then works with that product. None is for a model that is still changing."""
     only_measures: bool = False
     """Whether a refinement serves only to find that factor, so that its gains are not kept."""
-    has_delays: bool = False
-    """Whether the pass before has found large delays, which flagged antennas may have too."""
 
     def read(self, job: Job, store: Store) -> GainSolveSetup:
         solving = decode(GainSolveSetup, read(store, self.solving))
@@ -93,7 +91,7 @@ class Solver:
         supported = not calibration.cautious or self.model_complete or self.amplitudes_in_use
         amplitudes = calibration.mode == "amplitude" and supported
         imaging = "image" in job.operation.makes or self.refinement.model_moves
-        sky, known = model.image(store), (self.scale, self.only_measures, self.has_delays)
+        sky, known = model.image(store), (self.scale, self.only_measures)
         lines = surveyed_sky(survey, store).lines if survey else []
         return ChainRefinement(
             job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, lines
@@ -263,8 +261,8 @@ class _UnitSums:
         if not self.subtraction.outliers:
             self.sums.add(stored, model)
         found = self.subtraction.residuals(stored, model)
-        if found.outliers is not None:
-            self.sums.add(replace(stored, weights=stored.weights * ~found.outliers), model)
+        if found.shares is not None:
+            self.sums.add(replace(stored, weights=stored.weights * found.shares), model)
         return found
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:

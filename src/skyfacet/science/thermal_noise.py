@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.neighbourhoods import neighbourhoods
-from skyfacet.data.noise import NoiseSums, Scatter
+from skyfacet.data.noise import NoiseBounds, NoiseSums, Scatter
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 
 SAMPLES_PER_NEIGHBOURHOOD = 2**13
@@ -49,18 +49,23 @@ Floats = NDArray[np.float64]
 Complexes = NDArray[np.complex128]
 
 
-def image_noise(sums: NoiseSums, weight_sum: float) -> float | None:
+def image_noise(
+    sums: NoiseSums, weight_sum: float, bounds: NoiseBounds | None = None
+) -> float | None:
     """Return the thermal noise in Jy/beam, or None if the data cannot give it.
 
     Args:
         sums: Those of all the chunks in the image.
         weight_sum: The sum of the imaging weights of all its samples.
+        bounds: On s, as the ingest measured it where there is no sky.
     """
     if _effective_count(sums.everywhere) < MIN_DIFFERENCES:
         return None
     scale = _clipped_mean(sums.everywhere)
     if (count := _effective_count(sums.closest)) >= MIN_DIFFERENCES:
         scale = min(scale, _clipped_mean(sums.closest) * (1 + _MARGIN / math.sqrt(count)))
+    if bounds:
+        scale = min(max(scale, bounds[0]), bounds[1])
     variance = scale * sums.variances / sums.weights / weight_sum
     return math.sqrt(variance) if 0 < variance < math.inf else None
 

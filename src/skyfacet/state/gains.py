@@ -131,17 +131,22 @@ def read_gain_tile(store: Store, stored: StoredGains, index: int) -> NDArray[np.
     return solutions.reshape(-1, len(stored.solving.intervals.antennas))
 
 
+def _written_dtype(chain: Chain) -> np.dtype[np.void]:
+    return chain_dtype(len(chain.offsets) - 1, bool(chain.levels))
+
+
 def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int) -> NDArray:
     data, antennas = read(store, stored.tiles[index]), len(stored.solving.intervals.antennas)
     if index == len(stored.tiles) - 1:
         return np.frombuffer(data, "<c8").reshape(antennas, -1)
-    written = np.frombuffer(data, chain_dtype(len(chain.offsets) - 1))
+    written = np.frombuffer(data, _written_dtype(chain))
     solutions, offsets = np.empty(len(written), chain_dtype(chain.solved)), np.array(chain.offsets)
     good, columns = written["flag"] == Flag.GOOD, np.array(chain.columns)
     solutions["snr"], solutions["flag"] = written["snr"], written["flag"]
     with np.errstate(all="ignore"):
         solutions["gain"] = written["gain"] * np.exp(-offsets[0, 0] * good)
     solutions["slopes"] = written["slopes"] - offsets[0, 1:] * good[:, None]
+    solutions["levels"] = written["levels"] if chain.levels else 0
     if chain.solved:
         own = written["directions"][:, columns - 1]
         solutions["directions"] = own - offsets[columns] * good[:, None, None]
@@ -160,7 +165,7 @@ def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) 
     intervals, chain = stored.solving.intervals, stored.chain
     row_bytes, refs, room = _row_bytes(stored.solving), stored.tiles, GAIN_CACHE_BYTES
     if chain:
-        row_bytes = len(intervals.antennas) * chain_dtype(len(chain.offsets) - 1).itemsize
+        row_bytes = len(intervals.antennas) * _written_dtype(chain).itemsize
         refs, room = refs[:-1], CHAIN_CACHE_BYTES
     starts = [0, *accumulate(tile.size // row_bytes for tile in refs)]
 
@@ -176,4 +181,5 @@ def open_gains(store: Store, stored: StoredGains, data: Pointing | None = None) 
         return GainTable(intervals, row)
     bandpass = _read_chain_tile(store, stored, chain, len(refs))
     directions = chain.directions_for(data) if data else chain.directions
-    return ChainTable(intervals, row, BandpassBins(stored.solving.bins), bandpass, directions)
+    bins = BandpassBins(stored.solving.bins)
+    return ChainTable(intervals, row, bins, bandpass, directions, chain.levels)

@@ -16,7 +16,6 @@ FAR_TOO_BRIGHT = 0.4
 """Data with less of their model's brightness cannot be judged against it. Bad phases leave 0.5."""
 
 _MAX_SCALE_PASSES = 3
-_SOME_DELAYS = 0.01  # of the gains
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,15 +35,13 @@ class Calibrate(Workflow):
         gains, kind = self.gains, ResidualAndSolve if self.residual else Solve
         model, outliers = self.model, self.outliers
         scale = self._measure_scale(history) if self.measures_scale else 1.0
-        has_delays = False
         for number, solver in enumerate(self.solvers[:-1], 1):
-            scaled = replace(solver, scale=scale, has_delays=has_delays)
+            scaled = replace(solver, scale=scale)
             earlier = Solve(model=model, solver=scaled, gains=gains, outliers=outliers)
             solve = history.run(f"gains-{number}", earlier, self.data)
             found = solve.statistics if solve.finished else {}
             gains, scale = solve.result, found.get("scale", 1.0)
-            has_delays = found.get("delayed_fraction", 0) > _SOME_DELAYS
-        scaled = replace(self.solvers[-1], scale=scale, has_delays=has_delays)
+        scaled = replace(self.solvers[-1], scale=scale)
         last = kind(model=model, solver=scaled, gains=gains, outliers=outliers)
         if isinstance(last, ResidualAndSolve):
             last = replace(last, precision=self.data.precision, min_uv=self.min_uv)

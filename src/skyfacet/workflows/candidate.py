@@ -59,6 +59,17 @@ class Candidate:
         key = round.series, round.data.thin
         return [each for each in self.rounds if (each.series, each.data.thin) == key]
 
+    @property
+    def builds_on_solve(self) -> bool:
+        """Whether the model is that of the solve for the gains, or has grown from it."""
+        solves = (each.operation for each in self.steps if each.result == self.gains)
+        solved = {each.model for each in solves if isinstance(each, Invert | Solve)}
+        model = self.model
+        for round in reversed(self.rounds):
+            if model not in solved and round.result == model and not cleaning_of(round).afresh:
+                model = self.before(round).model
+        return model in solved
+
     def psf(self, data: Dataset) -> StepOutcome | None:
         """Return the latest PSF of these data, thinned or whole, that is still stored."""
         psfs = (each for each in reversed(self.steps) if each.kind == "psf" and not each.expired)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
-from skyfacet.operations import Density, Invert, MinorCycle, Psf, Restore
+from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
@@ -221,7 +221,10 @@ class Cleaner(Generic[C]):
             psf=psf.result,
             band_edges=self.settings.band_edges,
         )
-        return invert_or_residual(candidate.model, invert)
+        operation = invert_or_residual(candidate.model, invert)
+        if isinstance(operation, Residual) and candidate.outliers:
+            return replace(operation, levels_hold=candidate.builds_on_solve)
+        return operation
 
     def minor_cycle(
         self, candidate: C, label: str, cleaning: Cleaning, series: str, lag: int = 0

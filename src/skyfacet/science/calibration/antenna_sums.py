@@ -19,7 +19,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
-from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, _loops
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, _loops, loudness
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
@@ -32,6 +32,7 @@ from skyfacet.science.calibration.chain import (
 )
 from skyfacet.science.calibration.gain_sums import IntervalLocator, weights_for_solving
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
+from skyfacet.science.calibration.loudness import LENGTHS, LEVEL_SUMS
 from skyfacet.science.calibration.subtraction import ResidualRows
 
 BLOCK_SOLUTIONS = 2**14
@@ -54,14 +55,14 @@ DELAY_BINS = 16
 
 # The columns that follow those of all the parts, in which no misfit weighs a row down: the real and
 # imaginary parts of those sums, and then sums over rows of W |M|^2, 1, u, v, W and log |M|^2.
-# A row of nothing but outliers counts in that of W alone.
-SHARED_COLUMNS = 2 * DELAY_BINS + 6
-BINNED_REAL, BINNED_IMAGINARY = slice(-SHARED_COLUMNS, -DELAY_BINS - 6), slice(-DELAY_BINS - 6, -6)
+# A row of nothing but outliers counts in that of W alone. The `LEVEL_SUMS` come before them.
+SHARED_COLUMNS = LEVEL_SUMS + 2 * DELAY_BINS + 6
+LEVELS = slice(-SHARED_COLUMNS, LEVEL_SUMS - SHARED_COLUMNS)
+BINNED_REAL, BINNED_IMAGINARY = slice(LEVELS.stop, -DELAY_BINS - 6), slice(-DELAY_BINS - 6, -6)
 BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
-_FLAGGED_PARTNER = 0.1  # see `_partner_factors`
 _MAX_SPECTRUM_RUNS = 64  # of channels in one chunk, that are summed for the spectrum of a source
 _BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
 
@@ -133,14 +134,18 @@ class SlowSums:
         cross: [antenna, bin], for the bandpass.
         power: Likewise.
         scatter: The sums over rows and bins of |cross|^2 and of power.
+        misfits: [2, bin], the number of rows in each bin, and their sum of |cross|^2 / power.
+        levels: [length, LEVEL_SUMS], of the rows that have gains.
         spectra: [direction, 3 SPECTRUM_TERMS - 1], for sources outside the image: the sums of
             Re(R conj(J)) / flux, and of |J|^2 / flux^2, times W and each power of `band_position`.
     """
 
     def __init__(self, antennas: int, bins: int, directions: int, flat: Floats | None = None):
         cells, moments = antennas * bins, 3 * SPECTRUM_TERMS - 1
-        self.flat = np.zeros(3 * cells + 2 + directions * moments) if flat is None else flat
-        cross, power, self.scatter, spectra = np.split(self.flat, np.cumsum([2 * cells, cells, 2]))
+        sizes = [2 * cells, cells, 2, 2 * bins, len(LENGTHS) * LEVEL_SUMS]
+        self.flat = np.zeros(sum(sizes) + directions * moments) if flat is None else flat
+        cross, power, self.scatter, misfits, levels, spectra = np.split(self.flat, np.cumsum(sizes))
+        self.misfits, self.levels = misfits.reshape(2, bins), levels.reshape(-1, LEVEL_SUMS)
         self.cross = cross.view(complex).reshape(antennas, bins)
         self.power = power.reshape(antennas, bins)
         self.spectra = spectra.reshape(directions, moments)
@@ -156,6 +161,7 @@ class _OpenRows:
     shared: Floats  # [row, (W, W |M|^2)]
     binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
     heard: NDArray[np.float32]  # [row], the weight in its first chunk, with that of the outliers
+    levels: Floats  # [row, LEVEL_SUMS]
 
 
 class UnitAntennaSums:
@@ -166,9 +172,6 @@ class UnitAntennaSums:
         table: The gains by which the residuals have been corrected.
         bins: Those of the bandpass to be solved, which may be none.
         typical_power: That of the model in Jy^2, to balance the rows, or 0 if it is not known.
-        model_is_final: Whether no cleaning will follow. No row of a flagged antenna is then
-            weighted down for its misfit.
-        has_delays: Whether the pass before has found large delays.
     """
 
     def __init__(
@@ -177,12 +180,8 @@ class UnitAntennaSums:
         table: ChainTable,
         bins: BandpassBins,
         typical_power: float,
-        *,
-        model_is_final: bool = False,
-        has_delays: bool = False,
     ) -> None:
         self._solving, self._table, self._bins = solving, table, bins
-        self._model_is_final, self._has_delays = model_is_final, has_delays
         self._locator, self._antennas = (
             IntervalLocator(solving.intervals),
             len(solving.intervals.antennas),
@@ -204,7 +203,9 @@ class UnitAntennaSums:
 
         Those of a halved chunk do not, so that it makes no difference where a plan cuts that.
         """
-        number, sampling, residuals, weights, model, corrected, heard = rows
+        number, sampling, residuals, weights, model, corrected, heard, medians = rows
+        medians = loudness.median_sizes(residuals, heard) if medians is None else medians
+        levels = loudness.level_terms(loudness.levels_of(medians, heard))
         block = -1 if number is None else number
         earlier = self._open.get(block)
         if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
@@ -219,11 +220,12 @@ class UnitAntennaSums:
         if block in self._open:
             self._open[block].parts += parts
             self._open[block].shared += shared
+            self._open[block].levels += levels
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = corrected.good, parts, shared.astype(float), binned
             heard = heard @ (basis[0] * np.float32(self._solving.weight_scale))
-            self._open[block] = _OpenRows(sampling, *own, heard)
+            self._open[block] = _OpenRows(sampling, *own, heard, levels.copy())
         bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
         runs = _loops.sum_in_bins(residuals, weights, whole, starts)
@@ -231,6 +233,7 @@ class UnitAntennaSums:
         for run, place in enumerate(bins[starts]):
             self._open[block].binned[..., place] += runs[:, :2, run]
         used = np.asarray(corrected.good.all(axis=1), np.float32)
+        self.slow.levels += loudness.sums_by_length(sampling.uvw, levels * used[:, None])
         if len(self._bins):
             self._add_bandpass(sampling, residuals, weights, whole, used * self._balance(shared))
         self._add_spectra(sampling, residuals, weights, corrected.seen, used)
@@ -262,6 +265,10 @@ class UnitAntennaSums:
         bins = self._bins.of(sampling.frequencies)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
         sums = _loops.sum_in_bins(residuals, weights, model, starts)
+        roots = np.sqrt(sums[:, 2])
+        misfits = np.divide(np.hypot(sums[:, 0], sums[:, 1]), roots, out=roots, where=roots > 0)
+        by_bin = factors @ (sums[:, 2] > 0), factors @ np.square(misfits, dtype=float)
+        np.add.at(self.slow.misfits.T, bins[starts], np.transpose(by_bin))
         sums *= factors[:, None, None]
         power = float(sums[:, 2].sum())
         cross = sums[:, :2] * np.float32(
@@ -302,20 +309,6 @@ class UnitAntennaSums:
                 sums[:SPECTRUM_TERMS] += (cross * inverse) @ powers[:, :SPECTRUM_TERMS]
                 sums[SPECTRUM_TERMS:] += (power * inverse**2) @ powers
 
-    def _partner_factors(self, each: _OpenRows) -> Floats:
-        """Return [row] factors by which a flagged antenna learns mostly from the unflagged ones.
-
-        That is needed only if delays are large, since each flagged partner then has its own, which
-        blurs the antenna's. Otherwise it would only leave less data by which to judge the dead.
-        """
-        times, factors = each.sampling.times, np.ones(len(each.good))
-        assert times is not None
-        rows = np.flatnonzero(~each.good.any(axis=1) & self._has_delays)
-        for time in np.unique(times[rows]):
-            if self._table.evaluate(np.array([time]), np.array([sum(self._table.band) / 2])).any():
-                factors[rows[times[rows] == time]] = _FLAGGED_PARTNER
-        return factors
-
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""
         sampling, (weight, power) = each.sampling, each.shared.T
@@ -326,22 +319,20 @@ class UnitAntennaSums:
         sums = np.zeros((len(times), columns_for(len(self._table.directions))))
         parts = parts_of(sums)
         parts[..., :SCATTER] = each.parts.swapaxes(0, 1)
-        is_sound, partners = each.good.all(axis=1), self._partner_factors(each)
+        is_sound = each.good.all(axis=1)
         factors = _robust_factors(parts, wanted & is_sound)
-        if self._model_is_final:  # or a dead antenna's noise would count most where it fits
-            factors[~is_sound] = partners[~is_sound, None]
+        factors[~is_sound] = 1  # or a dead antenna's noise would count most where it fits
         parts *= factors[..., None]
         parts[:, 0] *= self._balance(each.shared)[:, None]
         parts[..., SCATTER] = parts[..., REAL.start] ** 2 + parts[..., IMAGINARY.start] ** 2
         parts[..., POWER_SQUARES] = parts[..., POWER.start] ** 2
-        sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = (
-            each.binned.swapaxes(0, 1) * partners[:, None]
-        )
-        sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start] * partners
+        sums[:, BINNED_REAL], sums[:, BINNED_IMAGINARY] = each.binned.swapaxes(0, 1)
+        sums[:, BINNED_POWER] = each.parts[-1, :, POWER.start]
         sums[:, ROWS], sums[:, PLACE], sums[:, WEIGHT] = 1, sampling.uvw[:, :2], weight
         np.log(power / np.where(wanted, weight, 1), out=sums[:, LOG_POWER], where=power > 0)
         sums[~wanted] = 0
         sums[~wanted, WEIGHT] = each.heard[~wanted]
+        sums[:, LEVELS] = each.levels
         for side, antennas in enumerate(sampling.antennas.T):
             # A flagged antenna learns from the others, but they do not learn from it.
             used = heard & (each.good[:, 1 - side] | ~each.good[:, side])

@@ -49,6 +49,16 @@ class Direction:
 
 
 @dataclass(frozen=True)
+class UsualLevels:
+    """The two levels of the residuals from which a chain was solved: see `loudness`."""
+
+    overall: tuple[float, ...]  # as the tiles give them for each antenna and interval
+    metres: tuple[float, ...]  # some lengths of baseline, ascending
+    by_length: tuple[tuple[float, ...], ...]  # [level, length], as this chain corrects the data
+    inflation: float  # of those means by bursts: the overall one, over the antennas' median
+
+
+@dataclass(frozen=True)
 class Chain:
     """What a table with a whole chain of gains holds besides its tiles."""
 
@@ -64,6 +74,7 @@ class Chain:
     """The phase centre that the directions are about, in radians. Like `stokes`, it is given only
     to a chain that leaves its run, whose own steps all have the same."""
     stokes: str | None = None  # the parameter that the directions' fluxes are of
+    levels: UsualLevels | None = None  # formats 1 to 3 have none, here or in their tiles
 
     @property
     def solved(self) -> int:

@@ -28,12 +28,13 @@ from skyfacet.science.calibration.chain import (
     paths_of,
     spectra_of,
 )
-from skyfacet.science.calibration.directions import Direction
+from skyfacet.science.calibration.directions import Direction, UsualLevels
 from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans, find_times
+from skyfacet.science.calibration.loudness import Expected, expected
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
-"""The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain is
-1."""
+"""The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain
+corrects nothing. It is 1, unless a refinement is trying a delay for it."""
 
 _SOLUTIONS_AT_ONCE = 2**18
 BLOCK_SAMPLES = 2**17
@@ -55,13 +56,15 @@ def solution_dtype(centred: bool) -> np.dtype[np.void]:
     return _PLACED if centred else SOLUTION
 
 
-def chain_dtype(directions: int) -> np.dtype[np.void]:
+def chain_dtype(directions: int, levels: bool = True) -> np.dtype[np.void]:
     """Return the dtype of one antenna's fast terms in one interval of a chain.
 
     `slopes` are the second and third coefficients of G, whose first is the logarithm of `gain`.
+    The `levels` are those of the antenna's residuals, or 0 if they are not known.
     """
     slopes, own = ("slopes", "<c8", (FAST_TERMS - 1,)), ("<c8", (directions, FAST_TERMS))
-    return np.dtype([*SOLUTION.descr, slopes, *([("directions", *own)] if directions else [])])
+    optional = [("directions", *own)] * bool(directions) + [("levels", "<f4", (2,))] * levels
+    return np.dtype([*SOLUTION.descr, slopes, *optional])
 
 
 def logarithms_of(solutions: NDArray[np.void], directions: int) -> NDArray[np.complex64]:
@@ -264,6 +267,7 @@ class ChainTable(GainTable):
         bins: Those of the bandpass.
         bandpass: [antenna, bin], its logarithm, or None if it is 1.
         directions: The sources that have gains of their own.
+        levels: Those of the residuals from which it was solved, if they are known.
     """
 
     def __init__(
@@ -273,10 +277,11 @@ class ChainTable(GainTable):
         bins: BandpassBins,
         bandpass: NDArray[np.complex64] | None = None,
         directions: Sequence[Direction] = (),
+        levels: UsualLevels | None = None,
     ) -> None:
         super().__init__(intervals, row)
         [self.band] = intervals.bands
-        self.bins, self.directions = bins, directions
+        self.bins, self.directions, self.levels = bins, directions, levels
         self.bandpass = bandpass if bandpass is not None and bandpass.any() else None
         self._last_rows: tuple[Sampling, NDArray[np.bool_], NDArray[np.complex64]] | None = None
         self._sloped = np.zeros((0, 0, 2), np.complex64)
@@ -372,6 +377,12 @@ class ChainTable(GainTable):
         added -= patches
         values -= added
         return CorrectedRows(values, good, seen, patches, added)
+
+    def expected(self, sampling: Sampling) -> Expected | None:
+        """Return how large the residuals of data like these rows were, if that is known."""
+        if not (self.levels and self.levels.metres):
+            return None
+        return expected(self.levels, sampling.uvw, self._solutions(sampling)["levels"])
 
     def _gains_of_rows(self, sampling: Sampling) -> tuple[NDArray[np.bool_], NDArray[np.complex64]]:
         """Return which antennas are good, as [row, 2], and the fast coefficients of g_p conj(g_q),

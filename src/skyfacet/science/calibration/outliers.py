@@ -1,9 +1,13 @@
 """Outliers among residual visibilities, such as interference that nobody has flagged.
 
-An outlier's residual is set to 0, as though the sample agreed with the model, and its weight stays.
-So the PSF, the density and the counts are those of the stored weights, exactly. The decision
-depends only on the stored chunk, and on the model of one block of one neighbourhood, so neither a
-fault nor the plan changes it. See docs/calibration.md.
+Each rule gives an *excess*, which is 1 at the threshold, and an outlier's share falls evenly from 1
+to 0 around that. Rules that must all hold give their least excess, and alternatives their greatest.
+So the shares are continuous in the residuals, and a model's rounding decides nothing.
+
+An image multiplies the residual by its share and keeps the weight, so the PSF, the density and the
+counts are those of the stored weights, exactly. A solve multiplies the weight. A share depends only
+on the stored chunk, the gains, and the model of one block of one neighbourhood, so neither a fault
+nor the plan changes it. See docs/calibration.md.
 """
 
 from collections.abc import Callable
@@ -15,8 +19,9 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from skyfacet.data.levels import NEAREST, NEIGHBOURS, row_medians
+from skyfacet.science.calibration.loudness import Expected, levels_of, median_sizes
 
-_CHANNELS_FOR_MEDIAN = 128
+_KEPT, _GONE = 0.8, 1.2  # the excesses at which a share leaves 1, and reaches 0
 
 _LONG_BURST = 4  # dumps, which are most of the nearest rows
 _NO_GAP = 1.5  # dumps: the sky may change freely during a longer pause
@@ -29,10 +34,15 @@ although an image is better without it."""
 
 
 class Outliers(NamedTuple):
-    """The outliers in a block of rows."""
+    """The shares that are kept of a block of rows. One under a half counts as rejected."""
 
-    samples: NDArray[np.bool_]  # [row, channel], left out of both gains and images
-    rows: NDArray[np.bool_]  # [row], left out of images as well
+    samples: NDArray[np.float32]  # [row, channel], in both gains and images
+    rows: NDArray[np.float32]  # [row], the most that images keep
+    medians: NDArray[np.float32]  # [row], the `median_sizes` by which they were judged
+
+    @property
+    def in_images(self) -> NDArray[np.float32]:
+        return np.minimum(self.samples, self.rows[:, None])
 
 
 def find_outliers(
@@ -44,6 +54,8 @@ def find_outliers(
     times: NDArray[np.float64] | None = None,
     antennas: NDArray[np.integer] | None = None,
     levels: Callable[[], NDArray[np.float32]] | None = None,
+    expected: Expected | None = None,
+    levels_hold: bool = False,
 ) -> Outliers:
     """Find samples that stand out from their row, and rows that stand out from their neighbours.
 
@@ -56,46 +68,67 @@ def find_outliers(
         times: [row], by which the redundant baselines of one dump are recognised.
         antennas: [row, 2], by which a baseline is followed through a long burst.
         levels: Gives these rows' `Chunk.levels`, by which they are judged too if they are few.
+        expected: What the pass that solved the gains has measured.
+        levels_hold: Whether the model is no worse than that pass's, so that few rows can be judged
+            by its levels alone.
     """
-    sizes = np.abs(residuals) * np.sqrt(weights)
-    stride = -(-sizes.shape[1] // _CHANNELS_FOR_MEDIAN)
-    medians = row_medians(sizes[:, ::stride], weights[:, ::stride] > 0)
-    typical, high = np.full((2, len(sizes)), np.inf, np.float32)
+    medians = median_sizes(residuals, weights)
+    typical, high = np.full((2, len(medians)), np.inf, np.float32)
     weighted = np.flatnonzero(medians > 0)
     places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
     if len(weighted):
         dumps = None if times is None else times[weighted]
-        groups, middles = _redundant_groups(places[weighted], dumps, medians[weighted])
-        voters = weighted[middles]
-        order = np.lexsort((voters, np.hypot(*places[voters].T)))
-        voters, ranks = voters[order], np.argsort(order)[groups]
+        groups, firsts, votes = _redundant_groups(places[weighted], dumps, medians[weighted])
+        voters = places[weighted[firsts]]
+        order = np.lexsort((firsts, np.hypot(*voters.T)))
+        voters, votes, ranks = voters[order], votes[order], np.argsort(order)[groups]
         for level, percentile in ((typical, 50), (high, 75)):
-            near = scipy.ndimage.percentile_filter(medians[voters], percentile, NEIGHBOURS)
-            level[weighted] = near[ranks]
-    samples = sizes > threshold * np.maximum(medians, typical)[:, None]
-    rows = (medians > threshold * high) & (model is not None)
-    if model is not None and len(suspects := np.flatnonzero(rows)):
-        count = min(NEAREST, len(voters))
-        _, nearest = scipy.spatial.KDTree(places[voters]).query(
-            places[suspects], range(1, count + 1)
-        )
-        rows[suspects] = medians[suspects] > threshold * np.median(medians[voters][nearest], axis=1)
-    if model is not None:
-        if levels and 0 < len(weighted) < NEIGHBOURS:
-            data = np.abs(np.where(weights > 0, residuals + model, 0)) * np.sqrt(weights)
-            rows |= _loud_in_chunk(medians, row_medians(data, weights > 0), levels(), threshold)
-        lasting = np.zeros_like(rows)
-        if times is not None and antennas is not None and len(weighted):
-            tracks = antennas[weighted], times[weighted]
-            lasting[weighted] = _long_bursts(medians[weighted], *tracks, threshold)
-        suspects = np.flatnonzero(rows | lasting)
-        used = weights[suspects] > 0
-        squares = np.abs(model[suspects]).astype(float) ** 2  # since the weights may be huge
-        powers = (squares * weights[suspects]).sum(axis=1) / used.sum(axis=1)
-        too_large = medians[suspects] > _TOO_LARGE_FOR_GAINS * np.sqrt(powers)
-        samples[suspects] |= used & too_large[:, None]
-        rows[suspects] |= too_large  # a lesser one may be a jump in a gain, which images must show
-    return Outliers(samples, rows)
+            level[weighted] = scipy.ndimage.percentile_filter(votes, percentile, NEIGHBOURS)[ranks]
+    sizes = np.abs(residuals) * np.sqrt(weights)
+    samples = _share(sizes / (threshold * np.maximum(medians, typical)[:, None]))
+    if model is None or not len(weighted):
+        return Outliers(samples, np.ones_like(medians), medians)
+
+    rows, lasting = _ratio(medians, threshold * high), np.zeros(len(medians))
+    if len(suspects := np.flatnonzero(rows > _KEPT)):
+        counts = range(1, min(NEAREST, len(voters)) + 1)
+        _, nearest = scipy.spatial.KDTree(voters).query(places[suspects], counts)
+        near = medians[suspects] / (threshold * np.median(votes[nearest], axis=1))
+        rows[suspects] = np.minimum(rows[suspects], near)
+    are_few = len(weighted) < NEIGHBOURS
+    if levels and are_few:
+        data = np.abs(np.where(weights > 0, residuals + model, 0)) * np.sqrt(weights)
+        loud = _loud_in_chunk(medians, row_medians(data, weights > 0), levels(), threshold)
+        rows = np.maximum(rows, loud)
+    if times is not None and antennas is not None:
+        tracks = antennas[weighted], times[weighted]
+        lasting[weighted] = _long_bursts(medians[weighted], *tracks, threshold)
+    either = np.maximum(rows, lasting)
+    suspects = np.flatnonzero(either > _KEPT)
+    squares = np.abs(model[suspects]).astype(float) ** 2  # since the weights may be huge
+    powers = (squares * weights[suspects]).sum(axis=1) / (weights[suspects] > 0).sum(axis=1)
+    too_large = _ratio(medians[suspects], _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
+    # A lesser burst may be a jump in a gain, which images must show until it has been solved for.
+    everywhere = np.minimum(either[suspects], too_large)
+    samples[suspects] = np.minimum(samples[suspects], _share(everywhere)[:, None])
+    rows[suspects] = np.maximum(rows[suspects], everywhere)
+    if expected:
+        raised = (levels_of(medians, weights) / expected.levels).min(axis=1) / threshold
+        still = np.minimum(raised, expected.loudness / threshold) * expected.inflation
+        rows = np.maximum(rows, np.maximum(still, raised * (levels_hold and are_few)))
+        # In a solve such rows count by the inverse of their variance, so they still get gains.
+        suspects = np.flatnonzero(still > _KEPT)
+        samples[suspects] *= (_KEPT / still[suspects, None]) ** 2
+    return Outliers(samples, _share(rows), medians)
+
+
+def _share(excess: NDArray[np.floating]) -> NDArray[np.float32]:
+    return np.asarray(((_GONE - excess) / (_GONE - _KEPT)).clip(0, 1), np.float32)
+
+
+def _ratio(top: NDArray[np.floating], bottom: NDArray[np.floating]) -> NDArray[np.float64]:
+    """Divide sizes, taking 0 over 0 to be 0, and any other over 0 to be vast."""
+    return top / np.maximum(bottom, 1e-100, dtype=float)
 
 
 def _loud_in_chunk(
@@ -103,8 +136,8 @@ def _loud_in_chunk(
     corrected: NDArray[np.float32],
     levels: NDArray[np.float32],
     threshold: float,
-) -> NDArray[np.bool_]:
-    """Return which rows stand out from the stored data of their whole chunk, as do their residuals.
+) -> NDArray[np.float64]:
+    """Return by how much rows and their residuals stand out from their whole chunk's stored data.
 
     The first two arguments are the rows' medians, and the `levels` are corrected by the usual gain.
     A row's own gain is never what makes it stand out.
@@ -112,10 +145,10 @@ def _loud_in_chunk(
     stored, usual, rough, usual_rough = levels.astype(np.float64).T
     own_gain = np.divide(corrected, stored, np.zeros_like(stored), where=stored > 0)
     limit, rough_limit = threshold * np.maximum(own_gain, 1) * [usual, usual_rough]
-    is_large = (stored > threshold * usual) & (residuals > limit)
-    is_rough = (rough * own_gain > rough_limit) & (residuals > rough_limit)
+    large = np.minimum(_ratio(stored, threshold * usual), _ratio(residuals, limit))
+    rougher = _ratio(np.minimum(rough * own_gain, residuals), rough_limit)
     # A residual far above the roughness is sky that the model lacks, which the neighbours may have.
-    return is_large | is_rough & (residuals < threshold * rough * own_gain)
+    return np.maximum(large, np.minimum(rougher, _ratio(threshold * rough * own_gain, residuals)))
 
 
 def _long_bursts(
@@ -123,52 +156,61 @@ def _long_bursts(
     antennas: NDArray[np.integer],
     times: NDArray[np.float64],
     threshold: float,
-) -> NDArray[np.bool_]:
-    """Return which rows are in a long run of raised dumps of one baseline, with an abrupt end.
+) -> NDArray[np.float64]:
+    """Return the excess of rows in a long run of raised dumps of one baseline, with an abrupt end.
 
     Such rows are each other's nearest neighbours, as are those on a ridge of real sky. But the sky
     changes smoothly along a track: it cannot leap from two quiet dumps to a level that it keeps.
     """
-    found, raised = np.zeros(len(medians), bool), medians > threshold * np.quantile(medians, 0.25)
-    if np.count_nonzero(raised) < _LONG_BURST or len(medians) < _LONG_BURST + 2:
+    found, raised = (
+        np.zeros(len(medians)),
+        _ratio(medians, threshold * np.quantile(medians, [0.25])),
+    )
+    if np.count_nonzero(raised > _KEPT) < _LONG_BURST or len(medians) < _LONG_BURST + 2:
         return found
-    order = np.lexsort((times, *antennas.T))
-    raised, begins = raised[order], np.r_[True, np.diff(antennas[order], axis=0).any(axis=1)]
-    runs = np.cumsum(begins | np.diff(raised, prepend=False))
-    for way in (slice(None), slice(None, None, -1)):
-        level, when, run, baseline, high = (
-            sliding_window_view(each[way], 2 + _LONG_BURST)
-            for each in (medians[order], times[order], runs, np.cumsum(begins), raised)
+    forwards = np.lexsort((times, *antennas.T))
+    for order in (forwards, forwards[::-1]):
+        follows = np.r_[False, ~np.diff(antennas[order], axis=0).any(axis=1)]
+        level, when, high, joined = (
+            sliding_window_view(each, 2 + _LONG_BURST)
+            for each in (medians[order].astype(float), times[order], raised[order], follows)
         )
-        at = (
-            high[:, 2]
-            & ~high[:, 1]
-            & (run[:, 2] == run[:, -1])
-            & (baseline[:, 0] == baseline[:, 2])
-        )
-        level, steps = level[at], np.abs(np.diff(when[at], axis=1))
         # A smooth flank is steep only if the rows beyond it differ much more among themselves.
         evenness = level[:, 2:].min(axis=1) / level[:, 2:].max(axis=1)
-        abrupt = level[:, 2] * evenness**2 > threshold * level[:, :2].max(axis=1)
-        abrupt &= steps[:, 1] <= _NO_GAP * steps[:, 2:].min(axis=1)
-        found[order] |= np.isin(runs, run[at, 2][abrupt])
+        abrupt = level[:, 2] * evenness**2 / (threshold * level[:, :2].max(axis=1))
+        steps = np.abs(np.diff(when, axis=1))
+        unbroken = joined[:, 1:].all(axis=1) & (steps[:, 1] <= _NO_GAP * steps[:, 2:].min(axis=1))
+        starts = np.min([abrupt, 1 / high[:, 1], high[:, 2:].min(axis=1)], axis=0) * unbroken
+        carried = _carried_on(np.pad(starts, (2, _LONG_BURST - 1)), raised[order] * follows)
+        found[order] = np.maximum(found[order], carried)
     return found
+
+
+def _carried_on(starts: NDArray[np.float64], limits: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return x, where x[i] = max(starts[i], min(x[i - 1], limits[i])). Both arrays are changed."""
+    reach = 1
+    while reach < len(starts) and limits.max() > _KEPT:
+        starts[reach:] = np.maximum(starts[reach:], np.minimum(starts[:-reach], limits[reach:]))
+        limits[reach:] = np.minimum(limits[reach:], limits[:-reach])
+        reach *= 2
+    return starts
 
 
 def _redundant_groups(
     places: NDArray[np.float64], times: NDArray[np.float64] | None, medians: NDArray[np.float32]
-) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
-    """Return the number of each row's group, and the row that has each group's middle median.
+) -> tuple[NDArray[np.intp], NDArray[np.intp], NDArray[np.float32]]:
+    """Return the number of each row's group, and each group's first row and middle median.
 
     The redundant baselines of one dump make a group, which counts as one neighbour, or else they
     would all vouch for a burst that they share. That takes enough other dumps to compare them with.
     """
     if times is None or len(np.unique(times)) < NEAREST:
-        return np.arange(len(places)), np.arange(len(places))
+        return np.arange(len(places)), np.arange(len(places)), medians
     u, v = np.round(places / _SAME_BASELINE).T
     keys = np.array([np.where(v == 0, np.abs(u), u), v, times])
     order = np.lexsort((medians, *keys))
     begins = np.r_[True, np.diff(keys[:, order]).any(axis=0)]
     groups, starts = np.empty_like(order), np.flatnonzero(begins)
     groups[order] = np.cumsum(begins) - 1
-    return groups, order[starts + np.diff(starts, append=len(order)) // 2]
+    middles = order[starts + np.diff(starts, append=len(order)) // 2]
+    return groups, np.minimum.reduceat(order, starts), medians[middles]

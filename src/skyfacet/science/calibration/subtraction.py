@@ -19,7 +19,7 @@ from skyfacet.science.calibration.gain_table import (
     row_blocks,
     without_flagged_rows,
 )
-from skyfacet.science.calibration.outliers import find_outliers
+from skyfacet.science.calibration.outliers import Outliers, find_outliers
 
 
 class ResidualRows(NamedTuple):
@@ -32,14 +32,16 @@ class ResidualRows(NamedTuple):
     model: Visibilities
     corrected: CorrectedRows
     heard: NDArray[np.float32]  # the weights with those of the outliers
+    medians: NDArray[np.float32] | None = None  # [row], their `median_sizes`, if those are at hand
 
 
 class Residuals(NamedTuple):
     """A chunk's residuals, with its stored weights except where a gain is flagged."""
 
     chunk: Chunk
-    outliers: NDArray[np.bool_] | None = None  # [row, channel], which a solver must leave out
-    rejected: int = 0  # samples whose residual was set to 0
+    shares: NDArray[np.float32] | None = None  # [row, channel], of their weights in a solve
+    rejected: float = 0.0  # samples, each by the share of its residual that was taken away
+    outliers: NDArray[np.bool_] | None = None  # [row, channel], those that lost over half
 
 
 @dataclass(frozen=True)
@@ -49,9 +51,10 @@ class Subtraction:
     image: ImageGeometry
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
-    only_outliers: bool = False  # it is the other residuals that are set to 0
+    only_outliers: bool = False  # what would be taken away is kept, and nothing else
     min_uv: float = 0.0
     """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
+    levels_hold: bool = False  # as for `find_outliers`
     by_parts: bool = False
     """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
 
@@ -82,9 +85,9 @@ class Subtraction:
             difference = np.subtract(chunk.visibilities, model, out=model)
             return Residuals(replace(chunk, visibilities=difference))
 
-        chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0
+        chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0.0
         out, good = np.empty(shape, np.complex64), np.ones((shape[0], 2), bool)
-        outliers = np.zeros(shape, bool) if self.outliers else None
+        shares, outliers = (np.empty(shape if self.outliers else 0, t) for t in (np.float32, bool))
         for number, rows, channels in self._blocks(stored):
             block = chunk.take(rows, channels)
             block = replace(block, visibilities=np.ascontiguousarray(block.visibilities))
@@ -96,30 +99,46 @@ class Subtraction:
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
             if not np.isfinite(residuals.view(np.float32)).all():
                 residuals[weights == 0] = 0
-            found, heard = None, weights
-            if outliers is not None:
-                uvw, antennas = block.sampling.uvw, block.sampling.antennas
-                labels = block.sampling.times, None if self.by_parts else antennas
-                levels = None if self.by_parts else partial(self._levels, stored, rows, block)
-                found = find_outliers(residuals, weights, sky, uvw, self.outliers, *labels, levels)
-                outliers[rows, channels], weights = found.samples, weights * ~found.samples
+            heard, medians = weights, None
+            if self.outliers:
+                found = self._find_outliers(stored, rows, block, residuals, weights, sky)
+                shares[rows, channels], medians = found.samples, found.medians
+                weights = weights * found.samples
             if observe and sky is not None:
-                own = residuals, weights, sky, corrected, heard
+                own = residuals, weights, sky, corrected, heard, medians
                 observe(ResidualRows(number, block.sampling, *own))
-            if found:
-                if self.min_uv:
-                    samples = found.samples | (found.rows[:, None] & (weights > 0))
-                    metres = np.hypot(*block.sampling.uvw[:, :2].T)
-                    lengths = np.outer(metres, block.sampling.frequencies / SPEED_OF_LIGHT)
-                    samples &= lengths >= self.min_uv
-                    found = found._replace(samples=samples, rows=np.zeros_like(found.rows))
-                residuals[(found.samples | found.rows[:, None]) != self.only_outliers] = 0
-                counts = found.samples.sum(axis=1)
-                counts[found.rows] += np.count_nonzero(weights[found.rows], axis=1)
-                rejected += int(counts @ corrected.good.all(axis=1))
+            if self.outliers:
+                lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
+                residuals *= lost if self.only_outliers else 1 - lost
+                outliers[rows, channels] = lost > 0.5
+                rejected += float(lost.sum(axis=1, dtype=float) @ corrected.good.all(axis=1))
             out[rows, channels] = residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
-        return Residuals(chunk, outliers, rejected)
+        return Residuals(chunk, shares, rejected, outliers) if self.outliers else Residuals(chunk)
+
+    def _find_outliers(
+        self,
+        stored: Chunk,
+        rows: NDArray[np.int64] | slice,
+        block: Chunk,
+        residuals: Visibilities,
+        weights: NDArray[np.float32],
+        model: Visibilities | None,
+    ) -> Outliers:
+        sampling = block.sampling
+        return find_outliers(
+            *(residuals, weights, model, sampling.uvw, self.outliers, sampling.times),
+            None if self.by_parts else sampling.antennas,
+            None if self.by_parts else partial(self._levels, stored, rows, block),
+            self.gains.expected(sampling) if isinstance(self.gains, ChainTable) else None,
+            self.levels_hold,
+        )
+
+    def _may_be_lost(self, sampling: Sampling, weights: NDArray[np.float32]) -> NDArray[np.bool_]:
+        if not self.min_uv:
+            return weights > 0
+        lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
+        return (weights > 0) & (lengths >= self.min_uv)
 
     def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""

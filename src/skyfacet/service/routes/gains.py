@@ -6,6 +6,7 @@ from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, Query, Response
+from numpy.lib.recfunctions import repack_fields
 from pydantic import Field
 
 from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
@@ -13,6 +14,7 @@ from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
 from skyfacet.state.gains import gains_of, open_gains, read_gain_tile, setup_of
+from skyfacet.store import Bytes
 
 _DRAWN = 128  # antennas, and times
 
@@ -66,18 +68,23 @@ def _phases(context: Context, id: str, product: str | None) -> PhasePicture:
 
 
 @router.get("/{index}", response_class=Response, responses=BINARY_RESPONSE)
-def get_gain_tile(context: Shared, id: Identifier, index: Index, product: Table = None) -> Response:
+def get_gain_tile(
+    context: Shared, id: Identifier, index: Index, product: Table = None, levels: bool = False
+) -> Response:
     """Get one tile of a run's gains, as little-endian (complex64 gain, float32 SNR, uint8 flag).
 
     All the tiles together are a [band, time, antenna] array. In a chain, each record goes on with
     two complex64 slopes and three coefficients for each solved direction, and the last tile is the
-    logarithm of the bandpass, as complex64 [antenna, bin].
+    logarithm of the bandpass, as complex64 [antenna, bin]. With `levels`, its records end with
+    the two float32 levels of the antenna's residuals, which are 0 if they are not known.
     """
     _, gains = gains_of(context.runs, context.runs.get(id), product)
     if index >= len(gains.tiles):
         raise NotFoundError(f"These gains have tiles 0 to {len(gains.tiles) - 1}, not {index}.")
-    return Download(
-        context.downloads,
-        3 * gains.tiles[index].size,
-        lambda: [read_gain_tile(context.store, gains, index).tobytes()],
-    )
+
+    def contents() -> list[Bytes]:
+        tile = read_gain_tile(context.store, gains, index)
+        names = [name for name in tile.dtype.names or () if levels or name != "levels"]
+        return [(repack_fields(tile[names]) if names else tile).tobytes()]
+
+    return Download(context.downloads, 4 * gains.tiles[index].size, contents)

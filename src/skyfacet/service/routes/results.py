@@ -126,6 +126,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
         has_model=step.operation.get("model") is not None,
         outliers=step.operation.get("outliers", 0.0),
         parts=list(map(ChunkPart.from_row, parts)),
+        levels_hold=step.operation.get("levels_hold", False),
         by_parts=step.by_parts,
         by_sizes=step.by_sizes,
     )

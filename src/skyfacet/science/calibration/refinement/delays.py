@@ -1,6 +1,7 @@
 """The search for delays that wrap across the band."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,20 +19,25 @@ _TRIAL_DELAYS = np.linspace(-20, 20, 81)  # as the phase at the band's edge, in 
 _NEWTON_REACH = 1.5  # of those
 _MANY_DELAYS = 0.03  # of the solutions
 _DELAY_SIGMAS = 5.5
-_DELAY_CHANCE = 10.0  # more than the choice of the best delay adds to a chi squared of noise
+_SIGNAL_SIGMAS = 3.5
+DELAY_CHANCE = 10.0  # more than the choice of the best delay adds to a chi squared of noise
 
 
-def large_delays(
-    sums: Floats, whole: Step, doubted: NDArray[np.bool_]
-) -> tuple[NDArray, Complex, NDArray, Floats]:
+class DelaySearch(NamedTuple):
+    """What the search has found. Arrays are [interval, antenna]."""
+
+    steps: Complex  # and [term]: of the logarithm, to the best phase and delay
+    jumps: NDArray[np.bool_]  # where those replace Newton's steps
+    hinted: NDArray[np.bool_]  # where they are worth trying on a flagged gain
+    alive: NDArray[np.bool_]  # where the antenna clearly has a signal at a large delay
+    signals: Floats  # the chi squared of the peak beyond chance, for the `doubted` solutions
+
+
+def search_delays(sums: Floats, whole: Step, doubted: NDArray[np.bool_]) -> DelaySearch:
     """Find the delays that wrap across the band, where Newton's method would go astray.
 
     An interval that is mostly outliers is judged by its own noise. Its other rows hold the same
     flare, which some delay would always seem to fit, and would then scatter.
-
-    Returns:
-        An [interval, antenna] mask of them, their steps as [delay, term], a mask of those whose
-        antennas are clearly alive, and each `doubted` solution's chi squared for a delayed signal.
     """
     binned = sums[..., columns.BINNED_REAL] + 1j * sums[..., columns.BINNED_IMAGINARY]
     middles = (np.arange(columns.DELAY_BINS) + 0.5) * 2 / columns.DELAY_BINS - 1
@@ -46,13 +52,21 @@ def large_delays(
     jumps = clear & (np.abs(peaks) - nearby > noise)
     strong = jumps & (np.abs(peaks) > WEAKEST * whole.scale * power)
     signals = _chi_squares_of_peaks(peaks, binned) * doubted
-    is_clear = np.abs(peaks) * np.sqrt(whole.sensitivities) > _DELAY_SIGMAS * power
-    strong &= is_clear | (signals > _DELAY_SIGMAS**2)
+    sigmas = np.abs(peaks) * np.sqrt(whole.sensitivities) / power.clip(1e-300)
+    strong &= (sigmas > _DELAY_SIGMAS) | (signals > _DELAY_SIGMAS**2)
     if jumps.mean() > _MANY_DELAYS:  # they spoil their partners' amplitudes and curves too
         jumps = np.abs(peaks) > SIGNIFICANT_SIGMAS * noise
-    phases = np.column_stack([np.angle(peaks[jumps]), _TRIAL_DELAYS[best[jumps]], 0 * power[jumps]])
+    phases = np.stack([np.angle(peaks), _TRIAL_DELAYS[best], 0 * power], axis=-1)
     steps = 1j * phases + np.eye(FAST_TERMS)[0] * math.log(whole.scale)
-    return jumps, steps, strong, signals - _DELAY_CHANCE
+    # Dead antennas would fit each other's noise, so the flagged ones must show a signal together.
+    hinted = (sigmas > SIGNIFICANT_SIGMAS) & _hold_a_signal(binned[doubted])
+    return DelaySearch(steps, jumps, hinted, strong, signals - DELAY_CHANCE)
+
+
+def _hold_a_signal(binned: Complex) -> bool:
+    """Return whether [solution, bin] sums are like their neighbours, as most delays leave them."""
+    products = (binned[:, 1:] * binned[:, :-1].conj()).real
+    return bool(products.sum() > _SIGNAL_SIGMAS * np.linalg.norm(products))
 
 
 def _chi_squares_of_peaks(peaks: Complex, binned: Complex) -> Floats:

@@ -14,9 +14,10 @@ from skyfacet.science.calibration.chain import (
     fast_basis,
 )
 from skyfacet.science.calibration.gain_table import chain_dtype, is_usable, logarithms_of
+from skyfacet.science.calibration.loudness import mean_levels, median_levels
 from skyfacet.science.calibration.refinement.common_gains import change_of_steady
-from skyfacet.science.calibration.refinement.delays import large_delays
-from skyfacet.science.calibration.refinement.flags import are_loud, new_flags
+from skyfacet.science.calibration.refinement.delays import DELAY_CHANCE, search_delays
+from skyfacet.science.calibration.refinement.flags import new_flags
 from skyfacet.science.calibration.refinement.newton import (
     Complex,
     as_logarithm,
@@ -45,8 +46,7 @@ from skyfacet.science.calibration.refinement.variable_sky import (
 from skyfacet.science.calibration.shrinkage import shrink
 
 _BAND_SAMPLES = 17
-_HINT_OF_DELAY = 4.0  # a chi squared beyond `_DELAY_CHANCE`: the misfit may then be a signal
-_LARGE_DELAY = 0.5  # radians at the band's edge
+
 _WIDE_BAND = 1.1  # top over bottom: in a narrower one, the least delay would be a large shift
 
 
@@ -88,13 +88,15 @@ def refine_fast_terms(
     whole = steps.pop() if inside else steps[0]
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
+    levels = mean_levels(sums[..., columns.LEVELS])
     # While the model is being made, the sky that it lacks looks like a delayed signal too.
     doubted = ~trusted & (old["flag"] != Flag.WEAK) & model_is_final
-    jumps, delays, strong, delayed = large_delays(sums, whole, doubted)
-    loud = doubted & are_loud(whole.own_noises, trusted) & (delayed < _HINT_OF_DELAY)
-    whole = whole._replace(signals=np.maximum(whole.signals, delayed))
-    flags = new_flags(whole, logarithms[0, ..., 0].real, old["flag"], loud)
-    flags[strong] = Flag.GOOD  # its delay only made it look weak
+    search = search_delays(sums, whole, doubted)
+    chosen = ~trusted & logarithms[0, ..., 1].astype(bool)  # to fit these very data
+    signals = np.maximum((whole.signals - DELAY_CHANCE * chosen).clip(0), search.signals)
+    whole = whole._replace(signals=signals)
+    flags = new_flags(whole, logarithms[0, ..., 0].real, old["flag"], levels[..., 0])
+    flags[search.alive] = Flag.GOOD  # its delay only made it look weak
     drowned = drowned_by_outliers(sums, flags)
     drowned |= following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
     flags[drowned] = Flag.GOOD
@@ -105,7 +107,7 @@ def refine_fast_terms(
     changes: list[NDArray] = []
     for step, own, in_image in zip(steps, precisions, [True, *inside], strict=True):
         change = as_logarithm(step, basis)
-        change[jumps] = delays
+        change[search.jumps] = search.steps[search.jumps]
         change = for_all_antennas(change, own)
         if in_image and model_moves:
             change -= 1j * fitted_patterns(change.imag, own, shifts)
@@ -140,12 +142,17 @@ def refine_fast_terms(
     wild = ~is_usable(fitted).all(axis=0)
     fitted[:, wild], flags[wild], good[wild], drowned[wild] = 0, Flag.NOT_CONVERGED, False, False
 
+    # A flagged gain goes on following its delay, since its partners may need it to find theirs.
+    on_trial = doubted & (flags != Flag.GOOD) & (chosen | search.hinted)
+    fitted[0, on_trial] = 1j * (logarithms[0] + search.steps)[on_trial].imag
+
     solutions = np.zeros(old.shape, chain_dtype(len(inside)))
     solutions["gain"], solutions["slopes"] = np.exp(fitted[0, ..., 0]), fitted[0, ..., 1:]
     solutions["snr"], solutions["flag"] = np.sqrt(combined[..., 0, 0]), flags
+    solutions["levels"] = levels.clip(max=np.finfo(np.float32).max)
     if inside:
         solutions["directions"] = np.moveaxis(fitted[1:], 0, 2)
-    fitted[:, drowned] = 0
+    fitted[:, drowned | on_trial] = 0
     moved = [
         _centred(now - was, own, static_amplitude=False)
         for now, was, own in zip(fitted, [before, *logarithms[1:]], precisions, strict=True)
@@ -176,12 +183,12 @@ def refine_fast_terms(
         rows=float(sums[..., columns.ROWS].sum()),
         shift_squares=float(moving @ moving),
         recentred=float(hidden.any()),
-        delayed=float((np.abs(fitted[0, ..., 1].imag) > _LARGE_DELAY).sum()),
         delay_products=delay_products(estimate.imag, combined, shifts),
         model_power=float(powers.sum()),
         scaled_power=float(powers @ [step.scale for step in steps]),
         whole_power=whole_power,
         whole_scaled=whole_power * whole.scale,
+        median_levels=median_levels(levels),
         varying=float(sum(varying)),
     )
 

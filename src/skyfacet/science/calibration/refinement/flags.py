@@ -14,24 +14,15 @@ from skyfacet.science.calibration.refinement.newton import SIGNIFICANT_SIGMAS, S
 from skyfacet.science.calibration.refinement.silence import find_silent
 from skyfacet.science.calibration.stefcal import WEAKEST
 
-_LOUD = 3.0  # times the usual variance
-
-
-def are_loud(noises: Floats, trusted: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Return which of some [interval, antenna] noises are far above the median trusted one."""
-    judged = np.isfinite(noises)
-    usual = np.median(noises[judged & trusted]) if (judged & trusted).any() else math.inf
-    return judged & (noises > _LOUD * usual)
-
 
 def new_flags(
-    step: Step, log_amplitudes: Floats, earlier: NDArray[np.uint8], loud: NDArray[np.bool_]
+    step: Step, log_amplitudes: Floats, earlier: NDArray[np.uint8], levels: Floats
 ) -> NDArray[np.uint8]:
     """Flag the antennas that have no data, and those that are dead or nearly so.
 
     Power is measured without regard to phase. An antenna that is too faint to judge in one interval
     is judged by all of them together. Silent solutions, however many, do not set the standard, and
-    they keep their `earlier` flags.
+    they keep their `earlier` flags. The `levels` are the measured sizes of the weighted residuals.
     """
     expected = step.precisions[..., 0, 0] * np.exp(-2 * log_amplitudes)
     present, flagged = expected > 0, (earlier != Flag.GOOD) & (earlier != Flag.NO_DATA)
@@ -39,7 +30,9 @@ def new_flags(
     if not present.any():
         return np.where(flagged, earlier, flags)
     sensitivities = step.sensitivities * np.exp(-2 * log_amplitudes)
-    silent = find_silent(step.signals, sensitivities, flagged & (earlier != Flag.WEAK), loud)
+    quiet = np.quantile(levels[levels > 0], 0.25) if levels.any() else 1.0
+    doubted = flagged & (earlier != Flag.WEAK)
+    silent = find_silent(step.signals, sensitivities, doubted, (levels / quiet) ** 2)
     freedom, unity = 2 * FAST_TERMS, np.eye(FAST_TERMS)[0]
     found = chi_squares(step.linear + unity, step.precisions) - freedom
     doubt, standard = SIGNIFICANT_SIGMAS * math.sqrt(2 * freedom), present & ~silent

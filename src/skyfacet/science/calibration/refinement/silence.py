@@ -22,7 +22,7 @@ _ROUNDS = 4
 
 
 def find_silent(
-    chi_squares: Floats, sensitivities: Floats, flagged: NDArray[np.bool_], loud: NDArray[np.bool_]
+    chi_squares: Floats, sensitivities: Floats, flagged: NDArray[np.bool_], variances: Floats
 ) -> NDArray[np.bool_]:
     """Return which solutions lie in a silent stretch.
 
@@ -34,11 +34,11 @@ def find_silent(
         sensitivities: [interval, antenna], what a gain of 1 would add to that, or 0 without data.
         flagged: [interval, antenna], for lack of a signal. These must show one even if the usual
             signal is too faint to be missed, since it may be that no antenna is alive.
-        loud: [interval, antenna], those of them that are far noisier than their weights say. They
-            must show a plain signal, since their noise would count for more than it should.
+        variances: [interval, antenna], as measured, over that of the quiet antennas. A flagged one
+            must show so much more signal, since its noise would count for more than it should.
     """
     present = sensitivities > 0
-    alive, least = present, np.where(loud, _PLAIN, _FAINTEST) * (flagged & present)
+    alive, least = present, (_FAINTEST * variances).clip(_FAINTEST, _PLAIN) * (flagged & present)
     for _ in range(_ROUNDS):
         usual = _usual_power(*(each[alive & ~flagged] for each in (chi_squares, sensitivities)))
         signals = (_ALIVE**2 * usual * sensitivities).clip(least, _PLAIN)

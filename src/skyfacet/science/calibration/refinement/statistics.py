@@ -39,12 +39,12 @@ class RefinementStatistics(NamedTuple):
     rows: float
     shift_squares: float  # of the phases by which the gains move the sky
     recentred: float  # blocks in which the delays have shown where the sky lies
-    delayed: float  # good solutions with a large delay
     delay_products: Floats  # see `delay_products`
     model_power: float
     scaled_power: float  # each part's, times the data's scale over it
     whole_power: float  # of the model together with any sources outside it
     whole_scaled: float
+    median_levels: Floats  # of this block's residuals, which do not add: see `loudness`
     varying: float  # parts of the image whose brightness varies as that of a line or a flare does
 
     @classmethod
