@@ -7,20 +7,25 @@ import pytest
 from scipy import ndimage
 
 from skyfacet.data.noise import NoiseSums
+from skyfacet.formats.noise import noise_bounds, run_sums
 from skyfacet.science.thermal_noise import image_noise, noise_sums
 from skyfacet.simulate import Simulation
 
 SIGMA = 0.3  # Jy, in the real part of a sample whose weight is 1
 
 
-def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False, bursts=0.0, out=0.25):
+def estimate_over_truth(
+    channels, dumps, sky=0.0, slope=0.0, smoothed=False, bursts=0.0, out=0.25, leakage=None
+):
     """The stored weights are uneven and 40 times too large, and the imaging weights differ from
     them. `sky` is the flux in Jy of a source that the model lacks, `out` fields from the centre,
     or of one at each of several places.
     `bursts` is the size in Jy of interference in one dump of twenty.
-    `slope` is the change in Jy across the band of a source at the centre."""
+    `slope` is the change in Jy across the band of a source at the centre.
+    With `leakage`, the ingest has seen a Stokes V that holds so much of the sky."""
     simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=dumps, size=128)
     random, image = np.random.default_rng(3), simulation.image
+    runs, other = [], np.random.default_rng(5)
     parts, variance, weight_sum = [], 0.0, 0.0
     for chunk in map(simulation.chunk, range(simulation.chunk_count)):
         sampling = chunk.sampling
@@ -37,11 +42,16 @@ def estimate_over_truth(channels, dumps, sky=0.0, slope=0.0, smoothed=False, bur
         data += bursts * hit * np.exp(2j * np.pi * np.random.default_rng(4).random(u.shape))
         data += slope * sampling.frequencies / np.ptp(simulation.frequencies) if slope else 0
         data = np.where(flagged, np.nan, data).astype(np.complex64)
+        quiet = other.normal(size=(*sampling.shape, 2)) @ [1, 1j] * SIGMA / np.sqrt(weights)
+        quiet = ndimage.convolve1d(quiet, [0.25, 0.5, 0.25], axis=1) if smoothed else quiet
+        total, stored = np.nan_to_num(data), 40 * weights * ~flagged
+        runs.append(run_sums((total, stored), (quiet + (leakage or 0) * total, stored)))
         chunk = replace(chunk, visibilities=data, weights=imaging)
         parts.append(noise_sums(chunk, 40 * weights, image))
         variance += SIGMA**2 * (imaging**2 / weights).sum()
         weight_sum += float(imaging.sum())
-    found = image_noise(sum(parts, NoiseSums()), weight_sum)
+    bounds = None if leakage is None else noise_bounds(np.concatenate(runs))
+    found = image_noise(sum(parts, NoiseSums()), weight_sum, bounds)
     return found and found / (np.sqrt(variance) / weight_sum)
 
 
@@ -101,25 +111,24 @@ def test_two_sources_far_outside_are_not_taken_for_noise(channels, sigmas):
     assert 0.8 < estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
 
 
-TOO_FEW_CHANNELS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/interference-counted-as-thermal.md"
-)
+WITH_STOKES_V = pytest.mark.parametrize("leakage", [0, 0.01, 0.3])
 
 
-@TOO_FEW_CHANNELS
+@WITH_STOKES_V
 @pytest.mark.parametrize(("channels", "sigmas"), [(4, 100), (16, 3)])
-def test_nor_are_they_in_fewer_channels(channels, sigmas):
-    assert estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7)) < 1.25
+def test_nor_are_they_in_fewer_channels(channels, sigmas, leakage):
+    found = estimate_over_truth(channels, 10, sky=sigmas * SIGMA, out=(20, -7), leakage=leakage)
+    assert 0.9 < found < 1.25
 
 
 def test_hanning_smoothing_does_not_hide_the_noise():
     assert estimate_over_truth(128, 4, smoothed=True) > 0.75
 
 
-@TOO_FEW_CHANNELS
+@WITH_STOKES_V
 @pytest.mark.parametrize("channels", [8, 16])
-def test_nor_does_it_in_a_few_channels(channels):
-    assert estimate_over_truth(channels, 10, smoothed=True) > 0.75
+def test_nor_does_it_in_a_few_channels(channels, leakage):
+    assert 0.85 < estimate_over_truth(channels, 10, smoothed=True, leakage=leakage) < 1.1
 
 
 def test_one_channel_of_one_dump_gives_no_estimate():

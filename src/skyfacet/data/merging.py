@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 from skyfacet.data.contents import MAX_DUMPS, Contents, Window, band_centre_and_width, dishes_differ
 from skyfacet.data.coverage import ADVICE, Coverage, joined, shared_frequency
 from skyfacet.data.dumps import middles_of
+from skyfacet.data.noise import widest
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, Pointing, separation, shared_spectral_frame
 from skyfacet.errors import BadInputError
@@ -65,6 +66,7 @@ class FileSetDescription:
             times=(min(ours.times[0], theirs.times[0]), max(ours.times[1], theirs.times[1])),
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
             middles=tuple(middles) if len(middles) <= MAX_DUMPS else (),
+            noise=widest([ours.noise, theirs.noise]),
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
             interval=min(filter(None, (ours.interval, theirs.interval)), default=0.0),
         )

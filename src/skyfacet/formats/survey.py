@@ -21,6 +21,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Field, Rows, VisibilityReader
 from skyfacet.formats.dumps import find_middles
+from skyfacet.formats.noise import NoiseProbe
 
 PROBE_SAMPLES = 2**19
 """How many of a file's samples go into its fingerprint. A resumed ingest compares all it sent."""
@@ -42,7 +43,7 @@ class FileSurvey:
         self.weightless = list(stokes)
         """The Stokes parameters of which no usable sample has been seen."""
         self._dumps, self._too_many_dumps = np.empty(0), False
-        self._field = archive.field()
+        self._field, self._noise = archive.field(), NoiseProbe(archive)
         self._diameters = [each if 0 < each < math.inf else 0.0 for each in self._field.diameters]
         # A table of antennas may list some that took no part, which matters only if they differ.
         self._took_part = np.full(len(self._diameters), not dishes_differ(self._diameters))
@@ -62,7 +63,7 @@ class FileSurvey:
         self.weightless = [
             each for each in self.weightless if not self._has_weight(setup, rows, each)
         ]
-        self._fingerprint_samples(setup, rows)
+        self._probe_samples(setup, rows)
         if not self._took_part.all():
             labels = archive.labels(setup, rows)
             antennas = labels["antennas"][~labels["excluded"]]
@@ -101,6 +102,7 @@ class FileSurvey:
             dish=min(filter(None, diameters), default=0.0),
             interval=_dump_length(field.interval, np.array(middles or dumps)),
             middles=middles,
+            noise=self._noise.bounds(),
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels
@@ -142,8 +144,8 @@ class FileSurvey:
                     return True
         return False
 
-    def _fingerprint_samples(self, setup: int, rows: Rows) -> None:
-        """Fingerprint all of a small file's samples, or spread runs of a large one's.
+    def _probe_samples(self, setup: int, rows: Rows) -> None:
+        """Fingerprint a small file's samples, or spread runs of a large one's, and measure them.
 
         The last row is always read, so that a truncated file is noticed before any chunk is sent.
         """
@@ -156,6 +158,7 @@ class FileSurvey:
         labels, samples = self._archive.read(setup, rows[probed], self._stokes)
         for array in (labels, *(array for each in samples for array in each)):
             self.digest.update(array.data)
+        self._noise.add(setup, rows[probed], len(rows))
 
 
 def _dump_length(stated: float, dumps: NDArray[np.float64]) -> float:
