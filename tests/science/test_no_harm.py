@@ -50,9 +50,6 @@ STEADY += (Source(25, 44, 0.05),)
 UNSEARCHED = 900, 510  # pixels from the middle, where no search reaches
 FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size": 256}
 THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
-PASSES_FOR_A_LINE = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/antennas-own-narrow-errors-pass-for-a-line.md"
-)
 TOO_FEW_READS = pytest.mark.xfail(
     raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
 )
@@ -371,11 +368,14 @@ def test_a_source_that_its_own_phases_dim_for_a_while_is_not_taken_for_a_flare()
 class Scalloped(Case):
     """In every eighth channel, each antenna has a steady phase of its own, of about 20 degrees."""
 
+    AMPLITUDE = 0.0  # the rms of its log amplitude there
+
     def _visibilities(self, source, uvw, frequencies, dumps) -> np.ndarray:
         own = np.random.default_rng([self.seed, 7]).normal(size=(self.antennas, 1))
-        phases = np.radians(20) * own * (np.arange(self.channels) % 8 == 0)
+        louder = np.random.default_rng([self.seed, 8]).normal(size=own.shape) * self.AMPLITUDE
+        errors = (louder + 1j * np.radians(20) * own) * (np.arange(self.channels) % 8 == 0)
         first, second = np.triu_indices(self.antennas, 1)
-        turns = np.tile(np.exp(1j * (phases[first] - phases[second])), (self.dumps, 1))
+        turns = np.tile(np.exp(errors[first] + errors[second].conj()), (self.dumps, 1))
         return super()._visibilities(source, uvw, frequencies, dumps) * turns
 
 
@@ -383,6 +383,16 @@ def test_the_antennas_own_phases_in_a_few_channels_are_not_taken_for_lines():
     case = Scalloped(1, STEADY, dumps=12, channels=32)
     run = case.service.selfcal(**case.request)
     assert run.has_gains and case.errors(run).image < 1.3  # cleaning alone has 2.1
+
+
+class Notched(Scalloped):
+    AMPLITUDE = 0.3
+
+
+def test_nor_are_their_own_amplitudes():
+    case = Notched(1, STEADY, dumps=12, channels=32)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).image < 1.3
 
 
 class Deaf(Case):
@@ -639,20 +649,28 @@ def test_a_direction_still_follows_a_beam_that_turns():
     assert not varying and (amplitudes**2).mean(axis=1) == pytest.approx(brightness, abs=0.05)
 
 
-def bandpass_for(errors: np.ndarray) -> np.ndarray:
-    """Take a cautious step towards the bandpass whose [antenna, bin] ratios less 1 are these."""
+def bandpass_for(errors: np.ndarray, misfit: float = 0.0) -> np.ndarray:
+    """Take a cautious step towards the bandpass whose [antenna, bin] ratios less 1 are these.
+
+    `misfit` is the mean square of the same ratio less 1 on single baselines, in bin 9.
+    """
     edges = np.linspace(1e9, 1.4e9, errors.shape[1] + 1).tolist()
     sums, bins = SlowSums(*errors.shape, 0), BandpassBins((tuple(pairwise(edges)),))
     sums.power[:], sums.cross[:], sums.scatter[:] = 1e6, 1e6 * errors, (2, 1)
+    sums.misfits[:] = [[660], [1320]]
+    sums.misfits[1, 9] += misfit * 1e6 * len(errors) / 2
     old = np.zeros(errors.shape, np.complex64)
     return refine_bandpass(sums, old, bins, (1e9, 1.4e9), True, True, cautious=True)
 
 
-@pytest.mark.parametrize("line", [0.2, 0.5j * (-1) ** np.arange(12)], ids=["weak", "strong"])
-def test_the_bandpass_does_not_follow_a_line(line):
+@pytest.mark.parametrize(
+    ("line", "misfit"), [(0.2, 0.04), (0.2, 1), (0.5j * (-1) ** np.arange(12), 1)]
+)
+def test_the_bandpass_does_not_follow_a_line(line, misfit):
+    """The first and last have the least misfit with which a line could give such ratios."""
     errors = np.zeros((12, 32), complex)
     errors[:, 9] = line
-    assert np.abs(bandpass_for(errors)).max() < 0.005
+    assert np.abs(bandpass_for(errors, misfit)).max() < 0.005
 
 
 def test_the_bandpass_still_follows_a_notch_of_one_antenna():
@@ -661,13 +679,14 @@ def test_the_bandpass_still_follows_a_notch_of_one_antenna():
     assert bandpass_for(errors)[3, 9].real < -0.25
 
 
-@pytest.mark.parametrize("amplitude", [0.05, pytest.param(0.3, marks=PASSES_FOR_A_LINE)])
+@pytest.mark.parametrize("amplitude", [0.05, 0.3])
 def test_the_bandpass_follows_the_antennas_own_errors_in_one_bin(amplitude):
     own = np.random.default_rng(1).normal(size=(12, 2)) @ [amplitude, 0.4j]
     own -= own.mean()
     errors = np.zeros((12, 32), complex)
     errors[:, 9] = np.exp(own) * np.exp(own).mean().conj() - 1
-    assert bandpass_for(errors)[:, 9].imag == pytest.approx(own.imag, abs=0.15)
+    misfit = np.mean(np.abs(np.exp(np.add.outer(own, own.conj())) - 1)[np.triu_indices(12, 1)] ** 2)
+    assert bandpass_for(errors, misfit)[:, 9].imag == pytest.approx(own.imag, abs=0.15)
 
 
 def test_the_bandpass_still_follows_a_ripple_that_all_antennas_share():

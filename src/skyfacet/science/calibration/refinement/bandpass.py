@@ -21,13 +21,16 @@ from skyfacet.science.calibration.refinement.newton import (
     SIGNIFICANT_SIGMAS,
     Complex,
 )
-from skyfacet.science.calibration.refinement.variable_sky import ONLY_PHASES
 from skyfacet.science.calibration.shrinkage import shrink, times
 
 SMOOTH_TERMS = 5
 """The terms of the polynomial in frequency that belongs to the sky, and not to the bandpass."""
 
 _BINS_AROUND_LINE = 15
+_LEFT_BY_GAINS = 1 / 3  # of the misfit that they remove: what they may leave beyond the noise
+_MOST_LEFT = 1.5  # the same, if a third of the bin's rows were outliers
+_MIN_KEPT = 0.4  # of the usual rows: gains would fit the few that a strong line leaves
+_MAX_COMMON = 0.7  # of the gains' own scatter: their mean log amplitude, which chance gives too
 _WIDESPREAD = 0.7  # median over mean: 0.94 if all are in error, and near 0.5 if only a few are
 
 
@@ -56,7 +59,7 @@ def refine_bandpass(
         - 1
     )
     if cautious:
-        steady = ~_bins_of_lines(old + change, precision) | _only_turned(old, 1 + change, present)
+        steady = ~_bins_of_lines(old + change, precision) | _fitted_by_gains(sums, old, 1 + change)
         change, power, precision = change * steady, power * steady, precision * steady
     reliable = 1 / (1 + (precision * RELIABLE_VARIANCE + 1e-30) ** -2)
     exact = np.log(np.abs(1 + change).clip(MIN_AMPLITUDE_RATIO)) + 1j * np.angle(1 + change)
@@ -104,23 +107,44 @@ def _bins_of_lines(asked: Complex, precisions: Floats) -> NDArray[np.bool_]:
     return lines
 
 
-def _only_turned(
-    old: NDArray[np.complex64], ratios: Complex, present: NDArray[np.bool_]
+def _fitted_by_gains(
+    sums: SlowSums, old: NDArray[np.complex64], ratios: Complex
 ) -> NDArray[np.bool_]:
-    """Return the bins in which the antennas ask for phases, and for hardly any amplitudes.
+    """Return the bins that the antennas' own gains would leave as quiet as the bins around.
 
-    Those are their own errors, since a line that turned the phases would change the amplitudes too.
+    Gains can fit at most half of a line that lies apart from the model's brightest source. They fit
+    all of one that lies on it, but by an amplitude that is common to the antennas.
 
     Args:
+        sums: Those of the pass.
         old: [antenna, bin], the logarithm of the bandpass.
-        ratios: Likewise, of the corrected data to the model. The partners' phases dim each of them.
-        present: Likewise, which have data.
+        ratios: Likewise, of the corrected data to the model: g_p times the mean of conj(g_q).
     """
-    turns = np.angle(ratios)
-    coherence = np.abs((np.exp(1j * turns) * present).sum(axis=0)) / present.sum(axis=0).clip(1)
-    amplitudes = old.real + np.log(np.abs(ratios).clip(1e-300) / coherence.clip(1e-6))
-    sizes = np.linalg.norm(np.array([amplitudes, old.imag + turns]) * present, axis=1)
-    return np.asarray(sizes[0] < ONLY_PHASES * sizes[1])
+    rows, misfits = sums.misfits
+    power, counts = sums.power.sum(axis=0), rows.clip(1e-9)
+
+    def mean(values: NDArray) -> NDArray:
+        return (values * sums.power).sum(axis=0) / power.clip(1e-300)
+
+    def usual(values: Floats) -> Floats:
+        around, used = np.zeros_like(values), rows > 0
+        around[used] = scipy.ndimage.median_filter(values[used], _BINS_AROUND_LINE, mode="reflect")
+        return around
+
+    coherence = np.abs(mean(ratios)).clip(1e-6)
+    explained = power / 2 * ((mean(np.abs(ratios) ** 2) / coherence) ** 2 - 2 * coherence + 1)
+    left = (misfits - explained) / counts
+    raised = mean(np.exp(-2 * old.real)) ** 2  # the variance of the noise, by correcting
+    noise = raised * usual(left / raised.clip(1e-300))
+    earlier = mean(np.abs(old - mean(old)) ** 2)
+    explained += power * (earlier - usual(earlier)).clip(0)  # by the passes before
+    # The largest errors were left out as outliers, so these gains are only a part of the true ones.
+    kept = counts / np.median(rows[rows > 0])
+    share = (_LEFT_BY_GAINS / kept**4).clip(_LEFT_BY_GAINS, _MOST_LEFT)
+    allowed = share * explained / counts + noise / np.sqrt(counts)
+    gains = old + np.log(np.abs(ratios).clip(1e-6) / np.sqrt(coherence)) + 1j * np.angle(ratios)
+    common, own = mean(gains).real ** 2, mean(np.abs(gains - mean(gains)) ** 2)
+    return (np.abs(left - noise) < allowed) & (common < _MAX_COMMON**2 * own) & (kept > _MIN_KEPT)
 
 
 def smooth_part(

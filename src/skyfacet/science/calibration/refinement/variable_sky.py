@@ -23,7 +23,7 @@ _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
 _VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
-ONLY_PHASES = 1 / 3  # the most of a change that may show in amplitudes, if phases are its cause
+_ONLY_PHASES = 1 / 3  # the most of a change that may show in amplitudes, if phases are its cause
 
 
 def drowned_by_outliers(sums: Floats, flags: NDArray[np.uint8]) -> NDArray[np.bool_]:
@@ -80,7 +80,7 @@ def only_decorrelates(sums: Floats, good: NDArray[np.bool_]) -> bool:
         return False
     brightness = 1 + totals[:, columns.REAL.start] / totals[:, columns.POWER.start]
     powers = totals[:, columns.SCATTER] / totals[:, columns.POWER_SQUARES] + 2 * brightness - 1
-    return bool(powers.std() < ONLY_PHASES * (brightness**2).std())
+    return bool(powers.std() < _ONLY_PHASES * (brightness**2).std())
 
 
 def sky_varies(step: Step, precisions: Floats, decorrelates: bool) -> bool:
