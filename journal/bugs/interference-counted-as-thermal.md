@@ -1,6 +1,6 @@
 # Interference and far sources were counted as thermal noise, and some bursts were kept
 
-Scripts: `science/interference-counted-as-thermal`. State: partly fixed.
+Scripts: `science/interference-counted-as-thermal`. State: fixed for files that have two hands.
 
 Found by: the independent review of commit 30df955.
 
@@ -39,10 +39,11 @@ For bursts, the redundant baselines of one dump count as one neighbour. A run of
 
 **Cost.** Looking for outliers sorts each block's rows once more, and twice if some are raised. Measuring the noise takes more work for each of the 8,192 samples that a neighbourhood gives. Data whose weights overstate a minority of samples more than tenfold get an estimate that is too low. A flare with a sudden start is now an outlier however long it lasts, until a self-calibration finds that [its outliers add up to a source](outliers-erase-sources.md).
 
-**Why it stays open.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Under 8 channels have no prediction. With under 24, sources of up to about 10 sigma are not cancelled, as prediction must win by a wide margin or smoothed noise would pass for sky. `test_nor_are_they_in_fewer_channels` is expected to fail. Predicting from a baseline's neighbouring dumps has not been tried. Hanning smoothing makes the estimate too low in so few channels, with sources or without: 0.26 with 8 channels and 0.6 with 16 for noise alone, as it was before.
+**What Stokes I cannot show.** Any 2n values along a row, noise included, are exactly the sum of n fringes that may grow or fade. So a row of few channels cannot tell several far sources from noise. Under 8 channels have no prediction. With under 24, sources of up to about 10 sigma are not cancelled, as prediction must win by a wide margin or smoothed noise would pass for sky. Predicting from a baseline's neighbouring dumps has not been tried. Hanning smoothing makes the estimate too low in so few channels, with sources or without: 0.26 with 8 channels and 0.6 with 16 for noise alone, as it was before.
 
-Three kinds of long burst are kept because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.
+Three kinds of long burst are kept by a first pass, because other things give the very same row. One that is under 2.5 times the model is also a jump in a gain, which the image must show if it is to be solved. One that fills whole scans, or that rises and falls smoothly, is also a ridge of sky. `test_a_run_that_a_wrong_gain_or_a_pause_can_explain_is_kept` holds the first two. One that fills over three quarters of a neighbourhood sets the level by which it is judged.
 
 **Review.** An independent review self-calibrated 13 skies with a flare of 4 to 10 dumps, of 0.01 to 2 Jy, before and after the fix. The rule for long bursts made none of them fainter by over 0.002 Jy. The two worst lost about 80% of their flux both before and after, which was [another fault](outliers-erase-sources.md). With that fixed, they keep at least 93% of what cleaning alone gives. The test of a long burst is stricter than the expected failure that it replaces: it has four bursts, and wants no other row rejected. The antennas that it now passes are those that a gridder passes.
 
-**Further expected failures.** `test_nor_does_it_in_a_few_channels` shows the effect of smoothing, and `tests/science/test_outliers.py::test_any_long_burst_is_rejected` the bursts that are kept.
+**Second fix.** Ingest [bounds the noise by Stokes V or Q](../noise-at-ingest.md), and long bursts are found by [the levels of the pass before](../gradual-outliers.md). `test_nor_are_they_in_fewer_channels` and `test_nor_does_it_in_a_few_channels` now have a Stokes V, and pass, as does `test_any_long_burst_is_rejected`.
+Data with only Stokes I have no such bounds unless their sender declares `noise` in the contents. Nor have those that were ingested earlier.

@@ -1,6 +1,6 @@
 # Which outliers were rejected depended on the gridders' memory
 
-Scripts: `promises/outliers-depend-on-memory`. State: partly fixed.
+Scripts: `promises/outliers-depend-on-memory`. State: fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -60,10 +60,10 @@ A review of `data/levels.py` found three more faults.
 
 The levels of 2,016 rows of 16 channels now take about 14 ms, and those of 32 channels 12 microseconds a row. A step records the rule in the new field `by_sizes`, so the export of a run of 1ba19d1 flags by that run's rule, though with the new limit on rows. The tests are `test_a_lone_bad_row_is_rejected_although_the_sky_is_brighter_than_it`, which lost its mark, `test_lone_bad_rows_are_found_beside_bright_sources_whatever_the_gains` and the three after it.
 
-**Why it stays open.** Two things remain, and each has a test in `tests/operations/test_any_plan.py` that is expected to fail.
+**The last two faults.** A residual within rounding of the threshold could fall on either side. And a lone bad row under a much brighter sky was kept if it was as smooth as the sky, or the sky as rough as it.
+Rejection is now [gradual, and uses the levels of the pass before](../gradual-outliers.md). The tests are `test_the_rounding_of_the_model_changes_no_outlier`, `test_no_share_leaps_as_a_burst_grows` and `tests/science/test_loudness.py`.
 
-- In a large image, a lone bad row under a much brighter sky is still kept if it is as smooth as the sky, if it has under three channels, or if the sky is as rough as it is, as many bright sources are in wide channels. Only the neighbours' residuals can tell it from sky that the model lacks, and the smallest gridder cannot hold the model for rows that lie so far apart. What is left to try is to hand each pass the residual levels of the pass before it, by length of baseline. That would not help a run's first residual. The test is `test_a_lone_bad_row_is_rejected_although_only_a_model_could_tell_it_from_the_sky`.
-- A residual within rounding of the threshold can fall on either side, and **no fix is possible** while an outlier is a flag. A run's model and gains come from images that are promised only to 1e-6, so two plans give residuals that differ by up to some small amount. Take a sample from no residual, which must be kept, to a burst, which must be rejected, in steps smaller than that. At one of those steps any rule changes its answer, and two plans can lie on either side of it. Rounding the residual, or summing the model directly for a doubtful sample, only moves that step, since the models themselves differ. Rejecting gradually would make the images agree, but the exported flags would still differ, and would no longer say what was imaged. By calculation, one sample in about 1e9 flips if the model's error is a millionth of the noise. The test is `test_the_rounding_of_the_model_changes_no_outlier`.
+Two limits remain. An export must mark a sample or not, so its mark can differ for one whose share is a half. And such a lone row is found only in self-calibration, after its first refinement, while the model grows from that one's.
 
 `regroup` sorts as many rows together as its gridders can hold, so copies that different clusters make have different chunks. That breaks no promise. Each copy holds every sample once, and has the same image if nothing is rejected. Outliers are promised to depend on the stored chunks, and two copies are two observations, just as two pushes are.
 

@@ -34,9 +34,9 @@ if its interval has any that is not flagged. Every row of the script now ends wi
 **Test.** `tests/operations/test_refine.py::test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap`.
 
 **Cost.** Dead antennas with the noise that their weights say, or twice that, keep as many flags as before, with 4, 8 and 48 channels.
-[Louder ones](refining-unflags-a-partial-outage.md) have a rule of their own. A refinement has the new statistic `delayed_fraction`, and its step the new field `has_delays`.
+[Louder ones](refining-unflags-a-partial-outage.md) have a rule of their own.
 
-**What is left.** Very noisy data still keep wrong flags, as the last row shows, and one case of the test is expected to fail. Self-calibration is unchanged. These were tried.
+**What failed.** Very noisy data still kept wrong flags, as the last row shows. These were tried.
 
 - Taking off only 7 cleared every row of the script. But it also took back flags of dead antennas, and two tests of those failed. Losing sound data is the lesser harm.
 - Trusting flagged partners less in every pass, with delays or without, brought the last row to 15% in four seeds. But ordinary dead antennas then kept 78% of their flags instead of 89%.
@@ -44,4 +44,7 @@ if its interval has any that is not flagged. Every row of the script now ends wi
 - Using the rule in self-calibration changed the outcome of seed 12089 of the trial. Using it for weak antennas too made a branch of seed 11090 keep gains beside a flare.
 
 With `min_snr=0` the plain solve sets no such flags, and none was left in four of these cases.
-A flagged gain is stored as 1, so no pass can build on the one before. Keeping the fitted delay of a flagged gain might help, but changes what a table means.
+
+**Second fix.** A flagged gain now [keeps its fitted delay](../gradual-outliers.md#flags), so each pass builds on the last. That replaced the weights for flagged partners. The last row falls from 27% to 3%, and every case of the test passes.
+
+**What is left.** Self-calibration does not try delays on flagged gains, since sky that its model lacks looks like one. In the noisiest cases the unflagged phases are still off by 0.4 radians rms over all seeds, against 0.1 to 0.2 in the best.

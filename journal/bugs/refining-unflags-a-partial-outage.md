@@ -1,6 +1,6 @@
 # Refining unflags antennas that were dead for a part of the track
 
-Scripts: `refining-unflags-a-partial-outage`. State: partly fixed.
+Scripts: `refining-unflags-a-partial-outage`. State: fixed.
 
 Found by: an independent tester of the fixes to calibration.
 
@@ -11,7 +11,7 @@ The corrected data then held 0.43 of the sky's flux, with no warning, for each o
 though the plain solve flags it from about 4. Dead solutions also lowered the median. With `--no-normalise`, a flagged gain of 1 put an antenna's data on another scale than the rest,
 and outages were unflagged at a high signal to noise too, if the data's units were far from the model's.
 
-**Fix.** A flag is now taken back only on evidence of a signal. `science/calibration/silence.py` gives each solution the odds that its antenna is alive, by its own noise,
+**Fix.** A flag is now taken back only on evidence of a signal. `science/calibration/refinement/silence.py` gives each solution the odds that its antenna is alive, by its own noise,
 and adds those of the antenna's intervals before and after it. Silent stretches keep their flags, and are left out of the median. A refinement corrects a flagged antenna by the usual amplitude.
 This replaces [the rule for tables that are mostly flagged](refining-unflags-dead-antennas.md).
 
@@ -49,6 +49,5 @@ These are the shares of the solutions that are flagged, as means of eight seeds,
 The cost is in the last column: where most antennas are loud, the sound ones keep more of their flags. So do those with interference that is not rejected: 16% in one such case, where it was 5%.
 Three other forms did worse: judging by the mean of the unweighted rows, allowing for the few baselines by Student's law, and always trusting flagged partners less.
 
-**What is left.** A refinement adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak. A `solve` still takes back up to a tenth of the flags of loud dead antennas.
-Self-calibration is unchanged, and takes back most of them. There the sky that the model lacks also makes an antenna look loud, and there was no time for the trials that a change needs.
-Two cases of `test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say` pass, and two are expected to fail, one for each of these.
+**A measured variance.** That left a `solve` taking back a tenth of the flags of loud dead antennas, and self-calibration most. The signal that is asked for now [rises with each antenna's measured variance](../gradual-outliers.md#flags), in both.
+All four cases of `test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say` pass. A refinement still adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak.

@@ -390,7 +390,7 @@ class Notched(Scalloped):
 
 
 def test_nor_are_their_own_amplitudes():
-    case = Notched(1, STEADY, dumps=12, channels=32)
+    case = Notched(2, STEADY, dumps=12, channels=32)
     run = case.service.selfcal(**case.request)
     assert run.has_gains and case.errors(run).image < 1.3
 

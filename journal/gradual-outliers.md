@@ -1,0 +1,60 @@
+# Gradual outliers, and each antenna's measured level
+
+**Problem.** Three open bugs came from a cut, or from judging by too little. A residual on the threshold was imaged on one cluster and not on another. One neighbourhood cannot see a smooth burst, nor judge a row that has no neighbours. And a refinement judged an antenna's noise by its misfit, which a delay or missing sky raises too.
+
+## Shares
+
+Every rule became an excess that is 1 at its old threshold: the least of its conditions, and the greatest among rules. The share falls evenly from 1 at 0.8 to 0 at 1.2. So the samples under a half are those that the cut rejected, and the export of an older run marks what it did, apart from the order of redundant baselines.
+The walk along a burst became a recurrence of minima and maxima.
+
+Student's weights were considered and not built. An image keeps an outlier's weight, so a share under 1 for ordinary noise would lower the residual and dim every uncleaned source.
+
+## Levels
+
+A refinement sums the logarithm of each row's median residual by antenna and interval, and by quarter octave of length. They travel with the gains: 8 bytes a solution, and a short list.
+
+- A burst raises all of an antenna's baselines, and a ridge of sky only a few. A row must be high now, and its antenna must have been loud then, so a gain that has since been solved hides nothing.
+- Each level is kept with and without the weights, and both must be high. Otherwise a night whose weights have another scale would be rejected whole.
+- The first form compared with the geometric mean, which a long burst raises. A smooth burst of 30 sigma left 2.4 times the noise. Against the median of the antennas and intervals it leaves under 1.7, and with no levels over 3.
+- A lone row is judged by its length's level alone only if the model has grown from the measured one (`levels_hold`). A final clean that starts again would otherwise lose every lone row.
+
+`data/levels.py` and the rule for sudden bursts stay, since a first pass and a run without gains have no levels. So the source grew.
+
+**For one native sweep.** The first loop over a block gives residuals and row medians. Everything between the loops works on rows alone, and the levels are known before the chunk is read. It gives each row a limit, two caps and a factor. The second loop needs one clipped ramp for each sample, in place of a comparison.
+In NumPy, correcting, rejecting and summing took 166 to 215 ns a sample in chunks of 146 channels, against 161 to 212 before, and 183 to 237 against 266 to 477 with 32. Those are five runs each on a busy machine, and show only that it is not much slower.
+
+## Flags
+
+The signal that takes back a flag now rises with the antenna's measured variance. That replaces a cut at three times the usual misfit, its exception for delays, and the difference between `solve` and self-calibration.
+These are the shares flagged, with 24 antennas and four refinements, as means of four seeds that had no part in the design.
+
+| dead antennas, loudness, noise in Jy | dead: plain solve | 111f88ec | now | sound: plain solve | 111f88ec | now |
+|---|---|---|---|---|---|---|
+| 14, 5, 3 | 79% | 74% | 79% | 45% | 38% | 32% |
+| 14, 3, 10 | 79% | 78% | 78% | 53% | 52% | 48% |
+| the same, with a model that moves | 79% | 49% | 78% | 53% | 30% | 48% |
+| 6, 2, 10 | 71% | 58% | 70% | 29% | 1% | 2% |
+| none, 25 | | | | 61% | 16% | 16% |
+
+With large delays and noise the solve was stuck. Each interval had two to five unflagged antennas, too few to solve, and the flagged ones were reset to 1 in every pass. Now a flagged gain keeps its best delay, and its signal is judged less what that choice adds by chance.
+
+| antennas, delay in ns, noise in Jy | flagged at 111f88ec | now | rms phase error of the rest, in radians | now |
+|---|---|---|---|---|
+| 7, 2, 2 | 8% | 4% | 0.38 | 0.39 |
+| 12, 2, 3, with three dead | 17% | 1% | 0.30 | 0.24 |
+| 12, 2, 5 | 27% | 3% | 0.78 | 0.41 |
+
+- With no condition, an array of dead antennas fitted its own noise: 32 to 81 of 192 phases were unflagged after ten passes, against 26 to 47.
+- Asking that the flagged antennas' mean peak pass chance never let the search begin, since the delays inflate the noise.
+- Asking that their neighbouring parts of the band be correlated did both jobs: 26 to 47 again.
+- The older weights for flagged partners then added nothing (1% flagged either way), and are gone.
+
+## Whole runs
+
+TRIAL
+
+## Replaced tests
+
+- `test_the_rounding_of_the_model_changes_no_outlier` compared flags, which no rule can keep. It now compares the residuals and the solve's weights.
+- `test_any_long_burst_is_rejected` and the test of a lone row that only a model can tell moved to `tests/science/test_loudness.py`, and make two passes. One pass cannot do it: another test wants the same burst kept while a wrong gain could explain it. They now also want the sound rows kept. The bursts are on a two-dimensional array, where they were on an east-west one.
+- The audit applies the shares, and has lost its allowance for samples on the threshold. It cannot see `levels_hold`, so an image must match one of its two values.
