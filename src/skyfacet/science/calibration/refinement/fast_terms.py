@@ -98,7 +98,9 @@ def refine_fast_terms(
     flags = new_flags(whole, logarithms[0, ..., 0].real, old["flag"], levels[..., 0])
     flags[search.alive] = Flag.GOOD  # its delay only made it look weak
     drowned = drowned_by_outliers(sums, flags)
-    drowned |= following_a_flare(parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD)
+    drowned |= following_a_flare(
+        parts[-1], logarithms[0, ..., 0], flags == Flag.GOOD, levels[..., 0]
+    )
     flags[drowned] = Flag.GOOD
     good = (flags == Flag.GOOD) & ~drowned  # the others take the gains of their neighbours
     precisions = [step.precisions * good[..., None, None] for step in steps]

@@ -22,6 +22,7 @@ from skyfacet.science.calibration.refinement.newton import (
 _ORDERLY = 0.5  # the coherence of phases with errors of 48 degrees
 _FLARING = 1.2  # times the brightness of most intervals
 _SCRAMBLED = 0.25  # of the model's power: a sky that random phases scatter leaves about all of it
+_LOUD = 2.5  # times the level, and the misfit, of most intervals
 _VARYING = 0.5  # rms, of a source's mean brightness: a turning beam gives a few tenths of this
 _ONLY_PHASES = 1 / 3  # the most of a change that may show in amplitudes, if phases are its cause
 
@@ -41,7 +42,9 @@ def is_mostly_outliers(sums: Floats) -> NDArray[np.bool_]:
     return np.asarray(2 * rows * weights.sum() < weights * rows.sum())[:, None]
 
 
-def following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> NDArray[np.bool_]:
+def following_a_flare(
+    sums: Floats, old: Complex, good: NDArray[np.bool_], levels: Floats
+) -> NDArray[np.bool_]:
     """Return the solutions whose phases have moved a flare onto the model's brightest source.
 
     They look random, unlike those of most intervals, and they make the data brighter than in most.
@@ -51,6 +54,7 @@ def following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> ND
         sums: [interval, antenna, column], for the whole sky.
         old: [interval, antenna], the logarithms of the gains that left them.
         good: [interval, antenna].
+        levels: Likewise, of the residuals. They show a misfit that was left out as outliers.
     """
     counts, present = good.sum(axis=1).clip(1), good.any(axis=1)
     if not present.any():
@@ -64,7 +68,9 @@ def following_a_flare(sums: Floats, old: Complex, good: NDArray[np.bool_]) -> ND
         np.array([scales, coherences, misfits])[:, present], axis=1
     )
     is_random = (2 * coherences < coherence) & (coherence > _ORDERLY)
-    is_flare = (scales > _FLARING * scale) & (misfits > misfit + _SCRAMBLED)
+    loudness = (levels * good).sum(axis=1) / counts
+    is_loud = (loudness > _LOUD * np.median(loudness[present])) & (misfits > _LOUD * misfit)
+    is_flare = (scales > _FLARING * scale) & (is_loud | (misfits > misfit + _SCRAMBLED))
     return good & (is_random & is_flare)[:, None]
 
 
