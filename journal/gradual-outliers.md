@@ -51,7 +51,26 @@ With large delays and noise the solve was stuck. Each interval had two to five u
 
 ## Whole runs
 
-TRIAL
+Self-calibration ran on 183 random skies, with and without these changes and [the rule for narrow errors](bugs/antennas-own-narrow-errors-pass-for-a-line.md), before there was a survey of the sky. They were seeds 7000 to 7079, those up to 7499 with a line, a flare or interference, and three known hard ones. Four more took too long to restore, and were left out.
+In 180 the image's error was within 5%, and its geometric mean rose by 0.5%. These skies have no long bursts, so that shows only what the change costs.
+
+| seed | error before, in sigmas | after | |
+|---|---|---|---|
+| 7000 | 24.3 | 22.3 | a line |
+| 7047 | 59 | 127 | cleaning diverges in both, a round apart. 111f88ec gave 132 |
+| 7517 | 5.7 | 7.9 | a line and a flare. The last refinement's phases differ, for a reason that was not found |
+
+Seed 33069, which is a test, came to harm. Its gains had always followed a flare. Rejecting more of the flare let its cycles reach the noise, and so the judge kept them.
+Allowing for the noise that outliers take with them did not help. Resetting random, brightening gains in any loud interval did, but also undid a true glitch. They are now reset only if the misfit of the kept rows is high too.
+
+| residual in mJy/beam: Briggs 0, at most 512 pixels | before | after, without [the bounds on noise](noise-at-ingest.md) |
+|---|---|---|
+| `m87`, with 30 degrees of errors | 1.045 | 1.048 |
+| `hd142b9` | 5.48 | 5.39 |
+| `hd142b9`, with 30 degrees of errors | 5.68 | 5.75 |
+| `hd142b9`, with 8 antennas | 12.6 | 10.2 |
+
+With those bounds, `m87` stayed at 0.929 and `uvceti` went from 382 to 381. `lwa` gets no gains, and did not change.
 
 ## Replaced tests
 
