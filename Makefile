@@ -11,15 +11,15 @@ PEERS := $(patsubst tests/support/%-requirements.txt,.venv/%/stamp,\
 export OPENBLAS_NUM_THREADS := 1
 export OMP_NUM_THREADS := 1
 
-# A test worker may run a cluster of a dozen processes, so it gets two cores and 6 GiB.
+# A test worker may run a cluster of a dozen processes, so it gets over a core, and 5 GiB.
 WORKERS ?= $(shell $(BIN)/python -c 'from skyfacet.system.machine import *; \
-	print(max(1, min(usable_cores() // 2, usable_memory() // (6 << 30), 12)))')
+	print(max(1, min(usable_cores() * 5 // 8, usable_memory() // (5 << 30))))')
 SEED ?= $(shell date +%s)
 SEED := $(SEED)
 CHAOS ?= --faults 40
 SIMULATION ?= --faults 1000000 --jobs $(shell nproc)
 
-.PHONY: install wheel demo docs lint test chaos simulation pins clean build-tools test-tools
+.PHONY: install wheel demo docs lint check test chaos simulation pins clean build-tools test-tools
 .NOTPARALLEL:
 
 install: .venv/plain.stamp
@@ -43,9 +43,15 @@ lint: build-tools .venv/dev.stamp
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
+check: test-tools lint
+	$(COMPILE)
+	$(BIN)/pytest --numprocesses $(shell env -u OMP_NUM_THREADS nproc) --dist worksteal --fast -q
+	$(BIN)/python -m tests.simulation --seed 1 --faults 2000 --jobs 8
+
+# `make test TESTS=--record-slow` also rewrites tests/slow.txt, which `make check` leaves out.
 test: test-tools lint docs $(PEERS)
 	$(COMPILE)
-	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10
+	$(BIN)/pytest --numprocesses $(WORKERS) --dist worksteal --durations 10 $(TESTS)
 
 chaos: test-tools .venv/dev.stamp
 	$(COMPILE)

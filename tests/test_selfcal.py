@@ -171,8 +171,8 @@ def test_a_solve_that_flags_everything_stops_and_keeps_the_cycle_before(client):
     run = finished(
         client, texts=["1:refined=false", "2:min_snr=1e6,seconds=0,refined=false"], cleaning=BRIEF
     )
-    warning, above_the_noise = run.warnings
-    assert "times the thermal noise" in above_the_noise
+    warning, above_the_noise, cut_short = run.warnings
+    assert "times the thermal noise" in above_the_noise and "--nmiter" in cut_short
     assert "cycle 2" in warning and "flagged 100%" in warning
     assert [(each.name, each.diverged) for each in run.cycles[1:]] == [
         ("1", False),
