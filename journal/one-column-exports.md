@@ -57,7 +57,7 @@ The tests use sets that 111f88ec itself exported to.
 With new seeds, 1,463 kills on 12 kinds of set left none harmed: 514 of the plain export, 619 with flags and 330 of a new set.
 
 Two more trials, which ran beside the others, hung. While a draft is being closed, its `table.dat` is a link into `/proc/self/fd`. Drafts of new sets and of flag versions lie outside any table,
-so a neighbour's search for a joined set found one, followed the link to a pipe of its own, and waited for ever. The search now opens no link.
+so a neighbour's search for a joined set found one, followed the link to a pipe of its own, and waited for ever. The search now opens no link. The same two seeds then passed, side by side with two others: 512 more kills.
 
 A full disk harmed no set either. But if it strikes as casacore writes a header, the process aborts with no sentence: in 3 of 45 tries, against 8 of 45 before.
 
