@@ -3,6 +3,7 @@ import math
 import os
 import socket
 import threading
+import time
 from contextlib import nullcontext
 from itertools import count
 
@@ -99,6 +100,23 @@ def test_an_upload_that_hangs_is_repeated_at_another_node_which_then_gets_the_re
         released.set()
         assert client.received("obs") == [0, 1, 2]
     assert len(sent) == 4 and sent[0] not in sent[1:]
+
+
+def test_uploads_that_a_full_link_makes_slow_are_sent_only_once():
+    sent, body = [], [bytes(24 * 2**20)]
+
+    def slowly(request):
+        if int(request.headers["Content-Length"]) > 1:
+            sent.append(request.extensions["timeout"]["read"])
+            time.sleep(2.5)
+        return httpx.Response(204)
+
+    with Client("http://a:1,http://b:1", TOKEN, transport=httpx.MockTransport(slowly)) as client:
+        for _ in range(8):  # which say nothing of the link's rate
+            client.connection.request("PUT", "/small", connection.BULK, body=[b"x"])
+        for _ in range(2):
+            client.connection.request("PUT", "/large", connection.BULK, body=body)
+    assert len(sent) == 2 and min(sent) > 2 * connection.BULK.timeout
 
 
 def test_a_lost_answer_to_a_submit_makes_one_run(service):

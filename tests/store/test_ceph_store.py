@@ -5,6 +5,8 @@ import itertools
 import os
 import subprocess
 import sys
+import threading
+import time
 import uuid
 from collections import Counter
 from subprocess import PIPE
@@ -74,9 +76,39 @@ def test_ranges_cross_stripes_and_parts_and_a_delete_leaves_no_stripe(ceph):
     for start, length in itertools.product([*cuts, len(data) + 9], (0, 3, 2 * STRIPE_BYTES + 1)):
         for route in (store, store.alternative()):
             assert checksum(route.get("striped", length, start)) == checksum(data[start:][:length])
-    assert len(stripes(ceph, "/striped#")) == 2 * 18
+    assert len(stripes(ceph, "/striped#")) == 18
     store.delete("striped")
     assert not stripes(ceph, "/striped#") and not list(store.keys(""))
+
+
+@pytest.mark.parametrize("size", [10_000, STRIPE_BYTES + 1])
+def test_an_object_that_is_put_twice_is_stored_once(ceph, monkeypatch, size):
+    store, write, names = plain_store(ceph), Pool.write, []
+    monkeypatch.setattr(Pool, "write", lambda *call: (names.append(call[1]), write(*call)))
+    for _ in range(2):
+        store.put(f"twice{size}", bytes(size))
+    assert len(names) == 2  # since a large one is not even sent again
+    assert len(stripes(ceph, f"/twice{size}#")) == -(-size // STRIPE_BYTES)
+    assert store.get(f"twice{size}") == bytes(size)
+
+
+def test_on_a_full_link_stripes_take_turns_and_are_not_sent_twice(ceph, monkeypatch):
+    store, write, link, crowds = plain_store(ceph), Pool.write, threading.Lock(), [0]
+
+    def write_slowly(pool, name, data):
+        crowds.append(crowds[-1] + 1)
+        with link:
+            time.sleep(1)
+            write(pool, name, data)
+            crowds.append(crowds[-1] - 1)
+
+    monkeypatch.setattr(Pool, "write", write_slowly)
+    monkeypatch.setattr(backend, "BACKLOG_SECONDS", 0.4)
+    store.put("slow", data := bytes(3 * STRIPE_BYTES))
+    assert max(crowds) == 1
+    with pytest.raises(UnavailableError, match="link"):
+        store.alternative().put("slow", data)
+    store.delete("slow")
 
 
 def test_what_a_crashed_writer_left_is_absent_but_listed_and_can_be_deleted(ceph, monkeypatch):

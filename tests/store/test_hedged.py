@@ -107,10 +107,10 @@ def test_a_store_that_is_slow_for_everything_is_soon_not_asked_twice(objects, mo
 
 
 def test_a_large_request_is_allowed_time_for_those_ahead_of_it_whatever_small_ones_took():
-    usual, size = hedged._TypicalRequestTime(), 16 * 2**20
+    usual, size = hedged.TypicalRequestTime(), 16 * 2**20
     with usual.timing(size) as first, usual.timing(size) as second:
         assert second > 1.5 * first
-    usual = hedged._TypicalRequestTime()
+    usual = hedged.TypicalRequestTime()
     for _ in range(32):
         with usual.timing(100):
             pass

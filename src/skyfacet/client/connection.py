@@ -13,11 +13,9 @@ import re
 import ssl
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from statistics import median
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 from weakref import WeakSet
@@ -36,6 +34,7 @@ from skyfacet.api.schemas import (
     Problem,
 )
 from skyfacet.client.address import Address, Locator
+from skyfacet.client.pace import Pace
 from skyfacet.errors import (
     BadInputError,
     DamagedError,
@@ -54,10 +53,14 @@ SHUN_SECONDS = 30.0
 MIN_HEDGE_SECONDS, HEDGE_FACTOR = 1.5, 4
 """A transfer is repeated at another node after this long, and this many times the usual time."""
 
+TIMEOUT_FACTOR = 20
+"""A transfer is not given up within this many times the usual time."""
+
 QUIET_SECONDS, REMINDER_SECONDS = 10.0, 300.0
 """The user is told why a request is refused once that has lasted so long, and then so often."""
 
 _PIECE = 2**20
+_LOOK_SECONDS = 0.25
 _TRIES_AT_A_FAULT = 8
 _CONTROL = re.compile(
     rb"(\\\\)|\\u00[01][0-9a-fA-F]|\\[bfnrt]|\x7f|\xc2[\x80-\x9f]|\xe2\x80[\xa8-\xae]|\xe2\x81[\xa6-\xa9]"
@@ -122,7 +125,7 @@ class Connection:
         self._failed: dict[str, float] = {}  # URL -> when it last did
         self._unanswered: set[tuple[str, object]] = set()
         """The path and identity of each command that was given up. The next request fences it."""
-        self._recent = {method: deque([0.5], maxlen=8) for method in ("GET", "PUT")}  # seconds
+        self._paces = {method: Pace() for method in ("GET", "PUT")}
         self._turns = itertools.count(random.randrange(2**16))
         _CONNECTIONS.add(self)
 
@@ -169,9 +172,8 @@ class Connection:
         A refusal is raised as its error.
         """
         parts = [memoryview(part).cast("B") for part in body or ()]
-        headers = {}
+        headers, size = {}, sum(len(part) for part in parts)
         if parts:
-            size = sum(len(part) for part in parts)
             headers = {"Content-Length": str(size), CHECKSUM_HEADER: checksum(*parts)}
         timeout, fence, in_doubt = manner.timeout, None, False
         damage: dict[str, tuple[float, DamagedError]] = {}  # each node's first word, and when
@@ -249,13 +251,15 @@ class Connection:
             return response
 
         def attempt() -> httpx.Response:
+            nonlocal timeout
             for given_up in list(self._unanswered):
                 take_fence(self._choose(spread=False), given_up[0])
                 self._unanswered.discard(given_up)
             if fenced:
                 return send_command(self._choose(spread=False))
-            if manner.spread and method in self._recent:
-                return self._hedged(send, self._recent[method])
+            if manner.spread and (pace := self._paces.get(method)):
+                timeout = max(timeout, TIMEOUT_FACTOR * pace.usual_seconds(size))
+                return self._hedged(send, pace, size)
             return send(self._choose(manner.spread))
 
         try:
@@ -283,9 +287,9 @@ class Connection:
             log.warning("Still trying. %s", error)
 
     def _hedged(
-        self, send: Callable[[_Route], httpx.Response], recent: deque[float]
+        self, send: Callable[[_Route], httpx.Response], pace: Pace, size: int
     ) -> httpx.Response:
-        """Make a transfer, and repeat it at another node if it takes far longer than `recent` ones.
+        """Make a transfer, and repeat it at another node if it takes far longer than is usual.
 
         The slow node is then avoided, unless it answers first after all.
         """
@@ -293,18 +297,30 @@ class Connection:
         race = HedgedRequest[_Route, tuple[str, httpx.Response]](lambda to: (to.url, send(to)))
         race.start(first)
         suspected = None
-        if not race.wait(began + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * median(recent.copy()))):
+        look_at, heard = began + MIN_HEDGE_SECONDS, began
+        while not (suspected or race.wait(look_at)):
+            look_at = time.monotonic() + _LOOK_SECONDS  # by when others may have shown the pace
+            if time.monotonic() - heard < HEDGE_FACTOR * pace.usual_seconds(size):
+                continue
+            if pace.is_guess(size) and self._is_alive(first.url):
+                heard = time.monotonic()
+                continue
             suspected = self._failed[first.url] = time.monotonic()
             if (second := self._choose(spread=True)).url not in (first.url, *self._shunned()):
                 race.start(second)
         while not race.wait(time.monotonic() + 1):
             pass
         winner, response = race.result()
-        recent.append(time.monotonic() - began)
+        pace.note(size, time.monotonic() - began)
         with self._lock:
             if winner == first.url and suspected and self._failed.get(winner) == suspected:
                 del self._failed[winner]
         return response
+
+    def _is_alive(self, url: str) -> bool:
+        with suppress(httpx.RequestError):
+            return self._client(url).get(f"{url}/health", timeout=QUICK.timeout).is_success
+        return False
 
     def _shunned(self) -> set[str]:
         lately = time.monotonic() - SHUN_SECONDS

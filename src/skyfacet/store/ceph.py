@@ -20,6 +20,7 @@ import copy
 import errno
 import itertools
 import logging
+import math
 import os
 import secrets
 import socket
@@ -43,9 +44,10 @@ from skyfacet.errors import (
     SuspectObjectError,
     UnavailableError,
 )
-from skyfacet.store import Bytes, Health, check_key, needs_putting, ref_to
+from skyfacet.store import Bytes, Health, check_key, holds, needs_putting, ref_to
 from skyfacet.store.ceph_maps import SAFE_COPIES, ClusterMap, ClusterMaps
 from skyfacet.store.ceph_placement import TABLE_ENTRY, TABLE_OBJECT, ObjectNameChooser, Table
+from skyfacet.store.pacing import LARGE_BYTES, TypicalRequestTime
 from skyfacet.store.rados import Connection
 
 T = TypeVar("T")
@@ -59,6 +61,10 @@ MAX_INLINE_BYTES = 2048
 SHARDS = 256
 TIMEOUT_SECONDS = 20.0
 """The timeout of one request to Ceph. It outlasts the loss of a machine that leads the monitors."""
+
+BACKLOG_SECONDS = 1.0
+"""A stripe waits in its process while the link needs longer than this for those under way. If they
+all waited inside Ceph instead, on a full link they would all time out together."""
 
 ENTRY_SECONDS, MAX_REMEMBERED_ENTRIES = 10.0, 4096
 """An index entry is remembered for so long, for reads within its object. It is not kept for longer
@@ -201,6 +207,7 @@ class CephStore:
         self._entries: dict[str, tuple[_IndexEntry, float]] = {}  # by key, with when it expires
         self._lost: set[str] = set()  # stripes that have been found under `LOST_OBJECT`
         self._is_alternative = False
+        self._stripe_writes = TypicalRequestTime()
 
     def alternative(self) -> Self:
         """Return a client of the same store that uses other machines, for retrying a slow request.
@@ -212,15 +219,20 @@ class CephStore:
         return other
 
     def put(self, key: str, *parts: Bytes) -> None:
-        replaces = partial(needs_putting, self, ref_to(key, *parts), *parts)
+        ref = ref_to(key, *parts)
+        replaces = partial(needs_putting, self, ref, *parts)
         key = self._prefix + check_key(key)
         self._entries.pop(key, None)
         views = [memoryview(part).cast("B") for part in parts if len(part)]
         size = sum(map(len, views))
         with self._session() as session:
             known = self._require_room(session)
+            if self._is_alternative and size >= LARGE_BYTES and self._stripe_writes.link_is_full:
+                raise UnavailableError("The link to Ceph is full: try again shortly.")
             if size <= MAX_INLINE_BYTES:
                 _set_entry(session, key, _IndexEntry(size, b"".join(views)), replaces)
+            elif size > STRIPE_BYTES and session.index.entry(_shard(key), key) and holds(self, ref):
+                session.index.touch(_shard(key))  # the put that set it may not have been confirmed
             else:
                 self._put_stripes(session, known, key, views, replaces)
             self._confirm_entry(session, known, key)
@@ -399,13 +411,15 @@ class CephStore:
         views: list[memoryview],
     ) -> bool:
         """Write the stripes that were named under a map. Return whether every copy has them."""
-        names = entry.stripes(key)
+        names, backlog = entry.stripes(key), math.inf if self._is_alternative else BACKLOG_SECONDS
 
         def write(place: int) -> None:
             name = names[place]
             self._writing[name] = key, self._placement.osds_of(name)
             try:
-                session.data.write(name, _slice_buffers(views, place * STRIPE_BYTES, STRIPE_BYTES))
+                stripe = _slice_buffers(views, place * STRIPE_BYTES, STRIPE_BYTES)
+                with self._stripe_writes.timing(len(stripe), backlog):
+                    session.data.write(name, stripe)
                 if known.is_coded(self._pool):
                     session.data.touch(name)  # or one rolled-back part could undo the others
             finally:
@@ -418,7 +432,15 @@ class CephStore:
                 self._deadline(),
             )
 
-        _map_concurrently(write, range(len(names)), _STRIPES_AT_ONCE)
+        def discard() -> None:
+            with suppress(OSError):  # deleting the key will find them
+                _delete_superseded_uploads(session, key, {entry.record(key): entry})
+
+        try:
+            _map_concurrently(write, range(len(names)), _STRIPES_AT_ONCE)
+        except TimeoutError:  # and the caller must not wait for another
+            threading.Thread(target=discard, daemon=True).start()
+            raise
         if session.maps.is_current(known):
             return True
         return all(_map_concurrently(confirm, names, _STRIPES_AT_ONCE))
@@ -544,7 +566,10 @@ def _group_states(status: Mapping[str, Any]) -> list[set[str]]:
 def _set_entry(
     session: _Session, key: str, entry: _IndexEntry, replaces: Callable[[], bool]
 ) -> None:
-    """Set an object's entry in the index, if it has none or `replaces()`."""
+    """Set an object's entry in the index, if it has none or `replaces()`.
+
+    Otherwise another put has stored the same bytes, and this upload is deleted.
+    """
     value = _encode(entry)
     expect = {entry.record(key): value} if entry.upload else {}
     try:
@@ -556,6 +581,8 @@ def _set_entry(
             session.index.update(_shard(key), {key: value}, (), expect)
         else:  # the put that set it may have reached too few copies
             session.index.touch(_shard(key))
+            if entry.upload and session.index.entry(_shard(key), key) != value:
+                _delete_superseded_uploads(session, key, {entry.record(key): entry})
 
 
 def _delete_superseded_uploads(

@@ -7,14 +7,13 @@ against recent ones, so a store that is merely busy is not sent everything twice
 
 import threading
 import time
-from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from typing import TypeVar
 
 from skyfacet.errors import UnavailableError
 from skyfacet.network.hedging import HedgedRequest
 from skyfacet.store import Bytes, Health, Store, read_or_suspect
+from skyfacet.store.pacing import LARGE_BYTES, UNIT_BYTES, TypicalRequestTime
 
 T = TypeVar("T")
 
@@ -33,38 +32,7 @@ request."""
 HEALTH_SECONDS = 3.0
 """The timeout for the store's report of its health, well within that of a Prometheus scrape."""
 
-_UNIT_BYTES = 4 * 2**20
-_LARGE_BYTES = 2**19
 _TOO_SLOW = "The store did not answer in time: check its servers."
-
-
-class _TypicalRequestTime:
-    """The usual time of a request: the lower quartile of recent ones, which one slow
-    server spares.
-
-    A large request takes as long as the link needs for all the bytes that are under way. A small
-    one tells nothing about that, so the two kinds are remembered apart.
-    """
-
-    def __init__(self) -> None:
-        self._seconds_per_unit = {large: deque([0.1], maxlen=32) for large in (False, True)}
-        self._lock, self._bytes_under_way = threading.Lock(), 0
-
-    @contextmanager
-    def timing(self, size: int) -> Iterator[float]:
-        """Time a request, and give the seconds that it should take."""
-        with self._lock:
-            self._bytes_under_way += size
-            large = size >= _LARGE_BYTES
-            units = 1 + (self._bytes_under_way if large else size) / _UNIT_BYTES
-            recent, started = self._seconds_per_unit[large], time.monotonic()
-            expected = sorted(recent)[len(recent) // 4] * units
-        try:
-            yield expected
-        finally:
-            with self._lock:
-                self._bytes_under_way -= size
-                recent.append((time.monotonic() - started) / units)
 
 
 class HedgedStore:
@@ -83,8 +51,8 @@ class HedgedStore:
         late because of its own queue, which second attempts only lengthen, and each needs a copy.
         """
         self._routes = store, alternative
-        self._largest_hedged_put = MAX_HEDGED_BYTES if hedges_large_puts else _LARGE_BYTES
-        self._reads, self._writes = _TypicalRequestTime(), _TypicalRequestTime()
+        self._largest_hedged_put = MAX_HEDGED_BYTES if hedges_large_puts else LARGE_BYTES
+        self._reads, self._writes = TypicalRequestTime(), TypicalRequestTime()
         self._lock = threading.Lock()
         self._spare_bytes = self._spare_requests = 0
         self.hedges = 0
@@ -135,7 +103,7 @@ class HedgedStore:
         started = time.monotonic()
         hedge_at = started + max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * expected)
         deadline = started + max(
-            MIN_DEADLINE_SECONDS + size / _UNIT_BYTES, DEADLINE_FACTOR * expected
+            MIN_DEADLINE_SECONDS + size / UNIT_BYTES, DEADLINE_FACTOR * expected
         )
         race = HedgedRequest(request)
         race.start(self._routes[0])

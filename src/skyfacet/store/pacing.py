@@ -1,0 +1,61 @@
+"""How long a request to a remote store should take, judged by those that have ended."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from math import inf
+
+UNIT_BYTES = 4 * 2**20
+LARGE_BYTES = 2**19
+_UNMEASURED_SECONDS = {False: 0.1, True: 0.25}  # for each unit of a small or a large request
+
+
+class TypicalRequestTime:
+    """The usual time of a request: the lower quartile of recent ones, which one slow
+    server spares.
+
+    A large request takes as long as the link needs for all the bytes that are under way. A small
+    one tells nothing about that, so the two kinds are remembered apart.
+    """
+
+    def __init__(self) -> None:
+        self._seconds_per_unit = {large: deque[float](maxlen=32) for large in (False, True)}
+        self._changed, self._bytes_under_way = threading.Condition(), 0
+
+    @property
+    def link_is_full(self) -> bool:
+        """Whether nearly every large request has been slow, so that no one server is to blame."""
+        with self._changed:
+            return self._usual(large=True) > _UNMEASURED_SECONDS[True]
+
+    @contextmanager
+    def timing(self, size: int, backlog: float = inf) -> Iterator[float]:
+        """Time a request, and give the seconds that it should take.
+
+        A large one first waits until those under way need at most `backlog` seconds.
+        """
+        large = size >= LARGE_BYTES
+        with self._changed:
+            while large and self._backlog() > backlog:
+                self._changed.wait()
+            self._bytes_under_way += size
+            units = 1 + (self._bytes_under_way if large else size) / UNIT_BYTES
+            expected, started = self._usual(large) * units, time.monotonic()
+        try:
+            yield expected
+        finally:
+            with self._changed:
+                self._bytes_under_way -= size
+                self._seconds_per_unit[large].append((time.monotonic() - started) / units)
+                self._changed.notify_all()
+
+    def _backlog(self) -> float:
+        """Return the seconds that the link needs. Until it is measured, it must get little."""
+        units = self._bytes_under_way // UNIT_BYTES
+        return inf if units > 2 and not self._seconds_per_unit[True] else self._usual(True) * units
+
+    def _usual(self, large: bool) -> float:
+        recent = sorted(self._seconds_per_unit[large]) or [_UNMEASURED_SECONDS[large]]
+        return recent[len(recent) // 4]
