@@ -24,9 +24,9 @@ from skyfacet.science.calibration import Calibration, GainSolveSetup
 from skyfacet.service import repeats
 from skyfacet.simulate import Simulation
 from skyfacet.state import senders
-from skyfacet.state.gains import setup_of
+from skyfacet.state.migration import encodings, setup_of
 from skyfacet.state.observations import Observations
-from skyfacet.state.records import decode, encodings
+from skyfacet.state.records import decode
 from skyfacet.state.sources import whole_source
 from skyfacet.state.views import View
 from skyfacet.store import write

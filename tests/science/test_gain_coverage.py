@@ -10,7 +10,7 @@ from skyfacet.data.chunks import PLACE
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.science.calibration import Calibration, GainSolveSetup
-from skyfacet.state import gains
+from skyfacet.state import gains, migration
 
 LOW, HIGH = 1e9, 1.3e9
 
@@ -47,10 +47,10 @@ def test_observations_with_too_many_times_to_list_are_told_apart_too():
 
 def test_an_earlier_versions_gains_are_judged_by_their_observations(monkeypatch):
     own = [observed((0,), LOW), observed((900,), HIGH)]
-    monkeypatch.setattr(gains, "whole_source", lambda _, each: SimpleNamespace(contents=each))
+    monkeypatch.setattr(migration, "whole_source", lambda _, each: SimpleNamespace(contents=each))
     run = SimpleNamespace(observation=SimpleNamespace(originals=own, selection=EVERYTHING))
     older = replace(GainSolveSetup.of(Calibration(), own), coverage=())
-    solving = gains.setup_of(None, run, SimpleNamespace(solving=older))
+    solving = migration.setup_of(None, run, SimpleNamespace(solving=older))
     assert solving.covers(own[0], EVERYTHING)
     assert not solving.covers(observed((0,), HIGH), EVERYTHING)
 

@@ -1,7 +1,6 @@
 """A table of gains as small tiles, so that a gridder reads only those that its chunks fall in."""
 
 from bisect import bisect_right
-from contextlib import suppress
 from dataclasses import replace
 from functools import lru_cache
 from itertools import accumulate
@@ -11,7 +10,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
-from skyfacet.errors import MissingObjectError, NotFoundError
+from skyfacet.errors import NotFoundError
 from skyfacet.science.calibration import Flag, GainSolveSetup, Span
 from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.chain import BandpassBins
@@ -24,9 +23,10 @@ from skyfacet.science.calibration.gain_table import (
     solution_dtype,
 )
 from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.migration import flag_overflowed_gains
 from skyfacet.state.records import EARLIER, Run
 from skyfacet.state.runs import Runs
-from skyfacet.state.sources import WholeSource, whole_source
+from skyfacet.state.sources import WholeSource
 from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
@@ -56,25 +56,6 @@ def gains_of(runs: Runs, run: Run, product: str | None = None) -> tuple[str, Sto
         chain = replace(gains.chain, centre=solved.direction, stokes=solved.stokes)
         gains = replace(gains, chain=chain)
     return name, gains
-
-
-def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
-    """Return how a run solved, with the channels left out, which earlier versions did not note."""
-    solving, solved = gains.solving, run.observation
-    is_selected = solved.selection.has_conditions and not solving.trimmed_windows
-    if is_selected or (len(solved.originals) > 1 and not solving.coverage):
-        with suppress(MissingObjectError):  # the gains outlive their observation
-            contents = [whole_source(store, each).contents for each in solved.originals]
-            solving = solving.limited(contents, solved.selection) if is_selected else solving
-            data = ((each, solved.selection) for each in contents)
-            return solving if solving.coverage else solving.with_coverage(data)
-    if is_selected:
-        chose_windows = solved.selection.windows is not None or solved.selection.channels
-        is_oldest = not solving.windows  # which came in with `unsolved_windows`
-        windows_overlap = len(solving.bins) != len(solving.windows)  # bins are cut at every edge
-        if (chose_windows and is_oldest) or (solved.selection.channels and windows_overlap):
-            return replace(solving, unchecked=solved.selection)
-    return solving
 
 
 def covers(solving: GainSolveSetup, source: WholeSource, selection: Selection) -> bool:
@@ -150,10 +131,7 @@ def _read_chain_tile(store: Store, stored: StoredGains, chain: Chain, index: int
     if chain.solved:
         own = written["directions"][:, columns - 1]
         solutions["directions"] = own - offsets[columns] * good[:, None, None]
-    # Earlier versions could store gains that overflow, and leave them unflagged.
-    lost = ~np.isfinite(solutions["gain"]) | (solutions["gain"] == 0)
-    solutions[lost] = 0
-    solutions["gain"][lost], solutions["flag"][lost] = 1, Flag.NOT_CONVERGED
+    flag_overflowed_gains(solutions)
     return solutions.reshape(-1, antennas)
 
 

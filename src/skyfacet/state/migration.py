@@ -1,16 +1,26 @@
 """How what formats 2 and 3 stored is read as format 4.
 
 Nothing that has finished is rewritten, so an upgrade cannot harm it, takes no time, and works as
-well on a backup that is restored later. Each function here takes a value as it was stored, in any
-of these formats, and returns it as this version would have stored it.
+well on a backup that is restored later. Each function here is given what any of these formats
+stored, and makes up for what the earlier ones lack. A new field with a default needs none.
 
 The one thing that an upgrade rewrites is a run that `must_begin_again`: see `service.replanning`.
 """
 
+import re
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 
-from skyfacet.state.records import THIN_DIRTY, Agenda, Forecast, Step
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.errors import MissingObjectError
+from skyfacet.science.calibration import Flag, GainSolveSetup
+from skyfacet.state.artifacts import StoredGains
+from skyfacet.state.records import THIN_DIRTY, Agenda, Forecast, Run, Step, encode
+from skyfacet.state.sources import whole_source
+from skyfacet.store import Store
 
 
 def with_sample_named(agenda: Agenda) -> Agenda:
@@ -44,3 +54,41 @@ def _steps_with_sample_named(steps: Sequence[Step]) -> tuple[Step, ...]:
 
 def _sample(name: str) -> str:
     return THIN_DIRTY if name == "dirty" else name
+
+
+def encodings(described: object) -> list[bytes]:
+    """Encode a description of data as it is stored now, as 111f88ec stored it, as it was before
+    frequencies had frames, as it was before dumps had lengths, and as 30df955 stored it.
+    """
+    forms = [encode(described)]
+    since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
+    measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*'
+    for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
+        forms.append(re.sub(later, b"", forms[-1]))
+    return list(dict.fromkeys(forms))
+
+
+def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
+    """Return how a run solved, with the channels left out, which earlier versions did not note."""
+    solving, solved = gains.solving, run.observation
+    is_selected = solved.selection.has_conditions and not solving.trimmed_windows
+    if is_selected or (len(solved.originals) > 1 and not solving.coverage):
+        with suppress(MissingObjectError):  # the gains outlive their observation
+            contents = [whole_source(store, each).contents for each in solved.originals]
+            solving = solving.limited(contents, solved.selection) if is_selected else solving
+            data = ((each, solved.selection) for each in contents)
+            return solving if solving.coverage else solving.with_coverage(data)
+    if is_selected:
+        chose_windows = solved.selection.windows is not None or solved.selection.channels
+        is_oldest = not solving.windows  # which came in with `unsolved_windows`
+        windows_overlap = len(solving.bins) != len(solving.windows)  # bins are cut at every edge
+        if (chose_windows and is_oldest) or (solved.selection.channels and windows_overlap):
+            return replace(solving, unchecked=solved.selection)
+    return solving
+
+
+def flag_overflowed_gains(solutions: NDArray[np.void]) -> None:
+    """Flag a chain's gains that are not finite, or are 0, which format 2 could store as good."""
+    lost = ~np.isfinite(solutions["gain"]) | (solutions["gain"] == 0)
+    solutions[lost] = 0
+    solutions["gain"][lost], solutions["flag"][lost] = 1, Flag.NOT_CONVERGED

@@ -32,7 +32,6 @@ trash/FOLDER            (a record)   that of a deleted thing, until its objects 
 
 import hashlib
 import logging
-import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
@@ -481,18 +480,6 @@ def encode(record: object) -> bytes:
             "check the data and the options for extreme values."
         ) from error
     return data
-
-
-def encodings(described: object) -> list[bytes]:
-    """Encode a description of data as it is stored now, as 111f88ec stored it, as it was before
-    frequencies had frames, as it was before dumps had lengths, and as 30df955 stored it.
-    """
-    forms = [encode(described)]
-    since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
-    measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*'
-    for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
-        forms.append(re.sub(later, b"", forms[-1]))
-    return list(dict.fromkeys(forms))
 
 
 def decode(kind: type[T], data: Bytes) -> T:

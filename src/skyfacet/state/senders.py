@@ -21,7 +21,8 @@ from skyfacet.catalog import ABSENT, Catalog, delete_all
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.errors import BadInputError, ConflictError, UnavailableError
 from skyfacet.state.chunk_objects import folder
-from skyfacet.state.records import Observation, decode, encode, encodings
+from skyfacet.state.migration import encodings
+from skyfacet.state.records import Observation, decode, encode
 from skyfacet.store import Ref, Store, checksum, damage_to, mend, read, write
 
 RECORD_BYTES = 600

@@ -13,7 +13,8 @@ from skyfacet.api.schemas import GainsInfo, Identifier, Index, ResponseBody
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.transfers import BINARY_RESPONSE, Download
-from skyfacet.state.gains import gains_of, open_gains, read_gain_tile, setup_of
+from skyfacet.state.gains import gains_of, open_gains, read_gain_tile
+from skyfacet.state.migration import setup_of
 from skyfacet.store import Bytes
 
 _DRAWN = 128  # antennas, and times

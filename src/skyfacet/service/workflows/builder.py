@@ -46,7 +46,8 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.artifacts import StoredGains, StoredImage
-from skyfacet.state.gains import as_recorded, covers, gains_of, setup_of
+from skyfacet.state.gains import as_recorded, covers, gains_of
+from skyfacet.state.migration import setup_of
 from skyfacet.state.records import Observation, Run, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.store import checksum, read

@@ -13,6 +13,7 @@ from skyfacet.data.sky import Pointing, stokes_sibling_names
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.intents import intent_key
+from skyfacet.state.migration import encodings
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations.keys import deleted_key, record_key
 from skyfacet.state.records import (
@@ -22,7 +23,6 @@ from skyfacet.state.records import (
     decode_readable_entries,
     derived_id,
     encode,
-    encodings,
 )
 from skyfacet.state.senders import DeclaredFiles, SenderFiles, Senders
 from skyfacet.state.sources import simulation_of, whole_source
