@@ -262,6 +262,22 @@ def test_the_refusal_of_an_expired_or_invented_fence_gives_a_good_one(service, i
     assert add(refusal.headers[FENCE_HEADER]).is_success
 
 
+@pytest.mark.parametrize("named", ["{path}", "{path}?id={id}", "{url}{path}?id={id}"])
+def test_a_new_fence_voids_an_abandon_however_its_path_is_written(service, named):
+    path, id = "/observations/open", service.client.open("open", NEW).id
+    params = {"path": named.format(url=service.url, path=path, id=id)}
+    fence = service.http.post(FENCES_PATH, params=params).text
+    refusal = service.http.post(f"{path}/seal", json={"chunks": 5}, headers={FENCE_HEADER: fence})
+    held_back = {FENCE_HEADER: refusal.headers.get(FENCE_HEADER, fence)}  # as after any 412
+    service.http.post(FENCES_PATH, params=params).raise_for_status()
+    assert service.http.delete(f"{path}?id={id}", headers=held_back).status_code == 412
+
+
+@pytest.mark.parametrize("named", ["observations/open", "node0:7400/runs/a", ""])
+def test_no_fence_is_given_for_what_is_no_path(service, named):
+    assert service.http.post(FENCES_PATH, params={"path": named}).status_code == 400
+
+
 def test_a_seal_may_take_longer_than_a_fence_lasts(service):
     ingest = service.client.open("obs", NEW)
     service.client.put_chunk(ingest, 0, SIMULATION.chunk(0))

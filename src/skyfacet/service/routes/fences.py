@@ -1,5 +1,6 @@
 """Fences, which keep a command from taking effect after its sender has gone on."""
 
+import re
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -11,6 +12,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.service.context import Shared
 
 _MAX_DIGITS = 18  # a version is a 64-bit integer
+_PATH_IN_URL = re.compile(r"(?:https?://[^/?]+)?(/[^?]*)")
 _WITHOUT_CATALOG = "/health", "/metrics", "/whoami", "/page-token"  # they answer in an outage
 
 router = APIRouter(tags=["cluster"])
@@ -26,7 +28,9 @@ def take_fence(
     No command that you sent earlier about the same thing can take effect after this.
     The number is good for at least a minute.
     """
-    return context.catalog.take_fence(path)
+    if not (found := _PATH_IN_URL.match(path)):  # such a fence would void nothing
+        raise BadInputError("Give the command's path from its first slash, as in /runs/ID/pause.")
+    return context.catalog.take_fence(found[1])
 
 
 async def begin_request(context: Shared, request: Request) -> AsyncIterator[None]:
