@@ -41,8 +41,20 @@ def test_points_and_gaussians_are_right_far_from_the_centre(direction, major, mi
     source = ListedSource("s", direction, (2, 0, 0, 0), 1e9, (-0.7,), True, *shape)
     assert neglected_phase(source, POINTING.direction, LONGEST) < 4e-7
     found = np.ones((len(UVW), len(HERTZ)), np.complex64)
-    add_sources(found, Sampling(UVW, HERTZ, np.arange(len(UVW))), [source], POINTING)
+    add_sources(
+        found, Sampling(UVW, HERTZ, np.arange(len(UVW))), [source], POINTING, 0.25 / LONGEST
+    )
     assert reference.error(found, 1 + 2 * (HERTZ / 1e9) ** -0.7 * by_quadrature(source)) < 2e-7
+
+
+def test_a_sample_that_is_off_the_grid_stays_0():
+    source, pixel = ListedSource("s", (0.5, -0.9), (1, 0, 0, 0)), 1.3 / LONGEST
+    found = np.zeros((len(UVW), len(HERTZ)), np.complex64)
+    add_sources(found, Sampling(UVW, HERTZ, np.arange(len(UVW))), [source], POINTING, pixel)
+    is_off = (np.abs(UVW[:, None, :2] * HERTZ[:, None] / SPEED_OF_LIGHT) * pixel >= 0.5).any(axis=2)
+    assert 0.2 < is_off.mean() < 0.8
+    assert not found[is_off].any()
+    assert np.abs(found[~is_off]) == pytest.approx(1)
 
 
 def test_a_gaussian_that_is_too_wide_for_the_sum_is_known_to_be():

@@ -19,6 +19,7 @@ def add_sources(
     sampling: Sampling,
     sources: Sequence[ListedSource],
     pointing: Pointing,
+    pixel: float,
     check: Callable[[], None] = lambda: None,
 ) -> None:
     """Add flux * shape * exp(2 pi i (u l + v m + w (n - 1))) for each source, in double precision.
@@ -28,6 +29,7 @@ def add_sources(
         sampling: Their coordinates.
         sources: Points and Gaussians, anywhere on the sky.
         pointing: The phase centre and the Stokes parameter.
+        pixel: The model's, in radians. A sample that is off its grid has no model, and stays 0.
         check: Called between long steps. It may raise, to give the work up.
     """
     if not sources:
@@ -43,7 +45,8 @@ def add_sources(
             fringes = fluxes * np.exp(2j * np.pi * np.outer(uvw @ place, waves))
             is_point = not (source.major or source.minor)
             total += fringes if is_point else fringes * _gaussian(source, centre, uvw, waves)
-        visibilities[rows] = total
+        on_grid = np.outer(np.abs(uvw[:, :2]).max(axis=1), waves) * pixel < 0.5
+        np.copyto(visibilities[rows], total, where=on_grid)
 
 
 def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> float:

@@ -301,7 +301,7 @@ class Gridder(WorkerActor[_State]):
                 for cycles, values in zip(bandwidths, operation.produce(arrays), strict=True):
                     check()
                     if summed:
-                        sky = job.listed, job.observation.pointing
+                        sky = job.listed, job.observation.pointing, job.layout.image.pixel
                         add_sources(values, summed.popleft(), *sky, check)
                     # A local disk that keeps up takes all the bytes for less than packing costs.
                     if self._store.remote or self._behind.store_is_behind():

@@ -57,7 +57,7 @@ class GridderUnit:
         model = ModelReader(self.job, self.hosts, transform.model_subgrids)
         for predicted, chunk in zip(transform.predict(model.images()), self.chunks, strict=True):
             self.awaiting_facets = model.waited
-            sky = self.job.listed, self.job.observation.pointing
+            sky = self.job.listed, self.job.observation.pointing, self.job.layout.image.pixel
             add_sources(predicted, chunk.sampling, *sky, self.check)
             yield chunk, predicted
 
