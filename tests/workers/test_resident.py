@@ -1,5 +1,7 @@
 import pickle
 import weakref
+import zlib
+from base64 import b64decode
 from dataclasses import replace
 from fractions import Fraction
 from pathlib import Path
@@ -13,8 +15,8 @@ from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
 from skyfacet.state.artifacts import refs_in
 from skyfacet.state.backends import open_catalog, open_store
-from skyfacet.state.checkpoints import write_finished_checkpoint
-from skyfacet.store import WRITE_ATTEMPTS, find_damage
+from skyfacet.state.checkpoints import read_checkpoint, write_finished_checkpoint
+from skyfacet.store import WRITE_ATTEMPTS, find_damage, write
 from skyfacet.transform import cut_contributions
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet
@@ -59,6 +61,26 @@ def test_a_finished_facet_comes_back_from_its_checkpoint_with_its_tiles(facet, s
         store.delete(next(refs_in(result)).key)
         assert ResidentFacet(facet._facet, copy).finish() == (result, tally)
         assert not any(find_damage(store, refs_in(result)))
+
+
+FINISHED_IN_FORMAT_4 = (  # a compressed checkpoint, as that format wrote it: never make it again
+    "eNp1kUtvozAUhUfzS0ZesyBEaNRIXUCSQh4Y8S6uRpHBBJvYBAUIJFX/e03beWzmrHyvzjn6rjx+//ahV9BS3BRg8aIq"
+    "6i8F9DXrDvm5rzuw0BSQsU7gBizAYDw+AgV0mPMbWLyCnPb1qf3wXFnLMsZZxwq5+KmAoWAl7Q5tL2RQlanz8XgoL4yA"
+    "haqA6UEKcvh0fTkyXJMpIAteJEV9Zq1kqnvOFYBFI8t7MrVPmzcFXIq251O2NIJ4V66NTy0dq4aXIkE01WJ1Lx4G9Lyl"
+    "xOLXrHZ6nOianFW+GbZBMqNIi710mrduVBn6Hc+5SBPIyVK/E+vhhlDgGLMtR00Q8qUwua1Fu82wwlqsy4617G0nj2nD"
+    "phBJFAzYWVrwjBJ4yedxJz2lG3Lq3Nc3JNYzWDkzR3iaE+ZjmkS6G6aju4oFCnmFkl1Ekq1LG9/2DO/3PRbfWFFldv+y"
+    "XXMrvqXPfpNp+n0vfJ7VsCG2kDeMx2juX3MRnyKN0lwE0Un3CbfKp11qRUfknbHBHFP7m8FGszetcl8tjcFd5QOsTipc"
+    "eUMamhRW5eBUuY5ETNFqPZez6oaogsifpeJJcpZfnKbtmX+Y7YmZNl4P3n78Xw0bC95OP/4OQRTRpA=="
+)
+
+
+def test_the_finished_facets_of_a_plain_invert_open_in_every_later_release(store) -> None:
+    """An upgrade keeps such a run's checkpoints, whose pickles name classes and their fields."""
+    stored = write(store, "checkpoint", zlib.decompress(b64decode(FINISHED_IN_FORMAT_4)))
+    ledger, finished = read_checkpoint(store, stored)
+    image, density = finished.result
+    assert (ledger.tally.visibilities, image.peak, density.total, density.squares) == (7, 2.5, 3, 5)
+    assert [finished.objects[each.tiles[0]] for each in (image, density)] == [b"pixels", b"sums"]
 
 
 @pytest.mark.parametrize("value", [print, Path, np.load, open_store, ResidentFacet])

@@ -22,7 +22,12 @@ from skyfacet.store import Bytes, Ref, Store, read, write_new
 
 _LENGTH = struct.Struct("<Q")
 _ALIGNMENT = 64
-_NUMPY_NAMES = {"dtype", "ndarray", "scalar", "_reconstruct"}  # from which its values are rebuilt
+_BUILDERS = {  # of the values that no operation defines, by module
+    "numpy": ("dtype", "ndarray"),
+    "numpy._core.multiarray": ("scalar", "_reconstruct"),
+    "fractions": ("Fraction",),
+    "skyfacet.store": ("Ref",),
+}
 
 COPIES = 2
 """The copies of each checkpoint. Reported progress must survive one damaged object."""
@@ -68,22 +73,16 @@ class _Header:
 
 
 class _ValueReader(pickle.Unpickler):
-    """Unpickles only plain values, so that whoever can write to the store cannot run code."""
+    """Unpickles only plain values. Their classes' names and fields are part of the format."""
 
     def find_class(self, module: str, name: str) -> Any:
-        package = module.partition(".")[0]
-        if (package == "numpy" and name in _NUMPY_NAMES) or (module, name) == (
-            "fractions",
-            "Fraction",
-        ):
+        if name in _BUILDERS.get(module, ()):
             return super().find_class(module, name)
         if module.startswith(("skyfacet.data", "skyfacet.operations", "skyfacet.science")):
             kind = super().find_class(module, name)
             is_own = isinstance(kind, type) and kind.__module__ == module
             if is_own and (is_dataclass(kind) or issubclass(kind, tuple | Enum)):
                 return kind
-        if (module, name) == (Ref.__module__, Ref.__name__):
-            return Ref
         raise pickle.UnpicklingError(f"A checkpoint cannot hold a {module}.{name}.")
 
 

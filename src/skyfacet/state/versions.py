@@ -9,7 +9,7 @@ from skyfacet.errors import BadInputError
 
 FORMAT_VERSION = 4
 """The format that this code writes. Raise it with any change that the last version would misread,
-and with any change to the steps of a run that cleans or solves.
+and with any change to the steps of a run that cleans or solves, or to the classes of their results.
 
 Formats 1 (748e812) and 2 (30df955) had no number in the catalog. Formats 2 and 3 (111f88ec) are
 opened in place: see `migration`. Format 1 is refused, and can be copied: see `conversion`.
