@@ -139,6 +139,15 @@ def test_faint_sources_with_no_gain_errors_come_to_no_harm(client):
     assert np.abs(client.image(run.id) - client.image(plain.id)).max() < plain.cycles[-1].noise
 
 
+@pytest.mark.parametrize("name", ["perfect", "drifting"])
+def test_the_survey_subtracts_the_sources_that_a_small_image_leaves_out(client, tmp_path, name):
+    run = client.wait(client.selfcal(name, replace(IMAGE, size=96), FOUR).id)
+    assert "survey-sources" in run.gain_tables and not client.verify(run.id)
+    thermal = PERFECT["noise"] / float(SIMULATIONS[name].tally().weight_sum) ** 0.5
+    assert client.image(run.id).std() < 1.2 * thermal
+    client.export_gains(run.id, tmp_path / "gains.h5")
+
+
 def test_errors_in_amplitude_alone_are_corrected(client):
     simulation, run = SIMULATIONS["amplitudes"], finished(client, "amplitudes")
     after = quality(client, run.id, simulation)

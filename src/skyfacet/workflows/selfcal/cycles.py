@@ -84,7 +84,7 @@ def _checked(attempt: Attempt) -> Attempt:
         return replace(attempt, in_cycle=False)
     if is_empty(round) and attempt.first_cycle is FirstCycle.UNPROVEN:
         return attempt.without_first_cycle()  # deeper cleaning may yet find a source
-    if is_empty(round) and round.data.thin:  # and so may all the data
+    if _has_no_sky(attempt, round) and round.data.thin:  # and so may all the data
         return replace(
             attempt, stages=attempt.stages[-1:], sample=None, in_cycle=not attempt.stages
         )
@@ -93,9 +93,14 @@ def _checked(attempt: Attempt) -> Attempt:
     if rise > NOISIER:
         cause = f"it diverged, and the noise rose {rise:.1f} times"
         return attempt.rolled_back(best, cause, "longer intervals or a lower --mgain")
-    if is_empty(round):
+    if _has_no_sky(attempt, round):
         return attempt.rolled_back(round, "no source is bright enough", "a lower auto_mask")
     return attempt
+
+
+def _has_no_sky(attempt: Attempt, round: StepOutcome) -> bool:
+    """Return whether a round has left nothing to solve against, within the image or outside it."""
+    return is_empty(round) and not attempt.outside
 
 
 def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
@@ -104,7 +109,7 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
         return attempt
     stage, round = major_cycle.stage, imager.history.outcomes[-1]
     data, fused = imager.data_for(attempt, stage), stage.cycle.fused
-    solves = not (round is attempt.last and is_empty(round))
+    solves = not (round is attempt.last and _has_no_sky(attempt, round))
     tables = (each.name for each in attempt.steps if "gains" in each.operation.makes)
     is_first = all(each.startswith(SURVEY) for each in tables)
     has_reads = data.thin or imager.may_read(FULL_READS)
@@ -125,7 +130,7 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     data = imager.data_for(attempt, stage)
     if major_cycle.place == stage.cycle.cleaning.nmiter - 1:
         return True
-    if is_empty(round):
+    if _has_no_sky(attempt, round):
         return False
     # After this pass, the next must leave room for those of the later cycles.
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
