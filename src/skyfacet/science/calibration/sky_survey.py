@@ -12,16 +12,20 @@ from skyfacet.science.calibration.chain import Visibilities, spectra_of, towards
 from skyfacet.science.calibration.directions import PointSource, SurveyedSky, Transient
 from skyfacet.science.calibration.outside import ROUNDS, Search, is_outside
 from skyfacet.science.calibration.pursuit import Pursuit
-from skyfacet.science.calibration.samples import phasors
+from skyfacet.science.calibration.samples import NEAR, phasors
 
 _LEAST_SOURCE = {False: 0.2, True: 0.05}
 _LEAST_TRANSIENT = {False: 0.8, True: 0.3}
 """The shares of the sky's brightness that errors of gain may scatter into a false finding, by
 whether the phases have been corrected. A single dump averages fewer of them away."""
 
+_ABOVE_WHAT_IS_LEFT = 4.0
+"""A finding must be this many times the highest peak that all the points leave, or it may belong to
+sky that they lack. On sparse east-west arrays false ones had 2, and true ones over 9."""
+
 
 def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
-    """Survey a sample of the data. Only beside other findings are the points inside complete."""
+    """Survey a sample of the data. The points inside are listed only beside other findings."""
     search, loud = Search(sky, _LEAST_SOURCE[is_corrected]), transients.are_loud(sky)
     lone = transients.outliers_are_lone(sky)
     sky.ignore(loud)
@@ -30,11 +34,18 @@ def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
             break
         search.refit()
     varying = transients.find_transients(sky, _LEAST_TRANSIENT[is_corrected])
-    if varying or search.outside:
-        sky.ignore(False)
-        search.refit()
-    inside = (each for each in search.others if not is_outside(sky.image, each.l, each.m))
-    return SurveyedSky(sky.band, tuple(search.outside), tuple(inside), tuple(varying), lone)
+    if not (varying or search.outside):
+        return SurveyedSky(sky.band, lone_outliers=lone)
+    sky.ignore(False)
+    search.refit()
+    least = _ABOVE_WHAT_IS_LEFT * max((each.height for each in sky.peaks(NEAR, 0)), default=0)
+    return SurveyedSky(
+        sky.band,
+        tuple(each for each in search.outside if sky.flux_of(each.points[0]) > least),
+        tuple(each for each in search.others if not is_outside(sky.image, each.l, each.m)),
+        tuple(each for each in varying if max(each.fluxes) > least),
+        lone,
+    )
 
 
 def visibilities_of(sky: SurveyedSky, sampling: Sampling, steady: bool) -> Visibilities:
