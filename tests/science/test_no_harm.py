@@ -120,6 +120,14 @@ def test_it_is_no_worse_than_cleaning_alone(case):
     assert not harms(case.errors(run), case.errors(cleaned))
 
 
+@pytest.mark.parametrize(
+    "seed", [730062, 730113], ids=["delays move the sky", "interference brightens a source"]
+)
+def test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost(seed):
+    case = Case.random(seed)
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # or 11 and 22 without
+
+
 def test_true_gains_are_kept_though_they_brighten_the_artefacts_of_a_flare():
     case = Case.random(50251)
     trial = case.trial(case.service.selfcal(**case.request))

@@ -313,6 +313,22 @@ def test_a_run_that_keeps_no_gains_still_leaves_out_interference(found, rejects)
     assert bool(state.latest("image").operation.outliers) == rejects
 
 
+@pytest.mark.parametrize("moved", [0, 1])
+def test_a_cycle_goes_on_until_its_model_has_followed_a_centred_sky(moved):
+    state = begun("whole")
+    while state.name != "residual-3-2":
+        state = end(state)
+    assert end(state, moved_sky=moved).name == ("model-3-3" if moved else "model-final-1")
+
+
+@pytest.mark.parametrize(("last_rms", "again"), [(1.5, False), (2, True)])
+def test_cycles_keep_their_model_if_cleaning_alone_could_have_done_no_more(last_rms, again):
+    state, found = begun("whole"), {"phase_rms": 3, "thermal_noise": 0.2}
+    while state.name != f"gains-{UNCALIBRATED}":
+        state = end(state, rms=last_rms, **found)
+    assert begins_again(finished(state, {"rms": 1.5}, **found)) == again
+
+
 def test_a_cycle_goes_on_while_it_cleans_what_new_gains_have_bared():
     state = begun("whole")
     while state.name != "model-3-1":

@@ -51,20 +51,25 @@ class Evidence:
 
     @property
     def lost(self) -> float:
-        return self.image.get("flux_lost", 0) * (not self._follows_model)
+        return self._beyond_moving("flux_lost")
 
     @property
     def invented(self) -> float:
-        return self.image.get("flux_invented", 0) * (not self._follows_model)
+        return self._beyond_moving("flux_invented")
 
     @property
     def doubt_of_positions(self) -> str | None:
         return reason_to_doubt_positions(self.solve, self.centred)
 
-    @property
-    def _follows_model(self) -> bool:
-        """Whether the sources have moved to where the user's model has them, so are not lost."""
-        return self.anchored and bool(self.doubt_of_positions)
+    def _beyond_moving(self, share: str) -> float:
+        """Return a share of the brightness, less what has only moved to where it belongs.
+
+        That is where the user's model has it, or where the delays put it. A shift takes no more of
+        a source from its pixels than the rms phase that it gives the baselines.
+        """
+        if self.anchored and self.doubt_of_positions:
+            return 0.0
+        return max(self.image.get(share, 0) - self.solve.get("shift", 0) * self.centred, 0.0)
 
     @property
     def rival(self) -> Figures:
@@ -147,13 +152,16 @@ def _no_varying_source_is_absorbed(run: Evidence) -> str | None:
 def _sources_stay_bright(run: Evidence) -> str | None:
     """A halved residual excuses what the errors had added to the sources.
 
-    Errors of amplitude may have brightened them. Errors of phase scatter a share of each into false
-    peaks, half of which are positive. Any of them may have been an artefact of a source outside.
+    Errors of amplitude may have brightened them, and so may interference, by its own level. Errors
+    of phase scatter a share of each into false peaks, half of which are positive. Any of them may
+    have been an artefact of a source outside.
     """
     most, solve = MAX_FLUX_LOST, run.solve
     if run.has_halved(run.image):
         brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
-        most = max(most, brightened, (1 - coherence(solve)) / 2)
+        brightest = run.image.get("dynamic_range", 0) * run.image.get("noise", 0)
+        by_noise = run.rival["rms"] / brightest if brightest > 0 else 0
+        most = max(most, brightened, by_noise, (1 - coherence(solve)) / 2)
         has_outside = solve.get("outside_sources") or solve.get("surveyed_sources")
         most = 1 if has_outside and not phases_look_random(solve) else most
     if run.lost > most:

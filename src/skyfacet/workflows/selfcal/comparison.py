@@ -20,7 +20,7 @@ from skyfacet.workflows.calibrate import describe_flagging, has_enough_unflagged
 from skyfacet.workflows.candidate import gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle, Verdict
-from skyfacet.workflows.selfcal.cycles import SHALLOW_GAIN
+from skyfacet.workflows.selfcal.cycles import DEEP_GAIN, SHALLOW_GAIN
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
 
 _FIRST_IMAGE = "first-image"
@@ -124,7 +124,8 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
     if is_chosen and not alone:  # by the user
         return attempt
     if alone or not (solve and safeguards.errors_are_clear(solve)):
-        is_doubtful |= settings.cleaning.multiscale or not _reached_the_noise(imager, attempt)
+        is_complete = _reached_the_noise(imager, attempt) or _alone_had_stalled(imager, attempt)
+        is_doubtful |= settings.cleaning.multiscale or not is_complete
     if not is_doubtful:
         return attempt
     return imager.make_residual(replace(attempt, model=None), CORRECTED_DIRTY, settings.data, FINAL)
@@ -235,6 +236,16 @@ def _reached_the_noise(imager: Imager, attempt: Attempt) -> bool:
     alone = imager.round_after_cleaning_alone
     limits = imager.thermal_noise(attempt), alone.statistics["rms"] if alone else None
     return not own or all(is_at_the_noise(own[-1].statistics, each) for each in limits)
+
+
+def _alone_had_stalled(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the cycles have lowered a residual that more cleaning alone would not have."""
+    alone = [each.statistics["rms"] for each in attempt.rounds if each.series == UNCALIBRATED]
+    after = imager.round_after_cleaning_alone
+    if not (alone and after):
+        return False
+    left, now = after.statistics["rms"], attempt.rounds[-1].statistics["rms"]
+    return left > DEEP_GAIN * alone[-1] and now < DEEP_GAIN**2 * left
 
 
 def _outliers_are_sky(imager: Imager, attempt: Attempt, noise: float) -> bool:

@@ -61,7 +61,8 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
             break
         major_cycle = MajorCycle(stage, place, _is_last(imager, attempt, major_cycle))
         attempt = _solve_and_subtract(imager, attempt, major_cycle)
-        if major_cycle.is_last:
+        must_follow = _has_moved_sky(attempt.solves[-1:]) and not imager.settings.max_reads
+        if major_cycle.is_last and not must_follow:
             break
     if attempt.first_cycle is FirstCycle.PROMISING:
         attempt = replace(attempt, first_cycle=FirstCycle.OVER)
@@ -148,6 +149,11 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
 
 
+def _has_moved_sky(solves: list[StepOutcome]) -> bool:
+    """Return whether refinements have centred the sky, so that the model has yet to follow."""
+    return any("change" in e.statistics and e.statistics.get("moved_sky") for e in solves)
+
+
 def _has_stalled(rounds: list[StepOutcome]) -> bool:
     """Return whether the last three rounds of cleaning have stopped lowering the noise.
 
@@ -174,6 +180,8 @@ def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow:
         return True
     changes = [0, *(each.statistics.get("change_significance", 0) for each in attempt.solves)]
     if solving.has_found_outside_source(attempt) or changes[-1] > safeguards.STILL_CHANGING:
+        return False
+    if _has_moved_sky(attempt.solves[-2:]):
         return False
     gaining = last["rms"] < (SHALLOW_GAIN if is_shallow else DEEP_GAIN) * before["rms"]
     # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.
