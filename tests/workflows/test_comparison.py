@@ -296,6 +296,11 @@ def test_gains_that_bare_what_cleaning_alone_had_absorbed_have_not_diverged():
     assert "gains" in state.run.agenda.aliases and not state.run.warnings
 
 
+def test_nor_do_they_end_the_cycle_that_follows_cleaning_alone():
+    state = finished("whole", {"rms": 0.5}, phase_rms=3)
+    assert "residual-3-3" in [step.name for step in state.run.steps]
+
+
 @pytest.mark.parametrize(("doubted", "outside", "kept"), [(1, 2, 0), (0, 2, 1), (1, 1, 1)])
 def test_errors_that_only_late_solves_show_are_not_clear_beside_aliases(doubted, outside, kept):
     alone, image = ({"rms": each, "deepest_negative": -1} for each in (1, 0.9))

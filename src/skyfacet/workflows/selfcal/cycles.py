@@ -146,6 +146,10 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     is_shallow = any(each.cycle.thin == stage.cycle.thin for each in attempt.stages)
     if attempt.amplitudes_wait and not (is_shallow or attempt.has_amplitudes):
         return False
+    before = rounds[-2:][0]
+    is_higher = round.statistics["rms"] > before.statistics["rms"]
+    if is_higher and before is imager.round_after_cleaning_alone:
+        return False  # the first gains have laid bare what that model had absorbed
     return len(rounds) > 1 and _has_little_to_gain(attempt, rounds, is_shallow)
 
 
