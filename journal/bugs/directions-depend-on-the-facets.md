@@ -27,3 +27,5 @@ With a single round, a branch of seed 11090 kept gains that it should give up. W
 Where extended sources hold all the peaks that are tried, no direction is chosen, though another facet might once have offered one. A region can name it.
 
 **What is left.** The sums that give the least flux of a direction are rounded otherwise by another plan, so a source within rounding of that limit can still fall on either side.
+
+That is no bug of its own. The sums differ by about 1e-7, any choice of a whole number of directions has such an edge, and each result is right for its own gains. The guide states it as a limit.

@@ -1,6 +1,6 @@
 # Good gains were given up because the model's total flux had fallen
 
-Scripts: `science/good-gains-thrown-away`. State: fixed.
+Scripts: `science/good-gains-thrown-away`. State: partly fixed.
 
 Found by: the independent review of commit 30df955.
 
@@ -15,3 +15,24 @@ Found by: the independent review of commit 30df955.
 **Cost.** The last step reads up to two more images.
 
 **Review.** An independent review found that the false peaks of large phase errors [counted as lost sources](large-phase-errors-left-uncorrected.md). The changed test keeps its five cases and their outcomes, and is as strict.
+
+## Five more causes
+
+[The trial](../no-harm-trial.md) now counts the runs that keep no gains although cleaning alone has over 1.5 times the error that the true gains give. Those, and 14 dishes on an east-west line with a double radio galaxy and a standing wave, showed these.
+
+| cause | fix | error in sigmas, before and after | test |
+|---|---|---|---|
+| True gains lay bare what the model of cleaning alone had absorbed, and the noise rose 3.5 times. That passed for divergence | cleaning alone does not count as the quietest round | two of eight galaxies: 5.39 to 1.48, and 6.12 to 4.38 | `test_gains_that_bare_what_cleaning_alone_had_absorbed_have_not_diverged` |
+| A smaller such rise ended the cycle, with half of the errors corrected | the cycle goes on | seed 750045: 3.09 to 2.20 | `test_nor_do_they_end_the_cycle_that_follows_cleaning_alone` |
+| The delays moved the sky 0.17 beams to its true place, which counted as 28% lost | a shift that delays have shown is allowed for | 730062: 11.0 to 1.08 | `test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost` |
+| Interference had brightened a source by 4.5% | a halved residual excuses the level of the residual without gains | 730113: 21.5 to 1.04 | the same |
+| A cycle ended just after the delays had moved the sky | it goes on until the model has followed | 730120: 6.69 to 5.19 | `test_a_cycle_goes_on_until_its_model_has_followed_a_centred_sky` |
+
+**A run that kept no gains also rejected no interference.** If its residual is not known to be at the noise, one more pass now images the outliers. If they matter and are no sky, the series `flagged` cleans again without them.
+Interference of one phase adds up to a source at the centre. Where the sky is blank without it, the survey tells it from a line or a flare, since under a tenth of the baselines see it at any time and channel.
+`test_interference_is_flagged_although_the_run_found_nothing_to_clean` is back.
+
+**Tried and dropped.** In seed 730120 the delays move the sky to and fro. Allowing one move gave it 2.83 sigmas, but made 7 of 20 other such cases over 20% worse, and allowing two gave it 6.98.
+Seed 700205 has 8 Jy of diffuse emission, and its first, shallow model gives phases of 41 degrees where the truth is 15. Cleaning alone first takes it from 37 to 6.7 sigmas, but only a higher bar for clear errors would send it there, and that took another run from 19 reads to 31.
+
+**What is left.** That seed, and arrays of about six antennas with faint skies, such as seed 700039, whose model absorbs steady errors so well that the gains lower the residual by under 2%.

@@ -18,3 +18,6 @@ With this change and [its sibling's](antennas-own-narrow-errors-pass-for-a-line.
 **Cost.** None was measured. Nothing that is stored changes.
 
 **What is left.** Noise and other sources add to the changes of power, so a faint source under such errors may still count as varying. Two of the seven skies had one solve that saw a source vary.
+
+That was tried, and does no harm. Twelve more skies had such errors towards a source of 0.4, 0.2, 0.1 or 0.05 Jy. All kept their gains, and the survey saw a flare in none.
+Only two, both of 0.05 Jy, had a solve that saw a source vary. Their errors were 1.36 sigmas, where the true common gains give 1.38 and 1.35.

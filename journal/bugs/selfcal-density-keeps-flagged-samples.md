@@ -16,4 +16,7 @@ Found by: an independent tester of the core.
 
 In 24 random skies with one dead antenna and uniform or Briggs weights, the image's error rose by 4% at most, and fell in others. One more run kept its gains, and its fluxes were then 2% off instead of 13%. Two runs read the data two and nine times more.
 
-**What is left.** A run that an earlier version began keeps its one density, unless it begins again. The images of the cycles before the final clean are weighted by the first density, unless there is a limit on reads. A solve counts no flag for an antenna that it had no data for, such as one whose baselines all lie below its `--min-uv`. If those are the only flags, they show only after a pass, and only beside an image of the same data without gains. So a run under a limit on reads can still end with them in its density. That has not been seen in a real run.
+**What was left.** A run that an earlier version began keeps its one density, unless it begins again. The images of the cycles before the final clean are weighted by the first density, unless there is a limit on reads. A solve counts no flag for an antenna that it had no data for, such as one whose baselines all lie below its `--min-uv`. If those are the only flags, they show only after a pass, and only beside an image of the same data without gains. So a run under a limit on reads can still end with them in its density. That has not been seen in a real run.
+
+**Those are settled.** An earlier version's unfinished run now begins again, so `renews_density` is gone. Each image of a cycle agrees with its own PSF, and none is a final product.
+A solve now reports the share of its solutions that had no data, and under a limit on reads any such share counts as flags (`test_under_a_limit_no_image_is_needed_to_show_that_a_solve_left_an_antenna_out`).

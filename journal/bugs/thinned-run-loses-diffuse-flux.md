@@ -20,3 +20,18 @@ One more solve against a model of all the data gave 14.6%. Leaving the shortest 
 
 **Cost.** The guide's row 405 takes 7 reads, one of them for [its dirty image](thinned-run-dirty-image.md), where it took 3.73.
 By default, the run of `tests/test_thinning.py` takes 7.67 reads, one of them for that image, and 1.33 of the weights. It used to stay within 6 and 1.3, and needs `--max-reads` for that now.
+
+**Keeping all the short baselines was tried, and dropped.** The sample gained every chunk of the shortest baselines, up to half or all of its own size again. Each run had 512 pixels, 2,048 channels and `--max-reads 4.3`.
+
+| seed, antennas and dumps | sample | reads | error, in sigmas | faint | diffuse |
+|---|---|---|---|---|---|
+| 405, 40, 8 | even | 3.33 | 1.14 | +6.6% | -10.3% |
+| | half as much again | 3.92 | 1.23 | +10.9% | +7.7% |
+| | twice as much | 4.24 | 1.20 | +6.6% | +6.8% |
+| 406, 40, 16 | even | 3.38 | 1.56 | -3.2% | -24.4% |
+| | twice as much | 4.08 | 2.04 | +6.2% | -21.2% |
+| 417, 32, 12 | even | 3.57 | 3.14 | +25.3% | -44.2% |
+| | twice as much | 3.74 | 5.59 | +44.4% | -25.8% |
+
+The error rose in every case, and the loss stayed in two of three. Averaging the short baselines was not tried. So small an array cannot be thinned far, so every byte in its sample costs it rounds: seed 417 has three thinned rounds and two of all the data.
+Such a run ends above the noise, and says that its reads have run out. Seed 405's even sample gave +5.0% after a small change to cleaning, so its figure is largely chance. The remedy is more rounds for each read, or a higher limit.

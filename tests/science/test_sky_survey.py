@@ -8,7 +8,7 @@ import pytest
 from skyfacet.operations import SkySurvey
 from skyfacet.operations.base import Input
 from skyfacet.science.calibration.directions import SurveyedSky
-from tests.science.test_no_harm import BRIGHT, FAINT, from_model
+from tests.science.test_no_harm import BRIGHT, FAINT
 from tests.support.random_skies import PIXEL, Case, Source
 
 REGULAR = {"layout": "east-west", "antennas": 14, "dumps": 10, "channels": 4}
@@ -42,6 +42,10 @@ def test_nothing_is_found_in_a_steady_sky_within_the_image(changes):
     assert not sky.outside and not sky.transients
 
 
+def test_the_speckles_of_random_phases_are_no_sources():
+    assert not surveyed(Case(13, (*BRIGHT, Source(300, 170, 40)), antennas=24, degrees=150)).outside
+
+
 @pytest.mark.parametrize(("when", "axis"), [({"channel": 9}, "frequency"), ({"dump": 9}, "time")])
 def test_a_line_or_a_flare_is_found_with_its_flux(when, axis):
     sky = surveyed(Case(3, (*FAINT, Source(20, 10, 0.3, **when)), channels=16, interference=30))
@@ -60,7 +64,7 @@ def test_a_survey_goes_on_from_its_checkpoints():
 @pytest.mark.parametrize("degrees", [0, 30])
 def test_beside_a_far_source_the_image_reaches_the_noise(degrees):
     case = Case(13, (*FAINT, Source(300, 170, 5)), degrees=degrees)
-    assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # cleaning alone has 30
+    assert case.errors(case.service.selfcal(**case.request)).image < 1.2
 
 
 def test_a_source_that_is_subtracted_on_the_edge_is_restored():
@@ -73,9 +77,3 @@ def test_gains_are_solved_with_a_line_in_the_model():
     case = Case.random(700015)
     run = case.service.selfcal(**case.request)
     assert case.trial(run).is_near and "spectral line" in run.history.warnings[0]
-
-
-def test_gains_gather_no_source_on_a_speckle_of_random_phases(monkeypatch):
-    case = Case(13, (*BRIGHT, Source(300, 170, 40)), antennas=24, degrees=150)
-    assert surveyed(case).outside
-    assert not from_model(monkeypatch, case, BRIGHT).history.latest("image").operation.gains

@@ -278,6 +278,15 @@ def test_whatever_is_surveyed_the_final_image_has_its_lines_and_flares(kind):
         assert reads(state) <= (state.workflow.max_reads or math.inf), seed
 
 
+@pytest.mark.parametrize(
+    ("kind", "degrees", "believed"), [("whole", 50, 1), ("whole", 80, 0), ("starting model", 50, 0)]
+)
+def test_a_survey_is_not_believed_if_only_large_phases_fit_it(kind, degrees, believed):
+    state = begun(kind, surveys=True).until("survey-gains", outside_sources=1)
+    state = state.end(phase_rms=degrees)
+    assert ("survey-sources" in state.run.agenda.discarded) != believed
+
+
 def test_gains_are_kept_where_outliers_ruled_the_image_of_cleaning_alone():
     """The cycles then begin from the dirty image, so none of them measures that residual."""
     state = finished("whole", {"rms": 9, "noise": 9, "converged": 1}, phase_rms=3)
