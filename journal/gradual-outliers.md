@@ -51,6 +51,15 @@ With large delays and noise the solve was stuck. Each interval had two to five u
 
 ## Whole runs
 
+These are the errors of self-calibrated images, in sigmas, with 20 antennas, 40 dumps, 16 channels and 15 degrees of errors. The bursts add 15 times the noise. Each is one sky, which had no part in the design.
+
+| burst | chunks sorted in uv, before | after | a chunk for each dump, before | after |
+|---|---|---|---|---|
+| none | 1.00 | 1.00 | 1.00 | 1.00 |
+| one dump | 0.99 | 0.99 | 2.72 | 0.99 |
+| nine dumps | 3.96 | 0.97 | 7.24 | 0.94 |
+| smooth, over about as many | 5.06 | 1.16 | 5.17 | 1.14 |
+
 Self-calibration ran on 183 random skies, with and without these changes and [the rule for narrow errors](bugs/antennas-own-narrow-errors-pass-for-a-line.md), before there was a survey of the sky. They were seeds 7000 to 7079, those up to 7499 with a line, a flare or interference, and three known hard ones. Four more took too long to restore, and were left out.
 In 180 the image's error was within 5%, and its geometric mean rose by 0.5%. These skies have no long bursts, so that shows only what the change costs.
 

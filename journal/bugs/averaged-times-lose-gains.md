@@ -10,6 +10,6 @@ Found by: an independent review of 111f88ec.
 
 **Fix.** Ingest [finds the dumps](../dumps.md) from the rows' times and lengths, in every format. Solves and `--interval` use them. The script's set now has no flags.
 
-**Test.** `tests/formats/test_dumps.py` has eight kinds of uneven times, baseline-dependent averaging, scans of different lengths, and files that were averaged apart. All are Measurement Sets.
+**Test.** `tests/formats/test_dumps.py` has eight kinds of uneven times, baseline-dependent averaging, scans of different lengths, and files that were averaged apart. Those are Measurement Sets. `test_uvfits.py` has one case, and MSv4 has none.
 
 **Cost.** One more read of the times, lengths and antennas of such a file. On its data, `--interval` counts dumps and no longer distinct times.

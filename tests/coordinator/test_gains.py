@@ -242,6 +242,9 @@ def test_the_command_refines_a_chain_with_regions_and_an_invert_applies_it(
     [direction] = client.gain_table(id).directions
     assert (direction.name, direction.patches) == ("A", ((y, x),))
     assert client.gains(id).gain.shape == (8, 32, 30)
+    plain, fuller = (client._request("GET", f"/runs/{id}/gains/0{q}") for q in ("", "?levels=true"))
+    records = np.frombuffer(fuller.content, np.uint8).reshape(8 * 30, -1)
+    assert plain.content == records[:, :-8].tobytes()  # as programs read them before the levels
 
     model = Model.from_fits(tmp_path / "sky.fits")
     last = client.solve("chain", model, gains=id, residual=True, outliers=3.6).id

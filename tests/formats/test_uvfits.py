@@ -155,6 +155,15 @@ def test_a_table_of_flags_is_refused_unless_it_is_empty(tmp_path, rows):
         assert open_chunked_file(path).visibilities
 
 
+def test_rows_that_averaging_has_moved_in_time_stay_in_their_dumps(tmp_path):
+    write_by_hand(path := tmp_path / "a.uvfits")
+    even = open_chunked_file(path).contents
+    with fits.open(path, mode="update") as hdus:
+        hdus[0].data.field(5)[::6] -= 3 / 86400
+    moved = open_chunked_file(path).contents
+    assert len(moved.dumps) == 6 and moved.middles == even.dumps
+
+
 def with_sidebands(path, step, widths, sidebands):
     write_by_hand(path)
     with fits.open(path, mode="update") as hdus:
