@@ -18,4 +18,5 @@ Bounds join without a rule for disagreement: several windows or files take the w
 | `hd142b9` | 4.7 | 1.7 | its image of Stokes Q has an rms of 1.45 |
 | `uvceti` | 214 | 213 | |
 
-**Cost.** Self-calibration of `hd142b9` no longer believes that it has reached the noise. It ends with a residual of 5.73 mJy/beam and 4.25 Jy in its model, against 5.39 and 4.39 without the bounds, and 5.46 and 4.38 at 111f88ec. Its noisier variant now keeps gains, and ends at 10.35 against 10.92.
+**What failed.** At first the bounded figure also decided whether the cycles had reached the noise. `hd142b9` never does, so its final clean started again, and ended at 5.73 mJy/beam in place of 5.39. A test of its noisy variant failed too, with 4.41 Jy against the 4.78 of cleaning alone.
+That one decision now uses the unbounded estimate where it is higher, which a step reports as `scatter`. `hd142b9` ends at 5.39 again, against 5.46 at 111f88ec. Its noisy variant now keeps gains with Briggs weights, and ends at 10.35 against 10.92.

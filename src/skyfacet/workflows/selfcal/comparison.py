@@ -230,11 +230,13 @@ def _reached_the_noise(imager: Imager, attempt: Attempt) -> bool:
     """Return whether the cycles did so, without their outliers. A branch with none counts.
 
     With few channels, a line raises the estimate of the thermal noise. The true noise is no
-    more than what cleaning alone has left, so that is a second limit.
+    more than what cleaning alone has left, so that is a second limit. Real data also scatter by
+    more than the noise of Stokes V, as with errors of single baselines, which no cycle can remove.
     """
     own = [each for each in attempt.rounds if each.series not in (FINAL, UNCALIBRATED)]
     alone = imager.round_after_cleaning_alone
-    limits = imager.thermal_noise(attempt), alone.statistics["rms"] if alone else None
+    floor = max(imager.thermal_noise(attempt) or 0, attempt.residual.statistics.get("scatter", 0))
+    limits = floor, alone.statistics["rms"] if alone else None
     return not own or all(is_at_the_noise(own[-1].statistics, each) for each in limits)
 
 
