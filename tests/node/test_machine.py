@@ -38,3 +38,9 @@ def test_a_node_whose_catalog_is_local_stays_on_loopback(catalog):
 def test_the_wildcard_is_not_an_address_that_others_can_use():
     with pytest.raises(BadInputError, match="--host"):
         own_address("0.0.0.0", "sqlite:///a")
+
+
+def test_gridders_grow_with_the_machine():
+    caps = [memory_caps(gib * GIB, 8) for gib in (16, 32, 64, 128, 256)]
+    for each in zip(*caps, strict=True):
+        assert list(each) == sorted(set(each))

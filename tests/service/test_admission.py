@@ -1,4 +1,5 @@
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ from skyfacet.client import Cleaning, ImageGeometry
 from skyfacet.client.models import Model
 from skyfacet.data.selection import Selection
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
+from skyfacet.planning.groups import ChunkGroups
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
 from skyfacet.state.runs import Runs
@@ -179,3 +181,22 @@ def test_so_does_that_of_a_regrouping(service, client, monkeypatch):
     runs = Runs(service.catalog, service.store)
     client.simulate("standin", "streamed", seed=1, options=SMALL, streamed=True)
     assert planned(2**27) >= planned(0) + 2**27
+
+
+@pytest.mark.parametrize("others", [2, 20])
+def test_one_small_node_does_not_decide_the_plan(service, others):
+    service.simulate()
+    large = ImageGeometry(8192, IMAGE.pixel / 64)
+    for index in range(others):
+        service.add_node(f"node{index}")
+    alone = service.client.plan("obs", large)
+    service.add_node("small", memory=300 * 2**20)
+    assert service.client.plan("obs", large) == alone
+
+
+def test_a_spare_plan_does_not_read_the_table_again(service, client, monkeypatch):
+    merge = Mock(wraps=ChunkGroups.merge)
+    monkeypatch.setattr(ChunkGroups, "merge", merge)
+    run = Runs(service.catalog, service.store).get(client.invert("obs", IMAGE).id)
+    assert run.step.operation["precision"]["spare"]
+    assert merge.call_count == 1

@@ -1,5 +1,6 @@
 """The memory for applying a chain of gains, and for its refinement in `refine`."""
 
+import math
 from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Self
@@ -73,6 +74,13 @@ class RefiningMemory(OperationMemory):
 
     def term_bytes(self, chunk: LargestChunk) -> int:
         return 0 if self._has_small_sums else 2 * (8 + self._solution_bytes)  # for two antennas
+
+    def term_bytes_for_one_facet(self, facets: int) -> float:
+        """A unit has at most one sum for each of the facet's solutions."""
+        intervals = self.chain.intervals
+        blocks = time_blocks(intervals)
+        times = math.ceil(len(blocks) / facets) * max(map(len, blocks))
+        return times * len(intervals.antennas) * (8 + self._solution_bytes) + self._slow_bytes
 
     def shard_bytes(self, facets: int) -> int:
         intervals = self.chain.intervals

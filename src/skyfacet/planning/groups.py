@@ -61,15 +61,16 @@ class ChunkGroups:
         pages: Iterable[NDArray[np.void]],
         narrowing: float = 0,
         single: int = 0,
+        by_blocks: bool = False,
     ) -> Self:
         """Merge an observation's neighbouring chunks into groups, from their footprints.
 
         Args:
             image: What they will be gridded for.
             pages: The chunks' footprints in order, in arrays of any length. None is kept.
-            narrowing: For a pass with a spectrum, by what factor a group's area must be smaller
-                than otherwise. Each group is then of one block of channels.
+            narrowing: By what factor a group's area must be smaller than in a plain invert.
             single: So many of the first chunks, at most `MIN_GROUPS`, stay alone and in order.
+            by_blocks: Whether each group must be of one block of channels, as for a spectrum.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
@@ -81,7 +82,7 @@ class ChunkGroups:
             order = starts = np.arange(len(batch))
             if max_size > 1:
                 kept = order[: 0 if count else single]
-                rest = _group_neighbours(image, batch[len(kept) :], max_size, narrowing)
+                rest = _group_neighbours(image, batch[len(kept) :], max_size, narrowing, by_blocks)
                 order, starts = (np.r_[kept, len(kept) + each] for each in rest)
                 batch = merged_footprints(batch.take(order), starts)
             footprints.append(batch)
@@ -136,14 +137,18 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
 
 
 def _group_neighbours(
-    image: ImageGeometry, footprints: NDArray[np.void], max_size: int, narrowing: float
+    image: ImageGeometry,
+    footprints: NDArray[np.void],
+    max_size: int,
+    narrowing: float,
+    by_blocks: bool,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""
     keys = curve_keys(image, footprints)
     places = keys >> 3 * _GROUP_BITS
     # Blocks of channels are told apart by their fractional widths, as footprints have no hertz.
-    blocks = footprints["span"] * bool(narrowing)
-    order = np.lexsort((keys, blocks, places)) if narrowing else np.argsort(keys, kind="stable")
+    blocks = footprints["span"] * by_blocks
+    order = np.lexsort((keys, blocks, places)) if by_blocks else np.argsort(keys, kind="stable")
     differs = np.diff(places[order], prepend=-1) != 0
     firsts = np.flatnonzero(differs | (np.diff(blocks[order], prepend=0) != 0))
     ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))

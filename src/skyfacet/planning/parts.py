@@ -7,13 +7,13 @@ be regrouped instead. The halves are those of `data.neighbourhoods`.
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
-from functools import partial
-from itertools import chain, islice
+from functools import cache, partial
+from itertools import accumulate, chain, islice
 from operator import add
-from typing import Self
+from typing import NamedTuple, Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,10 +27,10 @@ from skyfacet.planning import memory
 from skyfacet.planning.boxes import MAX_SLABS, Floats, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, find_bundles
 from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
-from skyfacet.planning.groups import batches
+from skyfacet.planning.groups import ChunkGroups, batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.planner import GridderMemoryError, make_plan
+from skyfacet.planning.planner import GridderMemoryError, group_chunks, plan_groups
 from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
 from skyfacet.planning.strays import trim_outlier_rows
 from skyfacet.transform.layout import Layout
@@ -53,6 +53,8 @@ _LEVEL_BYTES = 16  # of each row, in a pass that compares samples
 _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the image
 
 _FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
+_MANY_TO_CUT = 20_000  # in one batch: the whole table's are then counted before any is read
+_MANY_READS = 8  # of one chunk in a pass. Those that ingest has made are cut into two or three.
 _SHARES_OF_ROOM = 1.0, 0.4, 0.0
 
 _JUDGED_AT_ONCE = 2**15
@@ -63,6 +65,19 @@ TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
 """A function that says, of each of some chunks' footprints, whether it must be cut into parts."""
 
 
+class _CutTable(NamedTuple):
+    """A table of chunks that has been read, cut into parts and merged into groups."""
+
+    groups: ChunkGroups
+    split: "SplitChunks"
+    bundles: NDArray[np.uint32]
+    held_bytes: int  # by a gridder, of the largest chunk that was cut
+
+
+LastTable = dict[Hashable, _CutTable]
+"""Where the table of one plan is kept for the next, which can use it if only its kernel differs."""
+
+
 def plan_with_parts(
     image: ImageGeometry,
     whole: NDArray[np.void] | Iterable[NDArray[np.void]],
@@ -70,6 +85,8 @@ def plan_with_parts(
     options: PlanOptions,
     sampling: Callable[[ChunkOrPart], Sampling],
     weights: Callable[[ChunkOrPart], Chunk] | None = None,
+    pages_again: Callable[[], Iterable[NDArray[np.void]]] = list,
+    last: LastTable | None = None,
 ) -> Plan:
     """Make the plan for a pass over chunks of any shape.
 
@@ -81,18 +98,31 @@ def plan_with_parts(
         whole: FOOTPRINT [chunk], or its pages in order, which are not all held at once.
         sampling: reads the coordinates of a chunk or of a part.
         weights: reads its weights too. Give this only if the pass leaves flagged rows out.
+        pages_again: gives the pages once more, so that too many parts are refused without delay.
+        last: what the plans of one request share.
     """
     pages = iter([whole] if isinstance(whole, np.ndarray) else whole)
     first, count = list[NDArray[np.void]](), 0
+    kept = {} if last is None else last
+
+    def plan(own: Iterable[NDArray[np.void]], share: float = 1.0) -> Plan:
+        key = image, resources, replace(options.duties, finer_accuracy=1.0), sampling, share
+        if key not in kept:
+            kept.clear()
+            readers = sampling, weights, pages_again
+            kept[key] = _cut_table(image, own, resources, options, *readers, share)
+        groups, split, bundles, held = kept[key]
+        holding = replace(options, source_bytes=options.source_bytes + held)
+        return split.named_in(plan_groups(image, groups, resources, holding, bundles))
+
     for page in pages:
         first.append(page)
         if (count := count + len(page)) > _FEW_CHUNKS:
-            return _plan_parts(image, chain(first, pages), resources, options, sampling, weights)
+            return plan(chain(first, pages))
     refusal = None
     for share in _SHARES_OF_ROOM:
-        copies = map(np.copy, first)
         try:
-            return _plan_parts(image, copies, resources, options, sampling, weights, share)
+            return plan(map(np.copy, first), share)
         except GridderMemoryError as error:
             refusal = error
         except BadInputError as error:
@@ -101,16 +131,17 @@ def plan_with_parts(
     raise refusal
 
 
-def _plan_parts(
+def _cut_table(
     image: ImageGeometry,
     pages: Iterable[NDArray[np.void]],
     resources: WorkerResources,
     options: PlanOptions,
     sampling: Callable[[ChunkOrPart], Sampling],
     weights: Callable[[ChunkOrPart], Chunk] | None,
-    share_of_room: float = 1.0,
-) -> Plan:
-    """Cut the chunks to suit this share of a gridder's room, and plan for the whole of it."""
+    pages_again: Callable[[], Iterable[NDArray[np.void]]],
+    share_of_room: float,
+) -> _CutTable:
+    """Cut the chunks to suit this share of a gridder's room."""
     numbering = _PartNumbering()
     compared = image if options.duties.subtracting else None
     bundles, held = NO_BUNDLES, 0
@@ -128,6 +159,12 @@ def _plan_parts(
         spare = _resources_left(options.duties, left, float(batch["span"].max()), share_of_room)
         return lambda found: too_large(found, image, spare)
 
+    @cache
+    def count_to_cut() -> int:
+        """Count the table's chunks that must be cut until they are too many, or else return 0."""
+        counts = accumulate(int(judge_for(each)(each).sum()) for each in batches(pages_again()))
+        return next((count for count in counts if 2 * count > MAX_PARTS), 0)
+
     def members() -> Iterator[NDArray[np.void]]:
         """Yield every chunk's footprint or its leading part's, and then those of the others."""
         nonlocal held
@@ -136,9 +173,12 @@ def _plan_parts(
             first = numbering.chunk_count
             found = trimmed(batch, partial(add, first))
             # Holding one chunk leaves less room for the others, so more of them may be cut.
-            while (needed := _held_bytes(found[judge_for(found)(found)], options)) > held:
+            wide = judge_for(found)(found)
+            while (needed := _held_bytes(found[wide], options)) > held:
                 held = needed
-            split = SplitChunks.cut(found, sampling, judge_for(found), first, compared)
+                wide = judge_for(found)(found)
+            in_all = count_to_cut() if wide.sum() > _MANY_TO_CUT else 0
+            split = SplitChunks.cut(found, sampling, judge_for(found), first, compared, in_all)
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
@@ -146,8 +186,8 @@ def _plan_parts(
             yield found[: len(batch)]
         yield from others
 
-    plan = make_plan(image, members(), resources, options, bundles, lambda: held)
-    return numbering.joined().named_in(plan)
+    groups = group_chunks(image, members(), resources, options, len(bundles))
+    return _CutTable(groups, numbering.joined(), bundles, held)
 
 
 def _held_bytes(cut: NDArray[np.void], options: PlanOptions) -> int:
@@ -252,6 +292,7 @@ class SplitChunks:
         too_large: TooLarge,
         first_chunk: int = 0,
         image: ImageGeometry | None = None,
+        in_all: int = 0,
     ) -> Self:
         """Cut the chunks that are too large, and read only their coordinates.
 
@@ -261,11 +302,12 @@ class SplitChunks:
             too_large: judges chunks and parts alike.
             first_chunk: the index of the first of `whole`, if that is one batch of a longer table.
             image: that of a pass that compares samples, whose neighbourhoods are then never cut.
+            in_all: how many chunks of that longer table are known to be too large.
         """
         wide = np.flatnonzero(too_large(whole)).tolist()
         if not wide:
             return cls(whole, np.empty(0, PART), np.empty(0, np.int64), first_chunk)
-        tables, outlines, count = [], [], 0
+        tables, outlines, count, in_all = [], [], 0, max(in_all, len(wide))
         with ThreadPoolExecutor(_READERS, "coordinates") as readers:
             for first in range(0, len(wide), _CHUNKS_AT_ONCE):
                 indices = [first_chunk + each for each in wide[first : first + _CHUNKS_AT_ONCE]]
@@ -275,7 +317,7 @@ class SplitChunks:
                 tables.append(np.array(list(nodes), PART))
                 outlines.append(np.array(found))
                 count += len(nodes)
-                _require_few_enough(count * len(wide) // (first + len(indices)), len(wide))
+                _require_few_enough(count * in_all // (first + len(indices)), in_all)
         parts, outlined = np.concatenate(tables), np.concatenate(outlines)
         _, leading = np.unique(parts["chunk"], return_index=True)
         parts["leading"][leading] = True
@@ -335,12 +377,23 @@ class _PartNumbering:
         return SplitChunks(np.empty(0, FOOTPRINT), parts, numbers)
 
 
+def regrouping_would_help(parts: int, chunks: int) -> bool:
+    """Return whether chunks that are cut into so many parts are wider than ingest makes them."""
+    return parts >= _MANY_READS * chunks
+
+
 def _require_few_enough(parts: int, chunks: int) -> None:
-    if parts > MAX_PARTS:
+    if parts <= MAX_PARTS:
+        return
+    if regrouping_would_help(parts, chunks):
         raise BadInputError(
             f"{chunks:,} chunks each span so much of the uv plane that a pass would read them "
             f"{parts // chunks} times: run `skyfacet regroup`, and use its result."
         )
+    raise BadInputError(
+        f"At least {chunks:,} chunks are too large for a gridder in this pass: give the gridders "
+        "more memory, or ask for a smaller image or fewer sub-bands."
+    )
 
 
 def _as_part(chunk: int, piece: Piece) -> tuple[object, ...]:

@@ -24,7 +24,7 @@ from skyfacet.planning.faceting import (
     with_oversampling,
     with_support,
 )
-from skyfacet.planning.groups import ChunkGroups, curve_keys
+from skyfacet.planning.groups import MIN_GROUPS, ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
 from skyfacet.planning.request import (
@@ -43,9 +43,10 @@ _TRIAL_CHUNKS = 4000
 _TRIAL_UNITS = 300
 _MAX_CUTS = 3
 _MAX_REFOLDING = 10  # times the rest of the pass
-_LONG_REFOLDING = 600  # seconds
+_SLOW_FOLDING, _LONG_REFOLDING = 120, 600  # seconds
 _WORTH_RECUTTING = 0.98
 _USUAL_GRIDDER = 4096 * MIB  # for which groups of chunks are sized
+_SETS_WITH_MODEL = 1.5  # times the subgrid images that a gridder holds in a plain invert
 _NEARLY_LEAST = 1.1  # times the least memory that any facets need
 _SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than it could save
 
@@ -60,6 +61,8 @@ _SHORT_PASS_SAMPLE_BYTES = 256 * MIB
 _FAULTING_SHARE = 0.04
 _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
 
+_NO_ROOM_FOR_SPARE = "The cluster lacks the memory for this plan."
+
 
 class GridderMemoryError(TooLittleMemoryError):
     """A plan needs larger gridders than the cluster has."""
@@ -70,8 +73,6 @@ def make_plan(
     footprints: NDArray[np.void] | Iterable[NDArray[np.void]],
     resources: WorkerResources,
     options: PlanOptions = PlanOptions(),  # noqa: B008 (frozen)
-    bundles: NDArray[np.uint32] = NO_BUNDLES,
-    held_bytes: Callable[[], int] = lambda: 0,
 ) -> Plan:
     """Plan an invert or a predict: choose its layout, and cut the chunks into work units.
 
@@ -80,24 +81,46 @@ def make_plan(
         footprints: [chunk] of `FOOTPRINT`, or its pages in order, which are not all held at once.
         resources: The workers, and the memory of each.
         options: The accuracy, and what else the pass must do.
-        bundles: Those of the first footprints, each of which goes whole into one unit.
-        held_bytes: Gives the memory of the largest chunk that was cut, once all pages are read.
 
     Raises:
         BadInputError: If it cannot fit in that memory. The message says how much would do.
     """
     pages = [footprints] if isinstance(footprints, np.ndarray) else footprints
-    narrowing = 0.0
-    if options.duties.stores > 1:
-        narrowing = options.duties.image_sets(0.0) * _USUAL_GRIDDER / resources.gridder_memory
-    groups = ChunkGroups.merge(image, pages, narrowing, len(bundles))
+    return plan_groups(image, group_chunks(image, pages, resources, options), resources, options)
+
+
+def group_chunks(
+    image: ImageGeometry,
+    pages: Iterable[NDArray[np.void]],
+    resources: WorkerResources,
+    options: PlanOptions,
+    single: int = 0,
+) -> ChunkGroups:
+    """Read the pages of footprints, and merge all but the first `single` chunks into groups."""
+    duties, has_spectrum = options.duties, options.duties.stores > 1
+    sets = duties.image_sets(0.0) if has_spectrum else _SETS_WITH_MODEL * duties.subtracting
+    narrowing = sets * _USUAL_GRIDDER / resources.gridder_memory
+    return ChunkGroups.merge(image, pages, narrowing, single, by_blocks=has_spectrum)
+
+
+def plan_groups(
+    image: ImageGeometry,
+    groups: ChunkGroups,
+    resources: WorkerResources,
+    options: PlanOptions,
+    bundles: NDArray[np.uint32] = NO_BUNDLES,
+) -> Plan:
+    """Do the rest of `make_plan`. Each of the `bundles` of the first groups goes into one unit."""
     if not len(groups.chunks):
         raise BadInputError("There are no visibilities: give at least one chunk.")
-    options = replace(options, source_bytes=options.source_bytes + held_bytes())
     fit = partial(_nearest_fit, image, groups, bundles, options)
     plan = fit(resources)
-    if _memory_overrun(plan, resources) <= 1:
-        _require_enough_slots(plan, resources, fit)
+    fits, refolds = _memory_overrun(plan, resources) <= 1, _mostly_refolds(plan, resources)
+    if options.is_spare and (refolds or not fits):
+        raise BadInputError(_NO_ROOM_FOR_SPARE)
+    if fits:
+        if refolds:
+            _refuse_if_more_slots_help(plan, resources, fit)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
@@ -112,16 +135,21 @@ def make_plan(
     raise too_little_memory_error(image, resources, enough, options.duties)
 
 
-def _require_enough_slots(
+def _seconds_without_refolding(plan: Plan) -> float:
+    return plan.costs.sum() + plan.layout.plane_count * costs.fold_seconds(plan.layout)
+
+
+def _mostly_refolds(plan: Plan, resources: WorkerResources) -> bool:
+    """Return whether facets hold so few w-planes that the pass would mostly repeat their FFTs."""
+    long = _LONG_REFOLDING * _folding_threads(plan, resources)
+    return plan.fold_seconds >= max(_MAX_REFOLDING * _seconds_without_refolding(plan), long)
+
+
+def _refuse_if_more_slots_help(
     plan: Plan, given: WorkerResources, fit: Callable[[WorkerResources], Plan]
 ) -> None:
-    """Raise if facets have too little memory for their w-planes, and would mostly repeat FFTs."""
-    hosts = min(given.facet_workers, plan.layout.facet_count)
-    threads = hosts * min(memory.FOLD_THREADS, math.ceil(given.gridders / given.facet_workers))
-    once_each = plan.layout.plane_count * costs.fold_seconds(plan.layout)
-    usual = plan.costs.sum() + once_each
-    if plan.fold_seconds < max(_MAX_REFOLDING * usual, _LONG_REFOLDING * threads):
-        return
+    """Raise if larger facet workers would spare a plan its refolding, and say how large."""
+    threads, usual = _folding_threads(plan, given), _seconds_without_refolding(plan)
     facets_each = math.ceil(plan.layout.facet_count / given.facet_workers)
     step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout)
     step /= memory.COMFORTABLE_SHARE * memory.SLACK
@@ -137,6 +165,11 @@ def _require_enough_slots(
             )
 
 
+def _folding_threads(plan: Plan, resources: WorkerResources) -> int:
+    hosts = min(resources.facet_workers, plan.layout.facet_count)
+    return hosts * min(memory.FOLD_THREADS, math.ceil(resources.gridders / resources.facet_workers))
+
+
 def _nearest_fit(
     image: ImageGeometry,
     groups: ChunkGroups,
@@ -144,22 +177,29 @@ def _nearest_fit(
     options: PlanOptions,
     resources: WorkerResources,
 ) -> Plan:
-    """Make the facets smaller until the plan fits, or until that stops helping."""
+    """Make the facets smaller until the plan fits, or until that stops helping.
+
+    While some nodes have no facet, go on if facets would spend long on folding planes again.
+    """
     best: Plan | None = None
     oversampling = 0.0
     if options.duties.antialiasing and options.supports is None:
         oversampling = oversampling_against_aliases(groups.visibilities, options.kernel_accuracy)
+
+    def rank(plan: Plan) -> tuple[float, float]:
+        folding = plan.fold_seconds / _folding_threads(plan, resources)
+        return max(_memory_overrun(plan, resources), 1), folding
+
     for faceting in _with_room_for_planes(image, resources, options):
-        if oversampling:  # which is no reason to refuse a run
-            plan = _plan_on(faceting, groups, bundles, options, resources, oversampling)
-            if _memory_overrun(plan, resources) <= 1:
-                return plan
-        plan = _plan_on(faceting, groups, bundles, options, resources)
-        if _memory_overrun(plan, resources) <= 1:
-            return plan
-        if best and _memory_overrun(plan, resources) > 0.98 * _memory_overrun(best, resources):
+        plan = _plan_on(faceting, groups, bundles, options, resources, oversampling)
+        if oversampling and rank(plan)[0] > 1:  # which is no reason to refuse a run
+            plan = _plan_on(faceting, groups, bundles, options, resources)
+        overrun, folding = rank(plan)
+        if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
             break
-        best = plan
+        best, has_free_nodes = plan, (faceting.facets_per_axis + 1) ** 2 < resources.facet_workers
+        if overrun == 1 and (options.is_spare or not has_free_nodes or folding <= _SLOW_FOLDING):
+            break
     assert best
     return best
 
@@ -209,8 +249,12 @@ def _plan_on(
     elif oversampling:
         supports = tuple(each for each in supports if each[0] == supports[-1][0])
     layout = search(supports[-1]).initial_layout()
+    # Cutting a vast table takes a minute, so a plan that will seldom be used gets one cut at most.
+    is_hurried = options.is_spare and len(groups.sizes) > MIN_GROUPS
+    if is_hurried and not search(supports[-1]).has_room_for(layout):
+        raise BadInputError(_NO_ROOM_FOR_SPARE)
     plans: dict[Layout, Plan] = {}
-    while layout not in plans and len(plans) < _MAX_CUTS:
+    while layout not in plans and len(plans) < (1 if is_hurried else _MAX_CUTS):
         own = search((layout.support, layout.w_support))
         units = own.cut(layout)
         plans[layout] = plan = own.plan(layout, units)
@@ -273,6 +317,10 @@ class _LayoutSearch:
         self._fixed += memory.duty_bytes(faceting.image, groups.largest, self._duties)
         needs = self._duties.needs
         self._terms = max((each.term_bytes(groups.largest) for each in needs), default=0)
+        with_terms = (each for each in needs if each.term_bytes(groups.largest))
+        self._facets_terms = max(
+            (each.term_bytes_for_one_facet(faceting.facet_count) for each in with_terms), default=0
+        )
         self._finishing = max((each.finishing_bytes() for each in needs), default=0)
         self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
         # With few channels, a row's coordinates take more memory than its samples.
@@ -301,6 +349,10 @@ class _LayoutSearch:
         """Choose the layout that would be best if every chunk were a unit."""
         return self._best_layout(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
 
+    def has_room_for(self, layout: Layout) -> bool:
+        """Return whether a gridder can hold the least that a unit needs on this layout."""
+        return self._unit_memory_budget(layout).excess <= 1
+
     def cut(self, layout: Layout) -> UnitPartition:
         budget, gridders = self._unit_memory_budget(layout), self._resources.gridders
         units = WorkUnitCutter(
@@ -324,7 +376,7 @@ class _LayoutSearch:
         each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
         model_images, each = self._model_terms * each.max(), each * self._sub_bands_of(boxes)
         images = math.ceil((each + terms).max())
-        credit = memory.credit_bytes(layout, each.max(), terms.max())
+        credit = memory.credit_bytes(layout, each.max(), min(terms.max(), self._facets_terms))
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
@@ -435,12 +487,11 @@ class _LayoutSearch:
     def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
         """Share a gridder's memory between a unit's rows, its images and its samples."""
         # Units must leave room for the largest chunk or bundle, which cannot be divided.
-        lone_chunk = (
-            memory.image_bytes(layout, self._widest) * self._sub_bands_of(self._widest)
-        ).max()
-        lone_chunk += float(self._undivided.rows.max()) * self._terms if self._terms else 0
+        widest, most_terms = self._widest, float(self._undivided.rows.max()) * self._terms
+        results = memory.image_bytes(layout, widest) * self._sub_bands_of(widest)
+        lone_chunk = max((results + widest.rows * float(self._terms)).max(), most_terms)
         images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
-        credit = memory.credit_bytes(layout, images, images if self._terms else 0)
+        credit = memory.credit_bytes(layout, images, min(images, self._facets_terms))
         taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
         taken += (2 + self._model_terms / self._reached) * images
         taken += memory.joined_bytes(self._min_samples)

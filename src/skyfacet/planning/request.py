@@ -1,5 +1,6 @@
 """The inputs of planning: the workers, the accuracy, and the extra work that a pass does."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from itertools import pairwise
@@ -60,6 +61,10 @@ class OperationMemory:
     def term_bytes(self, chunk: LargestChunk) -> int:
         """Return what each row of each chunk adds to a unit's result."""
         return 0
+
+    def term_bytes_for_one_facet(self, facets: int) -> float:
+        """Return the most of a unit's terms that go to any one facet, however large the unit is."""
+        return math.inf
 
     def shard_bytes(self, facets: int) -> int:
         """Return the size of one facet's sums, if there are so many facets."""
@@ -144,6 +149,7 @@ class PlanOptions:
     supports: tuple[int, int] | None = None  # one of `faceting.SUPPORTS`; None, likewise
     source_bytes: int = 0  # of each gridder's memory, for making chunks that are not stored
     held_bytes: HeldBytes = field(default_factory=HeldBytes)
+    is_spare: bool = False  # the run can do without it, so a refusal need not say what would fit
 
     @property
     def kernel_accuracy(self) -> float:

@@ -19,7 +19,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
-from skyfacet.planning.parts import plan_with_parts
+from skyfacet.planning.parts import LastTable, plan_with_parts, regrouping_would_help
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
@@ -41,6 +41,9 @@ from skyfacet.workflows.base import Workflow
 
 _MANY_PARTS = 1000
 _MAX_REPLANS = 4
+_FEW_NODES, _MOST_LEFT_OUT = 0.1, 0.34
+"""The share of the workers that any plan may be too large for, and one that fits no other way."""
+
 _CUT_CHUNKS = (
     "Some chunks span so much of the uv plane that each pass reads them many times: "
     "`skyfacet regroup` makes a copy of the observation that is quicker to image."
@@ -90,16 +93,17 @@ def _submit_regrouping(
 
 def build_submission(context: Context, id: str, new: NewRun) -> Submission:
     """Check a request and plan its run. This stores nothing."""
+    plan_pass = partial(_plan, context, new.options, last={})
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
-        plan, resources = _plan(context, new.options, *arguments)
-        if len(plan.parts) > _MANY_PARTS and _CUT_CHUNKS not in builder.warnings:
+        plan, resources = plan_pass(*arguments)
+        parts, cut = len(plan.parts), int(plan.parts["leading"].sum())
+        is_slow = parts > _MANY_PARTS and regrouping_would_help(parts, cut)
+        if is_slow and _CUT_CHUNKS not in builder.warnings:
             builder.warnings.append(_CUT_CHUNKS)
         return plan, resources
 
-    builder = WorkflowBuilder(
-        context, id, planner, finer_planner=partial(_plan, context, new.options)
-    )
+    builder = WorkflowBuilder(context, id, planner, finer_planner=partial(plan_pass, is_spare=True))
     workflow: Workflow
     if isinstance(new, NewRegroup):
         observation, resources = (
@@ -227,6 +231,8 @@ def _plan(
     duties: ExtraPassWork | None,
     facets: int | None = None,
     cluster: WorkerResources | None = None,
+    is_spare: bool = False,
+    last: LastTable | None = None,
 ) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
@@ -242,17 +248,23 @@ def _plan(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
     options = replace(options, source_bytes=source.working_bytes, held_bytes=source.held_bytes)
+    options = replace(options, is_spare=is_spare)
 
-    def plan_for(nodes: list[Node]) -> tuple[Plan, WorkerResources]:
-        resources = cluster or _resources(nodes)
-        pages = source.footprint_pages()
-        plan = plan_with_parts(image, pages, resources, options, source.sampling, chunk)
-        return plan, resources
+    def plan_for(resources: WorkerResources) -> tuple[Plan, WorkerResources]:
+        pages, readers = source.footprint_pages(), (source.sampling, chunk, source.footprint_pages)
+        return plan_with_parts(image, pages, resources, options, *readers, last), resources
 
-    if 0 < len(live) < len(known):
+    if cluster:
+        return plan_for(cluster)
+    choices = [
+        _resources(nodes, left_out)
+        for nodes in (live or known, known)
+        for left_out in (_FEW_NODES, _MOST_LEFT_OUT)
+    ]
+    for resources in dict.fromkeys(each for each in choices if each != choices[-1]):
         with suppress(BadInputError):
-            return plan_for(live)
-    return plan_for(known)
+            return plan_for(resources)
+    return plan_for(choices[-1])
 
 
 def _known_nodes(context: Context) -> list[Node]:
@@ -262,16 +274,20 @@ def _known_nodes(context: Context) -> list[Node]:
     return known
 
 
-def _resources(nodes: list[Node]) -> WorkerResources:
+def _resources(nodes: list[Node], left_out: float = _MOST_LEFT_OUT) -> WorkerResources:
     """Return the workers and memory that these nodes offer to a plan.
 
-    Any work may go to any node, so the smallest memory limits hold for all.
+    The smallest workers of each kind do not count, up to the share `left_out` of them. The
+    coordinator gives those only the work that they have room for.
     """
+    gridders = sorted(node.gridder_memory for node in nodes for _ in range(node.cores))
+    hosts = sorted(node.facet_memory for node in nodes)
+    gridder, host = (caps[int(left_out * len(caps))] for caps in (gridders, hosts))
     return WorkerResources(
-        gridders=sum(node.cores for node in nodes),
-        facet_workers=len(nodes),
-        gridder_memory=min(node.gridder_memory for node in nodes),
-        facet_memory=min(node.facet_memory for node in nodes),
+        gridders=len(gridders) - gridders.index(gridder),
+        facet_workers=len(hosts) - hosts.index(host),
+        gridder_memory=gridder,
+        facet_memory=host,
     )
 
 

@@ -27,10 +27,11 @@ _CGROUPS = Path("/sys/fs/cgroup")
 _USABLE_SHARE = 0.8  # the rest is slack, for the system and its page cache
 _NODE_BYTES = 600 * _MIB  # supervisor, API and raylet, and the head and coordinator if it leads
 _MAX_API_PROCESSES = 4  # more would each have too little of the budget for uploads
-_GRIDDERS_SHARE = 0.4
+_GRIDDERS_SHARE, _GRIDDERS_LARGEST_SHARE = 0.4, 0.75
 _SMALLEST_CAP = 640 * _MIB
 _USEFUL_GRIDDER_CAP = 1024 * _MIB  # with much less, wide fields of 4,096 pixels are refused
-_LARGEST_GRIDDER_CAP = 2048 * _MIB
+_LARGEST_GRIDDER_CAP = 12288 * _MIB  # 65,536 pixels with spectra need about 9 GiB
+_USEFUL_FACET_CAP = 16384 * _MIB  # for one facet of those, with a flat model and a few w-planes
 
 
 def usable_cores() -> int:
@@ -52,7 +53,8 @@ def memory_caps(
     """
     budget = _memory_for_workers(memory)
     if gridder is None:
-        usual = max(_GRIDDERS_SHARE * budget, min(cores * _USEFUL_GRIDDER_CAP, 0.75 * budget))
+        wanted = max(cores * _USEFUL_GRIDDER_CAP, budget - _USEFUL_FACET_CAP)
+        usual = max(_GRIDDERS_SHARE * budget, min(wanted, _GRIDDERS_LARGEST_SHARE * budget))
         for_gridders = usual if facet is None else budget - facet
         gridder = _rounded_memory_limit(min(for_gridders / max(cores, 1), _LARGEST_GRIDDER_CAP))
     if facet is None:

@@ -18,7 +18,7 @@ from skyfacet.workflows import Clean
 
 _NO_ROOM_FOR_SPECTRA = (
     "The model has a flat spectrum, since the cluster lacks the memory for sub-bands. Bright "
-    "sources may be ringed: add nodes, or try --spectral-terms 2."
+    "sources may be ringed: give the workers more memory, or try --spectral-terms 2."
 )
 
 

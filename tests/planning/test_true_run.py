@@ -1,0 +1,63 @@
+"""The true run's self-calibration on nodes with default limits, judged on a few of its dumps."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from skyfacet.data.parts import ChunkPart, chunk_index
+from skyfacet.errors import BadInputError
+from skyfacet.operations.density import WeighingMemory
+from skyfacet.operations.invert import CorrectingMemory
+from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, parts
+from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
+from skyfacet.science.calibration.selfcal import Strategy
+from skyfacet.simulate import Simulation
+from skyfacet.simulate.presets import TRUE_DUMPS
+from skyfacet.system.machine import memory_caps
+
+CLUSTER = WorkerResources(4000, 500, *memory_caps(64 * 2**30, 8))
+DUMP, REPEATS = 200, 4
+
+
+@pytest.fixture(scope="module")
+def karoo():
+    simulation = Simulation("karoo", 1, dumps=TRUE_DUMPS)
+    intervals = GainSolveSetup.of(Calibration(), [simulation.contents]).intervals
+    chain = ChainSize.of(intervals, [Refinement(True, Strategy().directions, (), True)])
+    needs = WeighingMemory(), CorrectingMemory(), chain, RefiningMemory(chain)
+    return simulation, ExtraPassWork(needs, subtracting=True, keeping=True, refining=True)
+
+
+def plan_for(simulation, duties, monkeypatch, read=None):
+    """Plan one dump a few times over, with the limits on a whole table scaled to that."""
+    monkeypatch.setattr(parts, "MAX_PARTS", parts.MAX_PARTS * REPEATS // TRUE_DUMPS)
+    monkeypatch.setattr(parts, "_MANY_TO_CUT", parts._MANY_TO_CUT // 10)
+    monkeypatch.setattr(groups, "MIN_GROUPS", 4000)
+    page, read = simulation.block_footprints(DUMP), read or cache(simulation.block_sampling)
+
+    def sampling(member):
+        whole = read(DUMP, chunk_index(member) % len(page))
+        return member.sampling(whole) if isinstance(member, ChunkPart) else whole
+
+    pages, options = [page] * REPEATS, PlanOptions(duties=duties)
+    return parts.plan_with_parts(
+        simulation.image, pages, CLUSTER, options, sampling, None, lambda: pages
+    )
+
+
+def test_its_passes_fit_500_nodes_of_8_cores_and_64_gib(karoo, monkeypatch):
+    plan = plan_for(*karoo, monkeypatch)
+    assert plan.gridder_bytes < CLUSTER.gridder_memory
+    assert plan.facet_worker_bytes < CLUSTER.facet_memory
+
+
+def test_chunks_that_ingest_has_cut_are_refused_without_advice_to_regroup(karoo, monkeypatch):
+    simulation, duties = karoo
+    spectral = duties.with_spectrum(3, np.linspace(*simulation.frequencies[[0, -1]], 7))
+    read = cache(simulation.block_sampling)
+    with pytest.raises(BadInputError, match="give the gridders more memory") as refusal:
+        plan_for(simulation, spectral, monkeypatch, read=read)
+    assert "regroup" not in str(refusal.value)
+    assert read.cache_info().currsize < 100
