@@ -24,6 +24,7 @@ class Takeover:
         clock = SimpleNamespace(now=lambda: self.now)
         self._tasks: list[asyncio.Task[None]] = []
         self.fleet = WorkerFleet(runtime, 2, clock, self._spawn, print)
+        self._spawn(self.fleet.pacer.run())
         self.staffing = Staffing(runtime, self.fleet, clock, self._spawn, print)
 
     def _spawn(self, work: Any) -> None:

@@ -1,6 +1,7 @@
 """Handing out units to gridders, by each run's share. `scheduler.dispatch` chooses the units."""
 
 import math
+from functools import partial
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.drainer import NodeDrainer
@@ -33,6 +34,7 @@ class UnitDispatcher:
         self._queue, self._sharing, self._fleet = queue, sharing, fleet
         self._drainer, self._judge, self._clock = drainer, judge, clock
         self._largest_sound_gridder = 0  # bytes
+        self._in_line: set[Worker] = set()  # to be offered a unit
 
     def share(self) -> None:
         """Update the runs' shares of the gridders, and suspend those that must make way."""
@@ -43,12 +45,15 @@ class UnitDispatcher:
         gridders = self._judge.sound(self._fleet.gridders) or self._drainer.staying(
             self._fleet.gridders
         )
+        was_lent = set(self._sharing.backfill.lent)
         for id in self._sharing.tick(schedules, gridders, self._clock.now()):
             self._queue.suspend(id, "to pause it or to make way")
         for id, schedule in schedules.items():
             is_idle = schedule.first_begun is None and self._queue.entries[id].active
             if is_idle and gridders and not self.has_gridder(schedule.plan.gridder_bytes):
                 self._queue.suspend(id, "because no gridder is large enough for it")
+        for gridder in sorted(self._sharing.backfill.lent - was_lent):  # ahead of the long line
+            self._fleet.pacer.add("lent", partial(self.feed, gridder))
 
     def has_gridder(self, size: int) -> bool:
         return any(each.memory >= size for each in self._drainer.staying(self._fleet.gridders))
@@ -57,9 +62,18 @@ class UnitDispatcher:
         """Hand out units to all gridders in rounds, so each gets a first before any
         gets a second.
         """
-        hungry = list(self._fleet.gridders) if self._queue.passes else []
-        while hungry:
-            hungry = [gridder for gridder in hungry if self._dispatch_one_unit(gridder)]
+        for gridder in self._fleet.gridders if self._queue.passes else ():
+            self._put_in_line(gridder)
+
+    def _put_in_line(self, gridder: Worker) -> None:
+        if gridder not in self._in_line:
+            self._in_line.add(gridder)
+            self._fleet.pacer.add("units", partial(self._serve, gridder))
+
+    def _serve(self, gridder: Worker) -> None:
+        self._in_line.remove(gridder)
+        if gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):
+            self._put_in_line(gridder)
 
     def feed(self, gridder: Worker) -> None:
         while gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):

@@ -8,12 +8,15 @@ A retired worker is struck off its node's roster in the catalog, and its supervi
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.pacing import RUN, Pacer
 from skyfacet.runtime import FencedError, Method, P, Runtime, T, TransportError
 from skyfacet.scheduler.links import SlowLinkDetector
 from skyfacet.scheduler.messages import Worker
@@ -40,10 +43,29 @@ class Member:
     """What the coordinator has asked of one worker, and has heard from it."""
 
     calls: dict[asyncio.Future[Any], float] = field(default_factory=dict)  # with their deadlines
+    unsent: list[Callable[[], None]] = field(default_factory=list)  # calls that await the pacer
     heard: float = 0.0  # when it last answered
     inherited: bool = False
     pinged: float | None = None  # when it was sent a ping that it has not answered
     overdue: bool = False  # it has missed a deadline, and is being asked why
+
+
+def _failing_into(outcome: asyncio.Future[Any], send: Callable[[], None]) -> None:
+    """Send a call. An error in doing so is its caller's, and must not end the coordinator."""
+    try:
+        send()
+    except Exception as error:
+        if not outcome.done():
+            outcome.set_exception(error)
+
+
+def _pass_on(reply: asyncio.Future[Any], outcome: asyncio.Future[Any]) -> None:
+    if outcome.done():
+        return
+    if error := reply.exception():
+        outcome.set_exception(error)
+    else:
+        outcome.set_result(reply.result())
 
 
 class WorkerFleet:
@@ -73,6 +95,7 @@ class WorkerFleet:
         self.facet_workers: set[Worker] = set()
         self.heard: dict[str, float] = {}
         """When each node with a working member last answered."""
+        self.pacer = Pacer()
         self.speeds = SlowWorkerDetector()
         self.links = SlowLinkDetector()
         self.silence = AdaptivePingTimeout()
@@ -112,14 +135,27 @@ class WorkerFleet:
         **kwargs: P.kwargs,
     ) -> T:
         """Call a worker's method and return its reply, or raise `WorkerLostError`
-        within `seconds`.
+        within `seconds` of sending the call.
+
+        Calls and replies wait for the pacer, except for pings. One worker's calls leave in order,
+        even if their callers have been cancelled, since they may free what the next one needs.
         """
         if (member := self.members.get(worker)) is None:
             raise WorkerLostError
-        reply = asyncio.wrap_future(self._runtime.send(worker.name, method, *args, **kwargs))
-        outcome = asyncio.get_running_loop().create_future()
-        reply.add_done_callback(lambda _: self._answered(worker, reply, outcome))
-        member.calls[outcome] = self._clock.now() + seconds
+        outcome, lane = asyncio.get_running_loop().create_future(), (RUN.get(), method)
+
+        def send() -> None:
+            reply = asyncio.wrap_future(self._runtime.send(worker.name, method, *args, **kwargs))
+            reply.add_done_callback(partial(self._answered, worker, lane, outcome))
+            if outcome in member.calls:
+                member.calls[outcome] = self._clock.now() + seconds
+
+        member.calls[outcome] = math.inf
+        if method is WorkerActor.ping:
+            send()
+        else:
+            member.unsent.append(own := partial(_failing_into, outcome, send))
+            self.pacer.add(lane, partial(self._send_up_to, worker, own))
         try:
             return await outcome
         finally:
@@ -158,8 +194,17 @@ class WorkerFleet:
         with suppress(WorkerLostError):
             await self.command(worker, START_SECONDS, method, *args, **kwargs)
 
+    def _send_up_to(self, worker: Worker, last: Callable[[], None]) -> None:
+        member = self.members.get(worker)
+        while member and last in member.unsent:
+            member.unsent.pop(0)()
+
     def _answered(
-        self, worker: Worker, reply: asyncio.Future[Any], outcome: asyncio.Future[Any]
+        self,
+        worker: Worker,
+        lane: tuple[str, object],
+        outcome: asyncio.Future[Any],
+        reply: asyncio.Future[Any],
     ) -> None:
         error = reply.exception()
         if isinstance(error, FencedError):
@@ -168,12 +213,12 @@ class WorkerFleet:
             self.retire(worker, str(error))
         elif member := self.members.get(worker):
             member.heard = self.heard[worker.node] = self._clock.now()
-            if outcome.done():
-                return
-            if error is None:
-                outcome.set_result(reply.result())
+            if outcome in member.calls:
+                member.calls[outcome] = math.inf  # any further delay is our own
+            if lane[1] is WorkerActor.ping:
+                _pass_on(reply, outcome)
             else:
-                outcome.set_exception(error)
+                self.pacer.add((*lane, "reply"), partial(_pass_on, reply, outcome))
 
     async def check_on(self, worker: Worker, forgotten: bool = False) -> None:
         """Ping a worker now, and return once it has answered or has been given up.

@@ -121,6 +121,7 @@ class LivenessWatch:
             if (left := member.heard + period - self._clock.now()) > PING_ROUND_SECONDS:
                 await _sleep_until_round_of_pings(left)
             else:
+                await self._fleet.pacer.turn("pings")  # thousands may fall due together
                 await self._fleet.ping(worker)
 
     async def watch_facet_worker(self, worker: Worker) -> None:

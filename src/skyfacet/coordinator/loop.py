@@ -6,7 +6,6 @@ What it decides is in `scheduler`, and what it commits is in `skyfacet.state.com
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -58,7 +57,9 @@ from skyfacet.workers.facet_worker import FacetWorker
 
 log = logging.getLogger(__name__)
 
-QUEUE_SECONDS = 0.05
+QUEUE_SECONDS, LONGEST_QUEUE_SECONDS = 0.05, 0.5
+"""The seconds between readings of the queue, on a small cluster and on a large one."""
+
 EMPTY_QUEUE_SECONDS = 0.01
 """With nothing else to do, the queue is read this often, if that takes a twentieth of the time."""
 
@@ -138,6 +139,7 @@ class Coordinator:
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
+            self._spawn(self._fleet.pacer.run())
             patrol = CheckpointPatrol(self._runs, self._judge.store_watch, self._node, self._fence)
             for chore in (self._keep_standing, patrol.run, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
@@ -198,7 +200,7 @@ class Coordinator:
 
     async def _follow_queue(self) -> None:
         while True:
-            began = time.monotonic()
+            began = self._clock.now()
             waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)
             for id in self._queue.entries.keys() - set(waiting):
                 self._queue.entries.pop(id).task.cancel()
@@ -210,9 +212,9 @@ class Coordinator:
                     self._queue.enqueue(id)
             if not self._staffing.adopting:
                 self._staffing.inheritance.prune(self._queue.entries, self._clock.now())
-            rest = max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000)
+            rest = min(max(QUEUE_SECONDS, len(self._fleet.gridders) / 1000), LONGEST_QUEUE_SECONDS)
             if not waiting:
-                rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (time.monotonic() - began)))
+                rest = min(rest, max(EMPTY_QUEUE_SECONDS, 20 * (self._clock.now() - began)))
             await asyncio.sleep(rest)
 
     async def _tick(self) -> None:

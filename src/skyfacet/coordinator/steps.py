@@ -12,6 +12,7 @@ from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.failures import FailureJudge, UnconfirmedError
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
+from skyfacet.coordinator.pacing import RUN
 from skyfacet.coordinator.passes import new_pass
 from skyfacet.coordinator.passes.base import (
     LostUnitsError,
@@ -77,6 +78,7 @@ class StepRunner:
         """Carry out one run's step, catching its errors, which would end this coordinator and the
         next.
         """
+        RUN.set(id)
         try:
             if delay:
                 await delay()
@@ -169,6 +171,7 @@ class StepRunner:
         active.schedule.place(homes)
         self._queue.passes.append(active)
         try:
+            self._dispatcher.share()  # or a small pass's units would queue behind long ones
             self._dispatcher.feed_all()
             await active.run()
         finally:

@@ -6,6 +6,7 @@ from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from contextvars import copy_context
 from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
@@ -157,6 +158,7 @@ class Pass(ABC, Generic[S, O]):
         self._suspects: dict[str, float] | None = {}  # when each first failed; None after a warning
         self._used: set[Worker] = set()
         self._adopted_facets: list[FacetIncarnation] = []
+        self._variables = copy_context()  # its step's, whichever task hands out its units
         self._tasks: set[asyncio.Task[None]] = set()
         self._outcome: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
@@ -449,7 +451,7 @@ class Pass(ABC, Generic[S, O]):
                 await asyncio.to_thread(self._fenced.publish, live)
 
     def _spawn_task(self, work: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(work)
+        task = asyncio.create_task(work, context=self._variables)
         self._tasks.add(task)
         task.add_done_callback(self._on_task_done)
 

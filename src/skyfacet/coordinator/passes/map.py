@@ -28,7 +28,7 @@ from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 
 WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
-_UNITS_CHECKED_AT_ONCE = 16
+UNITS_CHECKED_AT_ONCE = 16
 
 
 class ReceiptPass(Pass[PredictSchedule, O]):
@@ -57,8 +57,8 @@ class ReceiptPass(Pass[PredictSchedule, O]):
         """Ask for every result, since a disk or a restore may have lost some of the earlier."""
         receipts = await retry_until_available(lambda: dict(self._runs.receipts(self._fenced.run)))
         units, lost = sorted(receipts), dict[int, Ref]()
-        for first in range(0, len(units), _UNITS_CHECKED_AT_ONCE):
-            batch = units[first : first + _UNITS_CHECKED_AT_ONCE]
+        for first in range(0, len(units), UNITS_CHECKED_AT_ONCE):
+            batch = units[first : first + UNITS_CHECKED_AT_ONCE]
             asks = (retry_until_available(self._lost_object, receipts[unit]) for unit in batch)
             found = await asyncio.gather(*asks)
             lost |= {unit: ref for unit, ref in zip(batch, found, strict=True) if ref}

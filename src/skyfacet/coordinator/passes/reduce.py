@@ -50,12 +50,16 @@ from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
+from skyfacet.workers.peers import PULLS
 
 UNPACED_HOSTS = 16
 PERIOD_PER_HOST = 0.04
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
 Among very many gridders, every host counts.
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
+
+BACKLOG_SECONDS = 0.25
+"""Even then, a host that is far behind is asked only so often, and not once for each unit."""
 
 ROOM_FOR_RESULT = 1.5
 """Checkpoints leave this many times the step's result free, since its size is an estimate."""
@@ -180,6 +184,8 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                     if period:
                         async with asyncio.timeout_at(due):
                             await self._gridders_idle.wait()
+                            if self.schedule.backlog[host] > PULLS:
+                                await asyncio.sleep(BACKLOG_SECONDS)
         self._collecting.remove(host)
 
     async def _load_facet(self, incarnation: FacetIncarnation) -> None:
