@@ -119,6 +119,24 @@ def test_uploads_that_a_full_link_makes_slow_are_sent_only_once():
     assert len(sent) == 2 and min(sent) > 2 * connection.BULK.timeout
 
 
+@pytest.mark.parametrize("is_alive", [True, False])
+def test_a_late_first_upload_is_repeated_only_if_its_node_is_silent(service, is_alive):
+    other, sent = service.url.replace("127.0.0.1", "localhost"), []
+
+    def delay_the_first(request, response):
+        if request.method == "PUT":
+            sent.append(request.url.host)
+            time.sleep(4 * (len(sent) == 1))
+            return httpx.Response(204)
+        if not is_alive:
+            raise httpx.ReadTimeout("silent")
+        return response
+
+    with Client(f"{service.url},{other}", TOKEN, transport=Wire(delay_the_first)) as client:
+        client.connection.request("PUT", "/large", connection.BULK, body=[bytes(2**19)])
+    assert len(sent) == 2 - is_alive
+
+
 def test_a_lost_answer_to_a_submit_makes_one_run(service):
     service.add_node()
     service.simulate()

@@ -318,8 +318,10 @@ class Connection:
         return response
 
     def _is_alive(self, url: str) -> bool:
+        """Return whether a node answers at all. It is sent no token, so a refusal will do."""
         with suppress(httpx.RequestError):
-            return self._client(url).get(f"{url}/health", timeout=QUICK.timeout).is_success
+            self._client(url).get(f"{url}/health", timeout=QUICK.timeout)
+            return True
         return False
 
     def _shunned(self) -> set[str]:
