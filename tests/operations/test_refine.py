@@ -668,12 +668,15 @@ def test_refining_takes_back_most_flags_of_gains_that_are_merely_noisy() -> None
         (12, 2, 5, 4),
     ],
 )
-def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(antennas, delay, noise, seed):
+@pytest.mark.parametrize("refinement", [CHAIN, Refinement(model_moves=True)])
+def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(
+    antennas, delay, noise, seed, refinement
+):
     options = {"antennas": antennas, "delay": delay, "noise": noise, "gain_phase": 20}
     cluster = InlineCluster(SimulationSpec("standin", seed, SMALL | options), 1, 1)
     pixels = cluster.simulation.model(*WHOLE)
     before, after = (
-        values_of(cluster, solved(cluster, pixels, Calibration(), *[CHAIN] * passes)) == 0
+        values_of(cluster, solved(cluster, pixels, Calibration(), *[refinement] * passes)) == 0
         for passes in (0, 12)
     )
-    assert before.mean() > 0.4 and after.mean() < 0.03
+    assert before.mean() > 0.4 and after.mean() < (0.06 if refinement.model_moves else 0.03)

@@ -437,7 +437,6 @@ class _FacetSums:
                 *freedoms,
                 settings.step,
                 holds_sky,
-                not settings.model_moves,
                 cautious,
             )
 

@@ -59,7 +59,6 @@ def refine_fast_terms(
     model_moves: bool,
     share: float = 1.0,
     holds_sky: bool = False,
-    model_is_final: bool = False,
     cautious: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
@@ -75,7 +74,6 @@ def refine_fast_terms(
             the model, since if both took it the result would swing to and fro.
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
             show that to be wrong. The block must then hold all the intervals.
-        model_is_final: Whether no cleaning will follow, so that a misfit is the antenna's own.
         cautious: Whether the sky may have a line or a flare. A part of the image that does then has
             no gains of its own, and no say in the common ones.
 
@@ -89,8 +87,7 @@ def refine_fast_terms(
     for step in steps:  # a flagged antenna's error is so large that it leaks from part to part
         step.linear[~trusted] = whole.linear[~trusted]
     levels = mean_levels(sums[..., columns.LEVELS])
-    # While the model is being made, the sky that it lacks looks like a delayed signal too.
-    doubted = ~trusted & (old["flag"] != Flag.WEAK) & model_is_final
+    doubted = ~trusted & (old["flag"] != Flag.WEAK)
     search = search_delays(sums, whole, doubted)
     chosen = ~trusted & logarithms[0, ..., 1].astype(bool)  # to fit these very data
     signals = np.maximum((whole.signals - DELAY_CHANCE * chosen).clip(0), search.signals)
