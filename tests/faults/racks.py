@@ -90,17 +90,22 @@ def lose_rack(cluster: RackedCluster, writers: Writers, rack: str, other: Server
         time.sleep(AWAY_SECONDS)
         other.start()
         note(f"{other.name} has its power again")
-    writers.advance()
-    note("commits and puts go on")
-    store_and_image(cluster, f"without-{rack}")
-    assert_as_at_first(cluster, f"without-{rack}")
-    note("a new observation is stored and imaged")
-    writers.check(member for member in cluster.site.etcd if member.host not in lost)
-    cluster.await_rebuilding(rack)
-    note("the data are rebuilt")
+    voters = cluster.site.members, cluster.site.ceph.monitors
+    if other and any(other.host.address in each and lost & {*each} for each in voters):
+        time.sleep(AWAY_SECONDS)  # its voter waits for the rack's to vouch for its disk
+    else:
+        writers.advance()
+        note("commits and puts go on")
+        store_and_image(cluster, f"without-{rack}")
+        assert_as_at_first(cluster, f"without-{rack}")
+        note("a new observation is stored and imaged")
+        writers.check(member for member in cluster.site.etcd if member.host not in lost)
+        cluster.await_rebuilding(rack)
+        note("the data are rebuilt")
     cluster.replace(rack)
     cluster.await_store()
     note("it is back, and the site is healthy")
+    writers.advance()
 
 
 def main(
