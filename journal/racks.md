@@ -25,3 +25,23 @@ The code's profile still says `crush-failure-domain=host`, since Ceph will not c
 
 `tests/site/test_racks.py` gives `crushtool` the edited map of 500 machines in racks of 40. Of 16,384 groups with three copies, four copies or a 4+2 code,
 none has two OSDs in one rack, where the flat map has over 3,000 such groups. No machine has 1.5 times the mean load.
+
+## The campaign
+
+`python -m tests.faults.racks` gives nine storage machines and the nodes a network namespace each, and deals them to racks. Three racks have a member of etcd, and three a monitor.
+Under the users of the other campaigns, a rack's links go down, its processes are killed and its disks are emptied. While it is away, every acknowledged commit and object must be read,
+a new observation must be stored and imaged, and Ceph must rebuild the data. Then the rack comes back empty, and the next goes once `site status` succeeds.
+
+In the first two runs, 111f88ec made the site without racks, and its node stored and imaged an observation. The machines were upgraded one at a time, and the site gained its racks under load, in under 20 s.
+That first observation gave the same image at the end. All runs had five cores, shared with other tests, and `--no-audit`. The data were small, so the times say nothing about rebuilding terabytes.
+Ceph waits 30 s before it rebuilds.
+
+| seed | site | racks lost | seconds until five more puts and commits | until a new image | until rebuilt | chunks acknowledged | runs complete | direct commits, and objects | lost, or wrong |
+|---|---|---|---|---|---|---|---|---|---|
+| 4501 | four racks, copies | 4 | 7 to 8 | 21 to 26 | 40 to 43 | 1,274 | 35 | 1,458 and 994 | none |
+| 4502 | seven racks, 4+2 | 7 | 7 to 10 | 16 to 28 | 38 to 65 | 2,201 | 58 | 3,219 and 1,810 | none |
+| 4503 | seven racks from the start, 4+2, `--another` | 3 | 67, or see below | 94 | 98 | 420 | 10 | 1,254 and 546 | none |
+
+With `--another`, a machine of a second rack also loses its power for 20 s. We guessed wrong about that case: the first form of the check demanded that work went on as soon as that machine was back.
+With seed 4503 it and the rack each had a member, and a member that restarts waits for all its peers to vouch for its disk. So the catalog waited for the rack's replacement, as the runbook says, and the run was stopped.
+Ceph had rebuilt everything meanwhile. The check now demands progress only if the machine and the rack have no voters of one kind, and always demands that nothing is lost. It was run again with the same seed, and two of its three faults were of that kind.
