@@ -23,6 +23,11 @@ def every_pass_is_paused_with_one_facet_lost(desk: Desk, kind: str, tiles_rot: b
         while job.id in held:
             time.sleep(0.5)
 
+    def waiting_for() -> str:
+        return runs.live(id).of(runs.get(id)).waiting_for
+
+    said_while_saving = list[str]()
+    before(FacetWorker, "save_finished", lambda *_: said_while_saving.append(waiting_for()))
     before(FacetWorker, "finish", lose_the_first_facet)
     before(FacetWorker, "restore", keep_it_away)
     id = desk.submit(kind, "run", facets=4, checkpoint_seconds=3000)
@@ -34,6 +39,7 @@ def every_pass_is_paused_with_one_facet_lost(desk: Desk, kind: str, tiles_rot: b
         time.sleep(5)
         assert runs.get(id).checkpoints.keys() == {1, 2, 3}, runs.get(id).step.name
         assert runs.get(id).step_progress == pytest.approx(0.75)
+        assert "resume" in waiting_for() and not any("resume" in each for each in said_while_saving)
         for key in store.contents.keys(f"runs/{id}/tiles/") if tiles_rot else ():
             for objects in (store.contents.objects, store.synced.objects):
                 objects[key] = objects[key][:-8] + b"bit rot!"

@@ -455,13 +455,14 @@ class LivePassProgress:
     sample_streamed: bytes = b""  # a bit for each chunk of `Plan.sample`
     cache_read_bytes: int = 0  # of chunks that this pass has found in the nodes' caches
     store_read_bytes: int = 0  # and of those that it has read from the store
+    is_under_way: bool = False  # whether a pass said this, and so may have work to save
 
     def of(self, run: Run) -> "LivePassProgress":
         """Return this progress as users see it, saying so if the run is paused and at rest.
 
         Only the record says whether a run is paused, so the two agree.
         """
-        at_rest = run.paused and not self.placement
+        at_rest = run.paused and not self.is_under_way
         return replace(self, waiting_for="its owner to resume it") if at_rest else self
 
 

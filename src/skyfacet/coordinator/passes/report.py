@@ -70,6 +70,7 @@ class PassProgressReport:
             np.packbits(schedule.processed_units_mask(sampled_units)).tobytes(),
             schedule.counts["cache_read_bytes"],
             schedule.counts["store_read_bytes"],
+            is_under_way=True,
         )
 
     def _waiting_for(self, gridders: Collection[Worker], now: float) -> str:
