@@ -134,6 +134,18 @@ def test_rows_that_were_given_the_corrected_data_keep_their_weights_and_flags(on
     np.testing.assert_equal(cells(once), wanted)
 
 
+@pytest.mark.parametrize(
+    "change", ["update '{}' set {} = 3 * DATA", "alter table '{}' drop column {}"]
+)
+def test_data_do_not_keep_the_weights_of_a_column_that_was_calibrated_again(tmp_path, raw, change):
+    path = unpack(tmp_path, "from-corrected")
+    taql(change.format(path, "CORRECTED_DATA")).close()
+    with pytest.raises(BadInputError, match="--weights original --flags original"):
+        restore_originals(path)
+    restore_originals(path, "original", "original")
+    np.testing.assert_equal(cells(path), cells(raw))
+
+
 def test_a_deep_copy_of_some_rows_gets_its_originals_back(once, raw):
     part = selection(once, "as plain")
     with pytest.raises(BadInputError, match="--weights original --flags original"):

@@ -37,7 +37,10 @@ def restore_ms(sets: Sets, weights: Weights = None, flags: Flags = None) -> None
         if done.rewritten:
             print(f"But {done.rewritten:,} rows have new data, and keep their weights and flags.")
         for name in done.blanked:
-            print(f"{name} now has NaN in place of those flags.")
+            print(
+                f"{name} now has NaN in place of those flags. "
+                "For CASA, export it again with --write-flags."
+            )
         for name in done.retired:
             print(
                 f"{name} had lost flags that it needs, and is now {old_name(name)}: export again."

@@ -46,6 +46,12 @@ def make(folder):
     taql(f"update '{path}' set WEIGHT_SPECTRUM = 7").close()
     export(path, 3)
 
+    with edit(path := weighted("from-corrected")) as main:
+        own = main.getcoldesc("DATA") | {"dataManagerGroup": "Corrected"}
+        main.addcols({"CORRECTED_DATA": own})
+        main.putcol("CORRECTED_DATA", 2 * main.getcol("DATA"))
+    export(path, 2, column="OTHER", source="CORRECTED_DATA")
+
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:

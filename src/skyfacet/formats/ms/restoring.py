@@ -141,6 +141,7 @@ class _EarlierExport:
         self._record = record_of(main, _GAIN_FLAG)
         self._sources: dict[str, Any] = self._record.get("sources", {"others": {}})
         self._late_flags = self._find_late_flags()
+        self._was_recalibrated = False  # is found as the rows are read
 
     def restored(self) -> Iterator[_Piece]:
         for _, near, shape in ownership.pieces(self._main):
@@ -171,14 +172,21 @@ class _EarlierExport:
         )
 
     def _has_old_data(self, view: Table, field: int, shape: tuple[int, ...]) -> NDArray[np.bool_]:
-        """Return False for the rows that are known to have new data, such as the corrected ones."""
+        """Return False for the rows that are known to have new DATA, such as the corrected ones.
+
+        If the export corrected another column, new values there do not show what suits DATA.
+        """
         source = self._sources.get(str(field), {})
         is_known = "has_checksums" in source and _ROW_CHECKSUM in view.colnames()
         if not is_known or self._weights == "original":  # which says that no data are corrected
             return np.ones(shape[0], bool)
         data = read_cells(view, [source["column"]], np.zeros(shape, np.complex64))
         sums = np.fromiter(map(xxhash.xxh32_intdigest, data), np.uint32, len(data))
-        return sums.view(np.int32) == view.getcol(_ROW_CHECKSUM).ravel()
+        is_old = sums.view(np.int32) == view.getcol(_ROW_CHECKSUM).ravel()
+        if source["column"] == "DATA":
+            return is_old
+        self._was_recalibrated |= not is_old.all()
+        return np.ones_like(is_old)
 
     def require_no_doubt(self, is_scaled: bool, has_added_flags: bool) -> None:
         """Raise if restoring might undo another program's work, and the user has not chosen."""
@@ -190,16 +198,17 @@ class _EarlierExport:
                 f"{main.name()} has lost its original weights: restore the set that it was copied "
                 "from, or add `--weights current` if its weights suit the data that you image."
             )
-        has_row_checksums = _ROW_CHECKSUM in main.colnames() and all(
+        are_rows_known = _ROW_CHECKSUM in main.colnames() and all(
             "has_checksums" in each and key != "others" for key, each in self._sources.items()
         )
+        are_rows_known &= not self._was_recalibrated
         if (is_scaled and not self._weights) and not (
-            has_row_checksums and record["weights"] == checksum(main, WEIGHTS)
+            are_rows_known and record["weights"] == checksum(main, WEIGHTS)
         ):
             options.append("weights")
         # Flagging a sample that is flagged already changes no value, so the files' times count too.
         if (has_added_flags and not self._flags) and not (
-            has_row_checksums
+            are_rows_known
             and record["flag_times"] == [f.stat().st_mtime_ns for f in manager_files(main, "FLAG")]
             and record["flags"] == checksum(main, "FLAG")
         ):
