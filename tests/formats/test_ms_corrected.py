@@ -213,13 +213,15 @@ def export_and_die(path, owner, method, calls):
     write_corrected_column(path, wanted, write_flags=True)
 
 
-@pytest.mark.parametrize("earlier", [0, 2])  # after two, it replaces spare files
+@pytest.mark.parametrize("earlier", [0, 1, 2])  # after two, it replaces spare files
 @pytest.mark.parametrize(
     ("moment", "finished"),
     [
         (("writer", "_put", 3), False),
-        (("table", "flush", 1), False),
+        (("table", "flush", 1), False),  # of the saved flags
+        (("table", "flush", 2), False),  # of the draft
         (("table", "renamecol", 2), False),
+        (("table", "renamecol", 3), False),
         (("table", "renamecol", 4), False),
         (("path", "replace", 5), False),
         (("path", "replace", 7), False),  # the columns' files, and table.dat as it was
@@ -249,7 +251,7 @@ def test_a_killed_export_changes_data_and_flags_together_or_not_at_all(
     np.testing.assert_equal(saved, [flags] if saved or finished else [])
     write_corrected_column(path, correction(path, 5), write_flags=True)
     assert_corrected(path, MIXED, originals, [5], [*flagged, 5])
-    assert not earlier or sorted(path.iterdir()) == names
+    assert earlier < 2 or sorted(path.iterdir()) == names
 
 
 @pytest.mark.parametrize("calls", range(1, 5))
