@@ -73,3 +73,14 @@ def test_tables_that_are_not_gains_are_passed_over_but_unknown_gains_are_not(pat
 def test_a_direction_of_two_patches_can_be_named(path, names):
     gains = write_gains(path, directions=("[A]", "[A,B]"), amplitude=[2, 4])
     assert factors(path, f"{gains}:{names}") == pytest.approx(1 / 16)
+
+
+@pytest.mark.parametrize("channels", [4, 5])
+def test_the_last_band_may_be_shorter_as_dp3_leaves_it(path, channels):
+    band = [BAND[:channels].mean(), BAND[channels:].mean()]
+    assert factors(path, write_gains(path, band)) == pytest.approx(0.25)
+
+
+def test_solutions_for_two_distant_bands_do_not_hold_for_a_third(path):
+    with pytest.raises(BadInputError, match="no solution near"):
+        factors(path, write_gains(path, [5e9, 22e9]))

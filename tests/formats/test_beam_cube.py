@@ -84,3 +84,12 @@ def test_any_other_cube_is_refused(tmp_path, form):
 def test_a_voltage_is_not_taken_for_a_power(tmp_path, name, unit):
     with pytest.raises(BadInputError, match="holds voltages"):
         read(tmp_path / name, np.sqrt(power()), BUNIT=unit)
+
+
+@pytest.mark.parametrize("blank", [0, np.nan])
+def test_a_flagged_channels_plane_is_passed_over(tmp_path, blank):
+    values = power()
+    values[1] = blank
+    beam, peak = read(tmp_path / "beam.fits", values), np.radians([[0.1], [-0.05]])
+    for hertz in (1.15e9, 1.2e9):
+        assert beam(*peak, hertz) == pytest.approx(1, abs=0.01)

@@ -45,7 +45,9 @@ def read_beam_cube(path: str | Path) -> SampledBeam:
         ) from None
     order, (east, north) = np.argsort(frequencies), np.radians(axes.values[:2]).tolist()
     reference = (east, north) if _sky_names(axes) == _CELESTIAL else None
-    return SampledBeam(_powers(path, header, planes)[order], frequencies[order], ls, ms, reference)
+    powers = _powers(path, header, planes)
+    order = order[(powers[order] > 0).any(axis=(1, 2))]  # an imager leaves a flagged channel blank
+    return SampledBeam(powers[order], frequencies[order], ls, ms, reference)
 
 
 def _sky_names(axes: Axes) -> tuple[str, ...]:

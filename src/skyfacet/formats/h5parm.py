@@ -44,7 +44,7 @@ _TRIMMED = "skyfacet_trimmed_windows"  # their spans, each with that of its solv
 _WHOLE = "skyfacet_whole_windows"  # the spans of all, by which an averaged copy is recognised
 _KNOWN = "skyfacet_known_channels"  # if given, a window that has none of these was not solved on
 _WINDOWS = "skyfacet_windows"  # the edges of those of the data, which one solution may span
-_WIDEST_BAND = 2.0  # the factor in frequency over which a lone solution may hold, to each side
+_WIDEST_BAND = 2.0  # the factor in frequency over which a solution may hold, to each side
 _RADIANS_PER_TEC = -8.44797245e9  # at 1 Hz
 _AXES = "time", "freq", "ant", "dir", "pol"
 _KINDS = {"amplitude", "phase", "tec", "clock"}
@@ -386,16 +386,21 @@ class H5parm:
             low, high = self._windows.T[:, :, None]
             return np.asarray(((low <= window) & (window <= high)).any(axis=0))
         band = term.band
-        if not len(band) or (len(band) == 1 and window.min() <= band[0] <= window.max()):
+        within = band[(window.min() <= band) & (band <= window.max())]
+        if not len(band) or len(band) == len(within) == 1 or _divide(window, within):
             return np.ones(len(window), bool)
+        nearest = _nearest(band, window)
+        is_near = (band[nearest] <= _WIDEST_BAND * window) & (
+            window <= _WIDEST_BAND * band[nearest]
+        )
         if len(band) == 1:
-            return np.abs(np.log(window / band[0])) <= math.log(_WIDEST_BAND)
+            return is_near
         gaps = np.r_[np.inf, np.diff(band), np.inf]
         widths = np.minimum(gaps[1:], gaps[:-1])
-        widths, nearest = np.maximum(widths, np.median(widths)), _nearest(band, window)
+        widths = np.maximum(widths, np.median(widths))
         between = math.inf if self._flags_its_gaps else 0.75  # since bands may be uneven
         reaches = np.where((band[0] < window) & (window < band[-1]), between, 0.501)
-        return np.abs(window - band[nearest]) <= reaches * widths[nearest]
+        return is_near & (np.abs(window - band[nearest]) <= reaches * widths[nearest])
 
     def check_unchanged(self) -> None:
         if change_stamp(self.path) != self.stamp:
@@ -595,6 +600,16 @@ def _nearest(
         own = (moved - low[close]) - (high[close] - moved)
         excess[close] = np.where(own == 0, firsts, own)
     return np.where(excess > 0, upper, lower)
+
+
+def _divide(window: Floats, middles: Floats) -> bool:
+    """Return whether bands with these middles fill a window, equally but for a shorter last one."""
+    if len(window) < 2 or not len(middles):
+        return False
+    low, high = _edges(window)
+    edges = np.minimum(low + 2 * (middles[0] - low) * np.arange(len(middles) + 1), high)
+    misses = np.r_[(edges[1:] + edges[:-1]) / 2 - middles, edges[-1] - high]
+    return bool(np.abs(misses).max() < (high - low) / len(window) / 4)
 
 
 def _megahertz(frequencies: Floats) -> str:
