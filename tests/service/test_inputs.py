@@ -8,6 +8,7 @@ from pydantic import ValidationError
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
 from skyfacet.client.wording import selection
+from skyfacet.data.listed import ListedSource
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError
 from skyfacet.planning import Plan
 from skyfacet.planning.parts import plan_with_parts
@@ -164,9 +165,14 @@ def test_a_run_says_when_it_may_subtract_a_line_or_images_in_the_feeds_frame(ser
     assert "parallactic angle" in said(stokes="IQ")
 
 
-def test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order(service, tmp_path):
-    for name, order in (("solved", [0, 1]), ("other", [1, 0])):
-        path = build(tmp_path / f"{name}.ms", [PLAIN, Setup(2 * PLAIN.frequencies)], rows=20)
+@pytest.mark.parametrize("orders", [([0, 1], [1, 0]), ([0, 1, 0, 1, 0, 1], [0, 1, 1, 0, 0, 1])])
+def test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order(
+    service, tmp_path, orders
+):
+    for name, order in zip(("solved", "other"), orders, strict=True):
+        path = build(
+            tmp_path / f"{name}.ms", [PLAIN, Setup(2 * PLAIN.frequencies)], 10 * len(order)
+        )
         with edit(path) as main:
             main.putcol("DATA_DESC_ID", np.repeat(order, 10))
         service.client.ingest(path, name)
@@ -186,3 +192,17 @@ def test_files_that_share_only_their_phase_centre_are_not_cleaned_together(servi
     service.client.ingest(paths, "both")
     with pytest.raises(BadInputError, match=r"files of both point 10\.3 arcminutes apart"):
         service.client.invert("both", IMAGE, cleaning=Cleaning(niter=10))
+
+
+def test_a_listed_gaussian_that_is_too_wide_for_a_direct_sum_is_refused(service):
+    service.add_node()
+    service.simulate()
+
+    def predict(width):
+        source = ListedSource("a", SIMULATION.pointing.direction, (1, 0, 0, 0), major=width)
+        return service.client.predict("obs", Model(IMAGE, lambda y, x: None, listed=(source,)))
+
+    assert predict(1e-4).state == "queued"
+    for width in (0.1, -0.1):
+        with pytest.raises(BadInputError, match="too wide for a direct sum"):
+            predict(width)

@@ -24,7 +24,7 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.formats.output import read_padded
 from skyfacet.store import checksum
-from skyfacet.transform.direct import neglected_phase
+from skyfacet.transform.direct import can_be_summed
 
 if TYPE_CHECKING:
     from skyfacet.formats.fits import FitsModel, Role
@@ -32,7 +32,6 @@ if TYPE_CHECKING:
 
 _TILES_AT_ONCE = 4
 _FRINGES_PER_PIXEL = 10  # terms of a direct sum that cost about as much as one pixel of a model
-_CUBIC_PHASE = 4e-7  # radians at one sigma of a Gaussian, which a direct sum leaves out
 
 
 @dataclass(frozen=True)
@@ -126,10 +125,8 @@ class SourceList:
     ) -> list[Callable[[], Model]]:
         """List the ways to make a model for a run that needs only its visibilities, best first."""
         draw = partial(self.drawn, pointing, image, baselines, max_uv)
-        errors = (
-            neglected_phase(each, pointing.direction, baselines.longest) for each in self.sources
-        )
-        if len(self.sources) > MAX_SUMMED or max(errors) > _CUBIC_PHASE:
+        is_short = len(self.sources) <= MAX_SUMMED
+        if not (is_short and can_be_summed(self.sources, pointing.direction, baselines.longest)):
             return [draw]
         # A summed list has blank pixels, which are so fine that no sample is off their grid.
         blank = image or ImageGeometry(SMALLEST_IMAGE, min(0.25 / max(baselines.longest, 1), 1e-3))

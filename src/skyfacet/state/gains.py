@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import NotFoundError
-from skyfacet.science.calibration import Flag, GainSolveSetup, Span
+from skyfacet.science.calibration import Flag, GainSolveSetup
 from skyfacet.science.calibration.centring import gains_for_shifted_model
 from skyfacet.science.calibration.chain import BandpassBins
 from skyfacet.science.calibration.directions import Chain
@@ -27,6 +27,7 @@ from skyfacet.state.migration import flag_overflowed_gains
 from skyfacet.state.records import EARLIER, Run
 from skyfacet.state.runs import Runs
 from skyfacet.state.sources import WholeSource
+from skyfacet.state.window_times import as_recorded
 from skyfacet.store import Store, read
 
 TILE_BYTES = 2**20
@@ -63,23 +64,6 @@ def covers(solving: GainSolveSetup, source: WholeSource, selection: Selection) -
     if (is_covered := solving.covers(source.contents, selection)) or not solving.coverage:
         return is_covered
     return all(solving.covers(source.contents, each) for each in as_recorded(source, selection))
-
-
-def as_recorded(source: WholeSource, selection: Selection) -> list[Selection]:
-    """Split a selection so that each window has only the times from its first sample to its last.
-
-    An observation that joins several files may have each of its windows at only some of its times.
-    """
-    spans, alike = dict[int, Span](), dict[Span, list[int]]()
-    for page in source.summaries():
-        for window in np.unique(page["window"]).tolist():
-            times = np.append(page["times"][page["window"] == window], spans.get(window, ()))
-            spans[window] = float(times.min()), float(times.max())
-    start, end = selection.times_of(source.contents)
-    for window, (first, last) in sorted(spans.items()):
-        if window in (selection.windows or spans) and max(first, start) <= min(last, end):
-            alike.setdefault((max(first, start), min(last, end)), []).append(window)
-    return [replace(selection, windows=tuple(own), times=times) for times, own in alike.items()]
 
 
 def intervals_per_tile(solving: GainSolveSetup) -> int:

@@ -12,6 +12,7 @@ from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import HALF_POWER, SPEED_OF_LIGHT, Direction, Pointing
 
 _SAMPLES_IN_CACHE = 2**14
+_CUBIC_PHASE = 4e-7  # radians at one sigma of a Gaussian, which the sum may leave out
 
 
 def add_sources(
@@ -49,12 +50,17 @@ def add_sources(
         np.copyto(visibilities[rows], total, where=on_grid)
 
 
+def can_be_summed(sources: Sequence[ListedSource], centre: Direction, longest: float) -> bool:
+    """Return whether the sum is right to 1e-6, on baselines of up to `longest` wavelengths."""
+    return all(neglected_phase(each, centre, longest) <= _CUBIC_PHASE for each in sources)
+
+
 def neglected_phase(source: ListedSource, centre: Direction, longest: float) -> float:
     """Bound the radians beyond second order at one sigma of a Gaussian, which the sum leaves out.
 
     `longest` is the longest baseline, in wavelengths.
     """
-    sigma = max(source.major, source.minor) / math.sqrt(2 * HALF_POWER)
+    sigma = max(abs(source.major), abs(source.minor)) / math.sqrt(2 * HALF_POWER)
     l, m, drop = direction_cosines(*source.direction, centre)
     radius, n = (0.0, 1.0) if source.own_north or drop <= -1 else (math.hypot(l, m), 1 + drop)
     return math.pi * longest * sigma**3 * (radius + sigma) / n**5

@@ -44,13 +44,16 @@ from skyfacet.science.calibration.gain_table import solution_dtype
 from skyfacet.science.weighting import NATURAL
 from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
+from skyfacet.service.extents import extent_of
 from skyfacet.service.inputs import ImageData
 from skyfacet.state.artifacts import StoredGains, StoredImage
-from skyfacet.state.gains import as_recorded, covers, gains_of
+from skyfacet.state.gains import covers, gains_of
 from skyfacet.state.migration import setup_of
 from skyfacet.state.records import Observation, Run, encode
 from skyfacet.state.sources import ChunkSource
+from skyfacet.state.window_times import as_recorded
 from skyfacet.store import checksum, read
+from skyfacet.transform.direct import can_be_summed
 from skyfacet.workflows.base import RunDocuments
 
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
@@ -176,10 +179,13 @@ class WorkflowBuilder:
     def refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
         return self.documents.image(name, image) if image else None
 
-    def find_model(self, id: str, imaging: PlanRequest | None = None) -> StoredImage:
+    def find_model(
+        self, id: str, imaging: PlanRequest | None = None, flagged: bool = False
+    ) -> StoredImage:
         """Find the model image with this id, perhaps for a run that images, and fingerprint it.
 
         A run's dirty image may serve as a model, since predict is the adjoint of invert.
+        With `flagged`, it must be right for flagged samples too.
         """
         model = self.find_image(id, imaging.image if imaging else None)
         self._require_centred(model)
@@ -196,6 +202,14 @@ class WorkflowBuilder:
         if model.listed and getattr(imaging, "cleaning", None):
             raise needs_pixels_error(id)
         _require_finite_spectra(model, self.observation.pointing)
+        if any(each.major or each.minor for each in model.listed):
+            originals = self.observation.originals
+            longest = max(extent_of(self.context, each, flagged).longest for each in originals)
+            if not can_be_summed(model.listed, self.observation.pointing.direction, longest):
+                raise BadInputError(
+                    f"The model {id} lists a Gaussian that is too wide for a direct sum on these "
+                    "baselines: give it as pixels, or give the list itself to the client."
+                )
         tiles = [*(tile and tile.checksum for tile in model.tiles), *model.listed]
         self.fingerprints[f"model {id}"] = checksum(encode(tiles))
         if model.unit != "Jy/pixel":

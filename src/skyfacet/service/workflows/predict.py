@@ -22,7 +22,7 @@ def predict_workflow(builder: WorkflowBuilder, new: NewPredict) -> Prediction:
         view = View.choose([observation], [source], Selection(centre=centre))
         whole = ImageData(view.observation, view, view.picks)
     builder.observation = whole.observation
-    model = builder.find_model(new.model)
+    model = builder.find_model(new.model, flagged=True)
     kernel = kernel_for(builder.context.store, model, whole, new.options.accuracy)
     duties = ExtraPassWork(subtracting=True, imaging=False, terms=term_count(model))
     duties = replace(duties, finer_accuracy=kernel.planned)
