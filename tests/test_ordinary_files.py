@@ -112,3 +112,25 @@ def test_an_export_fills_a_flagged_file_and_blanks_a_window_that_was_left_out(sh
             taken = used.getcol("DATA") - used.getcol("REST")
             np.testing.assert_allclose(taken[..., 0], 1, atol=2e-6)
             assert all(np.isnan(row["REST"]).all() for row in main if row["DATA_DESC_ID"] != window)
+
+
+def test_an_export_reads_a_set_as_its_ingest_did(shell):
+    path = build(
+        shell.folder / "a.ms", [Setup(2 * PLAIN.frequencies, "XX YY"), PLAIN], blemished=False
+    )
+    with edit(path) as main:
+        is_used = main.getcol("DATA_DESC_ID") == 1
+        for row in np.flatnonzero(is_used).tolist():
+            main.putcell("SIGMA", row, np.full(4, 0.25))
+    (shell.folder / "sky.txt").write_text("Format = Name, Ra, Dec, I\na, 1rad, -0.5rad, 1")
+    shell.run("ingest a.ms --name hands --stokes IQUV --spw 0 --weights-from SIGMA")
+    shell.run("predict hands --model sky.txt --to-ms a.ms")
+    with edit(path) as main:
+        np.testing.assert_allclose([row["MODEL_DATA"][0, 0] for row in main], is_used, atol=1e-6)
+    run = shell.run("invert hands --size 32 --scale 5asec --subtract sky.txt --detach").strip()
+    shell.run(f"wait {run}")
+    shell.run(f"export {run} --residual --to-ms a.ms --copy-to new.ms")
+    with edit(shell.folder / "new.ms") as new:
+        assert [row["FLAG"].all() for row in new] == (~is_used).tolist()
+        used = new.query("DATA_DESC_ID == 1")
+        assert (used.getcol("WEIGHT_SPECTRUM") == 16).all() and (used.getcol("SIGMA") == 0.25).all()

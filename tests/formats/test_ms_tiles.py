@@ -145,7 +145,7 @@ class TrueDump(VisibilityReader):
 
     def samples(self, setup, rows, excluded, stokes, channels):
         shape = len(rows), len(self._simulation.frequencies[channels])
-        return [(np.zeros(shape, np.complex64), np.ones(shape, np.float32))]
+        return [(np.zeros(shape, np.complex64), np.ones(shape, np.float32)) for _ in stokes]
 
     def scattered_reads(self, setup):
         return ScatteredReads(row_bytes=776_000, contiguous_bytes=512_000)

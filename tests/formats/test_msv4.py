@@ -386,3 +386,12 @@ def test_fields_of_one_name_are_never_blended(tmp_path):
     for path, field in ((apart, None), (write_as_xarray_ms(tmp_path / "b.zarr", fields), 1)):
         with pytest.raises(BadInputError, match="several fields"):
             open_chunked_file(path, field=field)
+
+
+def test_askaps_phase_centre_must_be_confirmed_since_its_feeds_offsets_are_lost(tmp_path):
+    path = write_as_xarray_ms(tmp_path / "a.zarr", [("beam", 0.1)])
+    zarr.open_group(path / "a_partition_000/antenna_xds").attrs["overall_telescope_name"] = "ASKAP"
+    for pointing in (None, (1.0, 0.12)):
+        with pytest.raises(BadInputError, match="may be the footprint's"):
+            open_chunked_file(path, pointing=pointing)
+    assert open_chunked_file(path, pointing=(1.0, 0.1)).pointing.aim == (1.0, 0.1)

@@ -60,5 +60,6 @@ def test_an_observation_that_joins_files_is_judged_window_by_window(late, is_cov
     solving = GainSolveSetup.of(Calibration(), [observed((0, 10), LOW), observed((900, 910), HIGH)])
     page = np.array([(0, 0, (0, 10)), (1, 0, late)], PLACE)
     source = SimpleNamespace(contents=observed((0, 10, 900, 910), LOW, HIGH), summaries=[page].copy)
+    source.sampling = lambda chunk: SimpleNamespace(times=page["times"][chunk])
     assert gains.covers(solving, source, EVERYTHING) == is_covered
     assert gains.covers(solving, source, Selection(windows=(0,)))

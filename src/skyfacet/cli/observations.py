@@ -86,7 +86,7 @@ def ingest(
         processes=processes,
         gains=gains,
         pointing=aim,
-        wanted=wording.selection(spw),
+        wanted=wording.selection(spw, independent=independent),
         template=template or own[1] > 1,
     )
     with connect() as client, display.progress_bar("Ingesting") as update:

@@ -26,6 +26,7 @@ from skyfacet.api.schemas import (
 from skyfacet.client.address import Locator, locator
 from skyfacet.client.connection import Connection
 from skyfacet.client.jobs import Jobs
+from skyfacet.data.selection import Selection
 from skyfacet.errors import (
     BadInputError,
     ConflictError,
@@ -135,7 +136,12 @@ class Client(Jobs):
         own, share = ingest.SenderShare(*sender), ingest.SenderShare(*shard)
         own.check("senders")
         share.check("shards")
-        recordings = ingest.open_files(_as_list(sources), processes=processes, template=own.of > 1)
+        recordings = ingest.open_files(
+            _as_list(sources),
+            processes=processes,
+            wanted=Selection(independent=independent),
+            template=own.of > 1,
+        )
         source, parameters = (
             ingest.Source.from_recordings(recordings, own, share, independent),
             recordings[0].stokes,

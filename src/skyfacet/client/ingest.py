@@ -284,6 +284,7 @@ def open_files(
         weights: WEIGHT, or SIGMA for 1 / sigma^2. Each yields to its own _SPECTRUM.
         pointing: where the antennas pointed, in J2000 radians, in place of what the files say.
         wanted: what must be usable. Other windows and files are left out if they are not.
+            If it is `independent`, a file may repeat rows.
         template: accept files in which every sample is flagged, as a predict may.
     """
     if not sources:
@@ -313,14 +314,20 @@ def open_files(
     return recordings
 
 
-def _open_if_wanted(path: str | Path, **choices: Any) -> ChunkedFile | str:
+def _open_if_wanted(path: str | Path, wanted: Selection, **choices: Any) -> ChunkedFile | str:
     """Open a file. If it is neither usable nor wanted, return why it is not usable."""
     from skyfacet.formats.recordings import UnwantedFileError, open_chunked_file
 
     try:
-        return open_chunked_file(path, **choices)
+        file = open_chunked_file(path, wanted=wanted, **choices)
     except UnwantedFileError as error:
         return str(error)
+    if file.repeated_row is not None and not wanted.independent:
+        raise BadInputError(
+            f"{path} repeats rows, such as row {file.repeated_row}, so they would be counted "
+            "twice: flag the repeats, or add --independent if they were measured separately."
+        )
+    return file
 
 
 def observations_of(

@@ -277,8 +277,8 @@ def origin_of(api: Api, name: str, chunks: range) -> "Origin":
     """Return what an observation records of the file that these chunks came from."""
     from skyfacet.formats.ms import Origin
 
-    file = source_files(api, name).get(chunks)
-    return Origin(api.observation(name).pointing.direction, file.column if file else None)
+    centre, file = api.observation(name).pointing.direction, source_files(api, name).get(chunks)
+    return Origin(centre, file.column, file.from_sigma, file.left_out) if file else Origin(centre)
 
 
 def model_targets(

@@ -24,6 +24,8 @@ class SourceFile:
     identity: str  # a digest of its rows and channels, which new flags or columns do not change
     chunks: int
     column: str | None = None  # that was read; not known of what earlier versions ingested
+    from_sigma: bool = False  # whether its weights came from SIGMA
+    left_out: tuple[int, ...] = ()  # its own numbers of the windows that were not read
 
 
 @dataclass(frozen=True)

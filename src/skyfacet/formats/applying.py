@@ -35,6 +35,7 @@ class WithGains(VisibilityReader):
         self._file, self._wanted, field = file, wanted, file.field()
         self.path, self.column, self.probe_runs = file.path, file.column, file.probe_runs
         self.has_corrected_data, self.remarks = file.has_corrected_data, file.remarks
+        self.from_sigma, self.left_out = file.from_sigma, file.left_out
         self.setups, self.row_counts = file.setups, file.row_counts
         centre = frames.to_j2000(field.direction, field.frame).direction
         self._gains = H5parm(gains, field.antennas, centre, lambda: self._start, field.interval)

@@ -59,6 +59,8 @@ class VisibilityReader(ABC):
     row_counts: dict[int, int]  # by setup
 
     has_corrected_data: bool = False
+    from_sigma: bool = False  # whether weights are read as 1 / SIGMA^2
+    left_out: tuple[int, ...] = ()  # the windows that the field has, but `setups` do not
 
     remarks: tuple[str, ...] = ()
     """What a user should know about how the file is read."""

@@ -77,14 +77,6 @@ class SpectralSetup:
             f"without {self.window.number}."
         )
 
-    @property
-    def has_stokes_i(self) -> bool:
-        """If not, the window can only have been left out of an ingest of Stokes I."""
-        try:
-            return bool(self.hands("I"))
-        except BadInputError:
-            return False
-
 
 def empty_samples(rows: int, channels: int) -> Samples:
     return np.empty((rows, channels), np.complex64), np.empty((rows, channels), np.float32)

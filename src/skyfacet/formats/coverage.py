@@ -20,6 +20,7 @@ _DUMP = 2**32
 _MAX_RUNS_HELD = 2**22
 _MIN_RUNS = 12
 _MAX_PARTS = 256  # for one window
+_SHORT = 0.95  # of the usual length of a dump
 
 
 def coverage_of(archive: VisibilityReader, contents: Contents, runs: int) -> tuple[Coverage, ...]:
@@ -36,12 +37,12 @@ def coverage_of(archive: VisibilityReader, contents: Contents, runs: int) -> tup
 def _parts(
     archive: VisibilityReader, setup: int, contents: Contents, most: int
 ) -> Iterator[Coverage]:
-    runs = _keys_of_rows(archive, setup, contents)
+    runs, lengths = _keys_and_lengths(archive, setup, contents)
     numbers, starts = np.unique(runs[:, 0] // _DUMP, return_index=True)
     by_dump = np.split(runs % _DUMP, starts[1:]) if len(runs) else []
-    alike = defaultdict[bytes, list[int]](list)
+    alike = defaultdict[tuple[bytes, float], list[int]](list)
     for place, own in enumerate(by_dump):
-        alike[own.tobytes()].append(place)
+        alike[own.tobytes(), lengths[numbers[place]]].append(place)
     groups = [(places, by_dump[places[0]]) for places in alike.values()]
     if len(groups) > _MAX_PARTS or sum(len(own) for _, own in groups) > most:
         # The first and last dumps stay apart, since a recording may be cut in the middle of one.
@@ -55,24 +56,29 @@ def _parts(
     for places, own in groups:
         dumps = tuple(contents.dumps[each] for each in numbers[places] if contents.dumps)
         times = (dumps[0], dumps[-1]) if dumps else contents.times
-        yield Coverage((window,), times, dumps, tuple(own.ravel().tolist()), contents.interval)
+        length = float(lengths[numbers[places]].max())
+        yield Coverage((window,), times, dumps, tuple(own.ravel().tolist()), length)
 
 
-def _keys_of_rows(archive: VisibilityReader, setup: int, contents: Contents) -> Runs:
-    runs, count, dumps = (
-        np.empty((0, 2), np.int64),
-        len(contents.antennas),
-        np.array(contents.dumps),
-    )
+def _keys_and_lengths(
+    archive: VisibilityReader, setup: int, contents: Contents
+) -> tuple[Runs, NDArray[np.float64]]:
+    """Return the rows' keys, and each dump's seconds. Averaging leaves a scan's last one short."""
+    runs, count = np.empty((0, 2), np.int64), len(contents.antennas)
+    dumps, usual = np.array(contents.dumps), contents.interval
+    lengths = np.zeros(len(dumps) + 1)
     for segment in archive.segments(setup):
         if not len(rows := archive.rows(setup, segment)):
             continue
         labels = archive.labels(setup, rows)
         low, high = np.sort(labels["antennas"].astype(np.int64), axis=1).T
         baselines = low * count - low * (low + 1) // 2 + high - low - 1
-        keys = (dumps.searchsorted(labels["time"]) * _DUMP + baselines)[low != high]
+        places, stated = dumps.searchsorted(labels["time"]), archive.lengths(setup, rows)
+        is_short = (stated > 0) & (stated < _SHORT * usual)
+        np.maximum.at(lengths, places, np.where(is_short, stated, usual))
+        keys = (places * _DUMP + baselines)[low != high]
         runs = _union(np.concatenate([runs, np.column_stack([keys, keys + 1])]), _MAX_RUNS_HELD)
-    return runs
+    return runs, lengths
 
 
 def _union(runs: Runs, most: int) -> Runs:

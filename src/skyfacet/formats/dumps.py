@@ -12,7 +12,7 @@ from skyfacet.data.dumps import REACH, middles_of_times
 from skyfacet.formats.archive import VisibilityReader
 
 _MAX_ROWS = 2**20  # of a larger file, only some baselines are looked at
-_SCRAMBLE = np.uint64(0x9E3779B97F4A7C15)  # 2^64 over the golden ratio
+SCRAMBLE = np.uint64(0x9E3779B97F4A7C15)  # 2^64 over the golden ratio
 _INSIDE = 0.45  # of a dump's length: how far from its middle a row is certainly its own
 _ROW = np.dtype([("track", np.uint64), ("time", np.float64), ("length", np.float64)])
 
@@ -59,7 +59,7 @@ def _some_tracks(archive: VisibilityReader) -> NDArray[np.void]:
                 continue
             labels, rows = archive.labels(setup, numbers), np.empty(len(numbers), _ROW)
             first, second = labels["antennas"].T.astype(np.uint64)
-            rows["track"] = ((setup << 32) + (first << 16) + second) * _SCRAMBLE
+            rows["track"] = ((setup << 32) + (first << 16) + second) * SCRAMBLE
             rows["time"], rows["length"] = labels["time"], archive.lengths(setup, numbers)
             kept = np.concatenate([kept, rows[rows["track"] <= highest]])
             if len(kept) > _MAX_ROWS:

@@ -7,11 +7,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from skyfacet.data.selection import EVERYTHING, Selection
-from skyfacet.data.sky import Direction
+from skyfacet.data.sky import Direction, direction_text, separation
 from skyfacet.errors import BadInputError, require_zarr_extra
 from skyfacet.formats.archive import VisibilityReader
 from skyfacet.formats.output import is_uvfits
 from skyfacet.formats.sorting import ChunkedFile
+
+_SAME_BEAM = 1e-3  # radians, which is a fifteenth of the usual step between ASKAP's beams
 
 
 class UnwantedFileError(BadInputError):
@@ -37,6 +39,8 @@ def open_chunked_file(
         UnwantedFileError: If the file cannot be read whole, and has no window that is wanted.
     """
     reader = _reader(Path(path).absolute(), column, field, weights.upper())
+    if _is_zarr(reader.path) or reader.path.is_file():
+        _require_known_centre(reader, pointing)
 
     def chunked() -> ChunkedFile:
         if not gains:
@@ -57,6 +61,8 @@ def open_chunked_file(
             raise UnwantedFileError(str(error)) from error
         if needed == reader.setups:
             raise
+    others = (setup for key, setup in reader.setups.items() if key not in needed)
+    reader.left_out = tuple(sorted({setup.window.number for setup in others}))
     reader.setups, reader.row_counts = needed, {key: reader.row_counts[key] for key in needed}
     reader.remarks += (f"Took only the selected windows of {path}, since others cannot be used.",)
     return chunked()
@@ -69,6 +75,19 @@ def holds_visibilities(path: Path) -> bool:
 
 def _is_zarr(path: Path) -> bool:
     return any((path / name).is_file() for name in ("zarr.json", ".zgroup"))
+
+
+def _require_known_centre(converted: VisibilityReader, pointing: Direction | None) -> None:
+    """Refuse ASKAP's data in a format without feeds' offsets, unless the centre is confirmed."""
+    field = converted.field()
+    if "askap" not in field.telescope.lower():
+        return
+    if not pointing or separation(pointing, field.direction) > _SAME_BEAM:
+        raise BadInputError(
+            f"{converted.path} is from ASKAP and has lost its feeds' offsets, so its phase centre "
+            f"({direction_text(field.direction)}) may be the footprint's: give the Measurement "
+            "Set, or if that is the beam's own centre, say so with `ingest --pointing`."
+        )
 
 
 def _reader(path: Path, column: str, field: int | str | None, weights: str) -> VisibilityReader:

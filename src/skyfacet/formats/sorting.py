@@ -28,6 +28,7 @@ from skyfacet.data.ordering import channel_blocks, dump_blocks, group_rows
 from skyfacet.data.sky import TOPOCENTRIC, Direction, Stokes, stokes_in
 from skyfacet.formats.archive import Rows, VisibilityReader, split
 from skyfacet.formats.coverage import coverage_of
+from skyfacet.formats.repeats import RepeatedRows
 from skyfacet.formats.staging import (
     HEAD,
     ChunkBundle,
@@ -96,15 +97,16 @@ class ChunkedFile:
         self._archive = archive
         self._blocks: list[Block] = []
         self._first_heads: NDArray[np.void] | None = None
-        survey = FileSurvey(archive, self.stokes)
+        survey, repeats = FileSurvey(archive, self.stokes), RepeatedRows(archive)
         for setup in archive.setups:
             for span in _block_spans(archive, setup, survey):
                 if len(rows := _rows_within(archive, setup, span)):
                     heads, lost = _group_file_rows(archive, setup, rows)
                     survey.add(setup, rows, lost)
+                    repeats.add(setup, heads["row"].copy(), heads["uvw"])
                     self._add_block(setup, heads)
         self.pointing, self.contents = survey.finish_checks(aim)
-        self.weightless = survey.weightless
+        self.weightless, self.repeated_row = survey.weightless, repeats.find(self.stokes[0])
         # The blocks count too: an ingest can be resumed only if its chunks are cut the same way.
         survey.digest.update(repr((self.pointing, self.contents, self._blocks)).encode())
         if peculiarities := self.pointing.peculiarities:
@@ -126,8 +128,10 @@ class ChunkedFile:
 
     @property
     def description(self) -> FileSetDescription:
-        identity = self._archive.identity() or self.fingerprint
-        file = SourceFile(self.path.name, identity, self.chunk_count, self._archive.column)
+        archive = self._archive
+        identity = archive.identity() or self.fingerprint
+        how_read = archive.column, archive.from_sigma, archive.left_out
+        file = SourceFile(self.path.name, identity, self.chunk_count, *how_read)
         return FileSetDescription(self.pointing, self.contents, (file,))
 
     def description_among(self, files: int) -> FileSetDescription:

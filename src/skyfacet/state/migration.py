@@ -62,7 +62,7 @@ def encodings(described: object) -> list[bytes]:
     """
     forms = [encode(described)]
     since_release = rb',"frame":.*?"mixed_dishes":\w+|,"column":("[^"]*"|null)|,"coverage":.*(?=}$)'
-    measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*'
+    measured = rb',"middles":[^}]*|,"pointing_spread":[^,]*|,"from_sigma":false,"left_out":\[]'
     for later in (measured, rb',"spectral_frame":"\w*"', rb',"interval":[^,}]+', since_release):
         forms.append(re.sub(later, b"", forms[-1]))
     return list(dict.fromkeys(forms))

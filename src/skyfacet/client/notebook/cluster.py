@@ -83,7 +83,7 @@ class Cluster:
             gains=gains,
             weights=weights_from,
             pointing=wording.direction(pointing),
-            wanted=wording.selection(spw),
+            wanted=wording.selection(spw, independent=independent),
             template=template,
         )
         with display.progress_bar("Ingesting") as update:

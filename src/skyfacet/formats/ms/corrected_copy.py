@@ -34,6 +34,7 @@ from skyfacet.formats.ms.tables import (
     read_cells,
     read_weights,
     select,
+    weights_of_sigmas,
 )
 from skyfacet.formats.output import check_destination, make_durable, reporting_write_errors
 
@@ -136,9 +137,13 @@ def _cells(main: Table, part: CorrectedRows, scale_weights: bool) -> dict[str, N
     usable = ~part.blanked
     counts = usable.sum(axis=1)
     mean = np.divide((scales * usable).sum(axis=1), counts, np.ones(shape[0]), where=counts > 0)
+    column = "SIGMA" if part.from_sigma else "WEIGHT"
+    spectrum = read_weights(view, f"{column}_SPECTRUM", shape, column)
+    plain = read_cells(view, [column], np.zeros(shape[::2], np.float32))
+    if part.from_sigma:
+        spectrum, plain = weights_of_sigmas(spectrum), weights_of_sigmas(plain)
     with np.errstate(all="ignore"):  # a flagged sample's weight may be anything
-        spectrum = read_weights(view, WEIGHTS, shape) * scales[..., None]
-        plain = read_cells(view, ["WEIGHT"], np.zeros(shape[::2], np.float32)) * mean[:, None]
+        spectrum, plain = spectrum * scales[..., None], plain * mean[:, None]
         sigmas = [np.where(each > 0, each**-0.5, 0) for each in (spectrum, plain)]
     return {
         "DATA": part.data,

@@ -82,6 +82,7 @@ class CorrectedRows(NamedTuple):
     data: NDArray[np.complex64]  # [row, channel, correlation]
     blanked: NDArray[np.bool_]  # [row, channel], where the data were made NaN
     weight_scales: NDArray[np.floating]  # [row, channel], |g_p g_q|^2, or 1 where there is no gain
+    from_sigma: bool  # whether SIGMA describes the data that were corrected, or else WEIGHT
 
 
 class CorrectedBatch(NamedTuple):
@@ -154,7 +155,7 @@ class Corrector:
         where = 0, setup.window.number, labels["time"], labels["antennas"]
         sampling = Sampling(uvw, frequencies, rows, *where)
         factors = correction.gains(sampling) if correction.gains else np.ones(sampling.shape, "c8")
-        is_left_out = correction.stokes == "I" and not setup.has_stokes_i
+        is_left_out = field.target.leaves_out(setup)
         blanked = (factors == 0) | is_left_out
         factors = np.where(blanked, 1, factors)
         if correction.gains:
@@ -162,7 +163,7 @@ class Corrector:
                 data *= factors[..., None]
         if correction.peeling and not is_left_out:
             _add(data, correction.peeling(sampling), setup.hands(correction.stokes))
-        if model is not None:
+        if model is not None and not is_left_out:
             blanked |= np.isnan(model)
             if correction.subtract:
                 _add(data, -np.nan_to_num(model), setup.hands("I"))
@@ -170,7 +171,8 @@ class Corrector:
         usable = ~view.getcol("FLAG") & ~labels["excluded"][:, None, None]
         self.report.usable += int(np.count_nonzero(usable))
         self.report.blanked += int(np.count_nonzero(usable[blanked]))
-        return CorrectedRows(rows, data, blanked, 1 / (factors.real**2 + factors.imag**2))
+        scales = 1 / (factors.real**2 + factors.imag**2)
+        return CorrectedRows(rows, data, blanked, scales, correction.origin.from_sigma)
 
 
 def _sorted(
@@ -220,8 +222,7 @@ def _source_column(
     slabs = _sorted(main, target, scratch, stored)
     batches = (each for span in slabs.spans for each in target.batches(span, slabs.take(span)))
     for rows, setup, ours, ingested in (each for each in batches if each.ours.any()):
-        if ingested is None:  # its window was left out
-            continue
+        assert ingested is not None
         view, ingested = select(main, rows[ours]), ingested[ours]
         for column in list(digests):
             shape = view.nrows(), *setup.cell_shape

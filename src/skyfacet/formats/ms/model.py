@@ -63,6 +63,8 @@ class Origin(NamedTuple):
 
     centre: Direction | None = None  # the phase centre, in J2000
     column: str | None = None
+    from_sigma: bool = False  # whether the weights came from SIGMA
+    left_out: tuple[int, ...] = ()  # the windows that were not read
 
 
 UNKNOWN_ORIGIN = Origin()
@@ -86,7 +88,7 @@ class RowBatch(NamedTuple):
 
     rows: Rows
     setup: SpectralSetup
-    ours: NDArray[np.bool_]  # [row], whether it belongs to a field that is written
+    ours: NDArray[np.bool_]  # [row], whether it was ingested, in a field that is written
     model: NDArray[np.complex64] | None  # [row, channel]
 
 
@@ -126,8 +128,8 @@ def write_model_column(
 ) -> str | None:
     """Write predicted chunks, given in any order, to a Measurement Set's MODEL_DATA column.
 
-    Both parallel hands get the prediction and cross hands 0. Rows of other fields keep what
-    they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
+    Both parallel hands get the prediction and cross hands 0. Rows that were not ingested keep
+    what they had. If this fails or is interrupted, an earlier MODEL_DATA stays as it was.
 
     Returns:
         The name under which the earlier column is kept, if another program wrote it and it is not
@@ -289,6 +291,9 @@ class TargetMeasurementSet:
             if not np.array_equal(self._frequencies[key][channels], sampling.frequencies):
                 raise self._mismatch_error("has other frequencies than")
 
+    def leaves_out(self, setup: SpectralSetup) -> bool:
+        return setup.window.number in self._origin.left_out
+
     def setup_of(self, row: int) -> SpectralSetup:
         return self._setups[self._main.getcell("DATA_DESC_ID", row)]
 
@@ -325,9 +330,8 @@ class TargetMeasurementSet:
     ) -> Iterator[RowBatch]:
         """Yield a range of rows in batches, with the predictions for them if `parts` are given.
 
-        Raises unless those match the rows, and cover all of them that belong to the field, or to
-        those of the `others`, which are the same set. A window that an ingest had to leave out
-        has no predictions.
+        Raises unless those match the rows, and cover all of them that were ingested from the field,
+        or from those of the `others`, which are the same set.
         """
         targets = {each.field: each for each in others}
         places = _RowMetadata.read(self._main, np.arange(span.start, span.stop))
@@ -339,15 +343,16 @@ class TargetMeasurementSet:
             targets.get(int(own.fields[0]), self)._check_rows_match(sampling, own)
             where = rows, slice(first, first + sampling.shape[1])
             values[where], given[where] = visibilities, True
-        ours = np.isin(places.fields, np.array([self.field, *targets]))
         for setup, rows in self._same_shape_batches(places.descriptions):
             channels, model = setup.cell_shape[0], None
-            if parts is not None and (setup.has_stokes_i or given[rows].any()):
+            fields = [each.field for each in (self, *others) if not each.leaves_out(setup)]
+            ours = np.isin(places.fields[rows], np.array(fields))
+            if parts is not None:
                 located = has_coordinates(places.uvw[rows], setup.window.frequencies)
-                if not given[rows[ours[rows] & located], :channels].all():
+                if not given[rows[ours & located], :channels].all():
                     raise self._mismatch_error("has more samples than were predicted for")
                 model = values[rows, :channels]
-            yield RowBatch(rows + span.start, setup, ours[rows], model)
+            yield RowBatch(rows + span.start, setup, ours, model)
 
     def _same_shape_batches(
         self, descriptions: NDArray[np.int32]

@@ -65,6 +65,7 @@ class MainTable(VisibilityReader):
         self, path: Path, column: str, wanted_field: int | str | None, weights: str = "WEIGHT"
     ) -> None:
         self.path, self.column, self._weights_from = path, column, weights
+        self.from_sigma = weights == "SIGMA"
         with open_main(path) as main:
             self._stamps, self._segments = file_stamps(main), segments(main)
             require_restored(main)

@@ -9,7 +9,7 @@ from numpy.typing import DTypeLike, NDArray
 from skyfacet.data.sky import Stokes
 from skyfacet.formats.archive import LABEL, Rows
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
-from skyfacet.formats.ms.tables import Table, filled, read_rows, select
+from skyfacet.formats.ms.tables import Table, filled, read_rows, select, weights_of_sigmas
 from skyfacet.formats.ms.tiles import TiledColumn
 
 _PIECE_SAMPLES = 2**16
@@ -78,8 +78,7 @@ def read_stokes(
         else:
             given = cells.view.getcol(weights_from, piece.start, len(data))[:, None]
         if weights_from == "SIGMA":
-            with np.errstate(divide="ignore", over="ignore"):  # what is not finite gets no weight
-                given = np.where(given > 0, given**-2.0, 0)
+            given = weights_of_sigmas(given)
         flags = cells.read("FLAG", piece, np.bool_)
         for hands, (visibilities, weights) in zip(all_hands, out, strict=True):
             hands.reduce(data, given, flags, excluded[piece], (visibilities[piece], weights[piece]))

@@ -163,12 +163,19 @@ def read_cells(view: Table, columns: list[str], out: NDArray) -> NDArray:
     return out
 
 
-def read_weights(view: Table, spectrum: str, shape: tuple[int, ...]) -> NDArray[np.float32]:
-    """Read a weight for each sample: from `spectrum` in the rows that have one, or else WEIGHT."""
+def read_weights(
+    view: Table, spectrum: str, shape: tuple[int, ...], by_row: str = "WEIGHT"
+) -> NDArray[np.float32]:
+    """Read each sample's value: from `spectrum` in the rows that have one, or else `by_row`."""
     weights = np.zeros(shape, np.float32)
-    if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, "WEIGHT"))):
-        weights[plain] = select(view, plain).getcol("WEIGHT")[:, None]
+    if len(plain := np.flatnonzero(~filled(view, spectrum) & filled(view, by_row))):
+        weights[plain] = select(view, plain).getcol(by_row)[:, None]
     return read_cells(view, [spectrum], weights)
+
+
+def weights_of_sigmas(sigmas: NDArray[np.float32]) -> NDArray[np.float32]:
+    with np.errstate(divide="ignore", over="ignore"):  # what is not finite is given no weight later
+        return np.where(sigmas > 0, sigmas**-2.0, 0)
 
 
 def manager_number(name: str) -> int:

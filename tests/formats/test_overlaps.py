@@ -1,0 +1,47 @@
+"""Rows that are repeated are refused, and files that only follow each other are not."""
+
+import numpy as np
+import pytest
+from casacore.tables import table
+
+from skyfacet.client.ingest import open_files
+from skyfacet.data.selection import Selection
+from skyfacet.errors import BadInputError
+from skyfacet.formats import repeats
+from skyfacet.formats.recordings import open_chunked_file
+from tests.support.measurement_sets import build, edit
+
+
+@pytest.mark.parametrize("kept", [2**18, 30])
+def test_a_set_that_was_concatenated_from_overlapping_parts_is_refused(tmp_path, monkeypatch, kept):
+    monkeypatch.setattr(repeats, "_MAX_ROWS", kept)
+    with table(str(build(tmp_path / "a.ms", blemished=False)), ack=False) as main:
+        main.selectrows(np.r_[:80, 50:120]).copy(str(path := tmp_path / "b.ms"), deep=True).close()
+    with pytest.raises(BadInputError, match="repeats rows"):
+        open_files([path])
+    assert open_files([path], wanted=Selection(independent=True))
+    with edit(path) as main:
+        main.putcol("FLAG", np.ones((30, 6, 4), bool), 80, 30)
+    assert open_files([path])
+
+
+@pytest.mark.parametrize("differs", ["DATA", "WEIGHT"])
+def test_combined_windows_may_leave_two_measurements_under_one_label(tmp_path, differs):
+    with edit(path := build(tmp_path / "a.ms", blemished=False)) as main:
+        main.copyrows(main, nrow=30)
+        main.putcol(differs, 2 * main.getcol(differs, 120), 120)
+    assert open_files([path])[0].visibilities == 150 * 6
+
+
+def test_a_scan_whose_last_average_is_short_does_not_overlap_the_next(tmp_path):
+    def scan(*edges):
+        with edit(path := build(tmp_path / f"{edges[0]}.ms", rows=4, blemished=False)) as main:
+            main.putcol("ANTENNA2", np.ones(4, int))
+            main.putcol("TIME", 5e9 + np.add(edges[1:], edges[:-1]) / 2)
+            main.putcol("INTERVAL", np.diff(edges).astype(float))
+        return open_chunked_file(path).description_among(2)
+
+    first = scan(0, 30, 60, 90, 100)
+    assert len(first.merged(scan(100, 130, 160, 190, 200))[0].contents.dumps) == 8
+    with pytest.raises(BadInputError, match="counted twice"):
+        first.merged(scan(95, 125, 155, 185, 200))
