@@ -68,3 +68,14 @@ A full disk harmed no set either. But if it strikes as casacore writes a header,
 - The trial of killed exports has the same sets, spacing and default seed, with `--write-flags` in place of the old export, and gains the other two ways. It now compares everything after a repeated export, where it left out the superseded flags.
 - The audit demands unchanged weights where it demanded scaled ones. `test_other_programs.py` compares DP3's scaled weights with those of `--copy-to`.
 - Gains solved on corrected data are no longer refused, since nothing is scaled twice.
+
+## An independent review
+
+111f88ec made 60 random histories of up to nine steps on sets of two fields. They mixed exports to three columns with models, and with other programs' calibrations, flags and weights.
+Four needed no restoring, and `restore-ms` asked about 12. The other 44 got the weights and flags that 111f88ec itself reads for `DATA`. No column was lost.
+Each set then took five more exports, between which another program added columns, and renumbering harmed none of those.
+
+Reading found one fault. If the earlier export had corrected another column than `DATA`, and that column had since been rewritten or removed, its rows counted as new. `DATA` then kept the scaled weights. The command now asks.
+
+A full disk aborted 2 of 66 more tries, and harmed nothing. Both failures were casacore's rewriting of the draft's `table.lock`. A link to memory would prevent them, as it does for `table.dat`.
+That was not built, because every killed export would then leave a link into `/proc` inside the set, which copying tools follow.

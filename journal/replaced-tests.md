@@ -79,3 +79,19 @@ It now plays those sixteen, and demands four catches, which is the same rate. Th
 
 An independent review saw seven catches, in episodes 4 to 9 and 11, and accepts the change: four episodes were too few, the seed and the judge are the same, and the rate demanded is equal. It is not strictly as strict, since it passes this very case, which the old test failed,
 but it also fails a judge that catches only one to three, and at the present rate chance would fail it about once in 30 changes.
+
+## Exports of one column, overlapping data and ordinary files
+
+An independent review read these changes. For the kills, it counted the calls of an undisturbed export.
+
+| Change | Verdict |
+|---|---|
+| The kills in `test_ms_corrected.py` | **Looser, and restored.** The first flush had become that of the saved flags, so the draft's own was missed. So were the moment between the last two renames of a first export, and the export that follows exactly one other. All three are now tried too. Calls 5, 7 and 8 of the 8 replacements are the earlier stages. |
+| `test_ctrl_c_among_the_renames_changes_nothing` | As strict. There are four renames, and it interrupts each. |
+| `tests/support/export_trial.py` | Stricter. Its sets, spacing and seed are the same. It compares everything after a repeated export, demands a saved version before flags change, and has two more ways. |
+| The audit's `files.py` | Stricter. Weights must equal the originals exactly, where they had to be scaled within a tolerance. |
+| The audit's two nights are declared independent | As strict about results, with the same dice. The nights have the same labels, and would be refused otherwise. But the audit no longer runs the comparison of rows under faults. |
+| The tests deleted with `test_ms_originals.py` | They tested how changed weights and flags were read, and those no longer change. One case had no successor, an export that had corrected another column than `DATA`, and there `restore-ms` was wrong. It is in `test_ms_restoring.py` now. |
+| `test_ms_swap.py` and `test_other_programs.py` | Stricter, but for one thing: flags that an unseen program saves in replaced files are no longer read. The guide states that limit. |
+| `test_reuse.py` | Stricter about counting twice. **Looser about acceptance, by design:** sparse dumps and overlapping windows now need `--independent`, and must then count in full. |
+| An odd model, a wholly flagged file, and a listed source outside the image | As strict. Each refusal is still demanded where it applies, and what is now accepted has its values checked. |

@@ -13,3 +13,5 @@ Found by: the independent review of commit 111f88ec.
 **Test.** `tests/service/test_inputs.py::test_pointings_that_differ_by_a_part_of_the_beam_are_not_cleaned_together`
 
 **Cost.** `Pointing` has the new field `pointing_spread`. It is 0 for files that an earlier version joined, so those are still cleaned, though they get no beam.
+
+**Review.** An independent review read the rule and ran its test, and found no fault.

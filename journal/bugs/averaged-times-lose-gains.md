@@ -13,3 +13,5 @@ Found by: an independent review of 111f88ec.
 **Test.** `tests/formats/test_dumps.py` has eight kinds of uneven times, baseline-dependent averaging, scans of different lengths, and files that were averaged apart. Those are Measurement Sets. `test_uvfits.py` has one case, and MSv4 has none.
 
 **Cost.** One more read of the times, lengths and antennas of such a file. On its data, `--interval` counts dumps and no longer distinct times.
+
+**Review.** An independent review solved and exported sets that DP3 6.6 had averaged, by five dumps with a short last one, and by baseline in both time and frequency. They lost no sample and 0.2% of them. It did not run CASA.

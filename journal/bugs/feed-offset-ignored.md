@@ -12,4 +12,4 @@ Found by: the independent review of commit 111f88ec.
 
 **Test.** `tests/formats/test_fields.py::test_one_of_askaps_beams_is_centred_where_its_own_feed_looked`
 
-**What is left.** Offsets are read only from a Measurement Set.
+**Review.** An independent review found that xradio's converter never reads `BEAM_OFFSET`, so an MSv4 cannot show whether FixMS was run, and nor can UVFITS. ASKAP's data in those formats are now refused until `ingest --pointing` names their phase centre (`test_askaps_phase_centre_must_be_confirmed_since_its_feeds_offsets_are_lost`).

@@ -16,6 +16,8 @@ Found by: an independent tester of the core.
 
 **Two further fixes.** An H5parm now flags each band at the times when it was not solved on, for every reader (`tests/formats/test_h5parm.py::test_one_nights_band_is_flagged_at_the_other_nights_times`). And a solve notes each window of one observation from its own first sample to its last (`tests/service/test_inputs.py::test_gains_of_windows_that_were_recorded_in_turn_are_not_for_the_other_order`). That costs one sweep of the chunk table if there are several windows.
 
-**What cannot be known.** Gains older than `coverage` keep no trace of it once an observation has been deleted. Windows that alternate count as present throughout their own spans, because a chunk records only its first and last times.
+**What cannot be known.** Gains older than `coverage` keep no trace of it once an observation has been deleted.
 
 **Review.** An independent tester found that the same files were refused when they were joined as one observation. Such a one is now judged window by window, by the times of its chunks.
+
+**Review.** A later independent review closed the case of windows that alternate, which had counted as present throughout. A chunk's times are now read if it spans a dump in which its window has not been seen. Recording them at ingest would have changed every description and its merging. Past 256 such reads in an observation, a chunk counts as having no gaps, and so does a window of over 256 turns. Those times are then treated as flagged ones are.

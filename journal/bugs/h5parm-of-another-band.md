@@ -13,3 +13,5 @@ Found by: the independent review of commit 111f88ec.
 **Test.** `tests/formats/test_applying.py`
 
 **What is left.** Another program's lone solution does not state its band, so it is accepted within a factor of two.
+
+**Review.** An independent review found two faults. Solutions at 5 and 22 GHz were each taken as 17 GHz wide, and corrected data at 1 GHz, so the factor of two now bounds every solution. And two bands of which the second was much shorter were refused, so bands that divide a window exactly now cover it. Both have tests in the same file.

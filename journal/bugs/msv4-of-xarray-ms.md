@@ -11,3 +11,5 @@ Found by: the independent review of commit 111f88ec.
 **Fix.** Ids are read only from xradio's names. Other fields are known by name and direction, and are refused if a partition does not tell them apart. The command says that `FLAG_ROW` is lost, since the converted set keeps no trace of it.
 
 **Test.** `tests/formats/test_msv4.py::test_fields_of_one_name_are_never_blended` and the test before it
+
+**Review.** An independent review read the reader and ran its tests, and found no fault. It did not run xarray-ms.

@@ -12,4 +12,4 @@ Found by: the independent review of commit 111f88ec.
 
 **Test.** `tests/formats/test_ms_reading.py`, `tests/test_ordinary_files.py`
 
-**What is left.** `--to-ms` refuses a set of which a window was left out for any reason but its lack of the hands of Stokes I.
+**Review.** An independent review ingested with `--stokes IQUV --spw 0`, and `predict --to-ms` was refused after its run, with false advice. The export had guessed what was left out from the correlations. An ingest now records it, as `SourceFile.left_out`. It also records `from_sigma`, without which `--copy-to` scaled `WEIGHT` although the data had been weighted by `SIGMA` (`test_an_export_reads_a_set_as_its_ingest_did`).

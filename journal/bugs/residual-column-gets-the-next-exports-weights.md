@@ -21,3 +21,5 @@ An export without gains records its column beside the older ones, which keep the
 **Cost.** Such an export reads its new column once more.
 
 **Why that was not enough.** If that export flags outliers, its column needs the original weights and its own flags. A set has one `FLAG`, and the next export takes those back, so the column is read as it stands.
+
+**Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

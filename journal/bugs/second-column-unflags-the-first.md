@@ -26,3 +26,5 @@ The script does not expect a refusal, and stops for want of the image. With that
 In both cases Skyfacet reads the first column with the set's flags, as other programs always do, and as it does any column that was made from that one.
 Refusing every column that fails its checksum would also refuse one that another program has calibrated anew. A checksum of each row of each corrected column would settle the copy, and has not been tried.
 Both cases of `tests/formats/test_ms_corrected.py::test_samples_that_were_left_uncorrected_are_never_read_as_corrected` are expected to fail.
+
+**Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

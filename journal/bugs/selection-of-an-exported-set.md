@@ -40,3 +40,5 @@ The expected failure for such a copy now removes the mark as well. A copy that h
 `test_such_a_copy_is_read_without_the_exports_flags` and `test_a_copy_without_our_columns_is_read_without_the_exports_weights` are expected to fail.
 
 **Review.** An independent review accepted that a deep copy must keep the export's flags, since it cannot show whether a user flagged those samples again. Its image can so differ from that of the original flags, by 0.27 in the script.
+
+**Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

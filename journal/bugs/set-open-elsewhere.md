@@ -42,3 +42,5 @@ So no fix keeps both the disk and every old table whole.
 
 One part of it was kept. A table that had been written back gave out the numbers of later files again, so the next export overwrote files that a second such program still named. New files are now numbered beyond all that are in the folder:
 `test_an_export_overwrites_no_file_of_a_table_that_was_displaced`.
+
+**Review.** An independent review of the new export [tried mixed histories](../one-column-exports.md#an-independent-review), and mended one fault, in `restore-ms`.

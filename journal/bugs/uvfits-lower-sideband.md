@@ -11,3 +11,5 @@ Found by: the independent review of commit 111f88ec.
 **Fix.** `SIDEBAND` and `CDELT` decide if the widths have no sign, and a file in which they leave doubt is refused. An axis of length 1 needs no name.
 
 **Test.** `tests/formats/test_uvfits.py`
+
+**Review.** An independent review read the rule and ran its tests, and found no fault. It had no real file of this kind.
