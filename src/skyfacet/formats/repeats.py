@@ -45,11 +45,12 @@ class RepeatedRows:
     def find(self, stokes: Stokes) -> int | None:
         """Return a row whose unflagged samples and their weights are another's, if there is one."""
         kept = self._kept[np.argsort(self._kept["hash"], kind="stable")]
-        twins = kept[np.flatnonzero(np.diff(kept["hash"]) == 0)[:_MAX_COMPARED, None] + [0, 1]]
+        places = np.flatnonzero(np.diff(kept["hash"]) == 0)[:_MAX_COMPARED]
+        twins = np.column_stack([kept[places], kept[places + 1]])
         for setups in np.unique(twins["setup"], axis=0).tolist():
             rows = twins["row"][(twins["setup"] == setups).all(axis=1)]
             one, other = (self._read(setups[end], rows[:, end], stokes) for end in (0, 1))
-            is_copy = (one == other).all(axis=(0, 2)) & one.all(axis=0).any(axis=1)
+            is_copy = (one == other).all(axis=(0, 2)) & np.any(one.all(axis=0), axis=1)
             if is_copy.any():
                 return int(rows[is_copy, 1].min())
         return None

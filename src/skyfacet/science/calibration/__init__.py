@@ -266,9 +266,11 @@ class GainSolveSetup:
         for contents, selection in data:
             spans = alike.setdefault(self.intervals.times_with(contents, selection), [])
             spans += _selected_spans([contents], selection)
-        parts = [Coverage(times, _joined(spans)) for times, spans in alike.items() if times]
-        differ = len({each.windows for each in parts}) > 1
-        return replace(self, coverage=tuple(parts) if differ else ())
+        turns = dict[tuple[Span, ...], list[Span]]()
+        for times, spans in alike.items():
+            turns.setdefault(_joined(spans), []).extend(times)
+        parts = [Coverage(_joined(times), windows) for windows, times in turns.items() if times]
+        return replace(self, coverage=tuple(parts) if len(parts) > 1 else ())
 
     def limited(self, contents: Sequence[Contents], selection: Selection) -> Self:
         """Return this solve with a note of what its selection leaves out of each window."""
