@@ -80,6 +80,7 @@ nav:
       - docs/glossary.md
       - CONTRIBUTING.md
       - docs/performance.md
+      - docs/rehearsal.md
       - docs/scaling.md
       - docs/benchmarks.md
       - journal/README.md

@@ -91,3 +91,16 @@ dumps are consecutive, and 20 to 45 times if they are spread over four hours. A 
 cells of margin however few rows cross it, and the bound on a sparse unit's images is 2 to 5 times the truth,
 which keeps units small. The true run gains little from lattices, since units that are long enough for one
 coordinator are too large for them, except near the centre.
+
+## A gridder's memory, as the plan treats it
+
+| what | how the plan treats it |
+|---|---|
+| a unit's subgrid images, twice over, and a third time in a residual pass | a bound, which limits the unit's area |
+| its rows' coordinates, about 400 bytes a row in each chunk | a bound, which limits the unit's length |
+| the scratch of one tower | a bound, which limits the width of a subgrid |
+| lattices and waiting samples | a budget, `sample_bytes`, that the unit keeps to by running its towers in batches |
+
+Only the budget rests on a guess, and a wrong guess costs time alone. It is 256 MiB in a short pass,
+where faulting in fresh pages would cost more than extra batches do. The chunks of a unit with several
+batches follow a space-filling curve, so that each batch fills only a part of the towers.

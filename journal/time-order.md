@@ -93,3 +93,24 @@ chunks of 256 channels: the fixed cost of a row is now spread over 2,000.
 - A block of dumps that are hours apart is cut by slope too late for a vast image. With 60 antennas and 4
   dumps at 65,536 pixels, chunks are hundreds of layers deep. Facets would have folded their planes again and
   again, for half an hour, so the planner cuts such chunks into parts, about three each.
+
+## The rules as they stand
+
+| step | rule |
+|---|---|
+| `dump_blocks` | A **block** of dumps is sorted together: at most 2^21 rows and 2^29 samples, but at least one dump. That is one dump of `karoo`, or 16 of `standin`. |
+| `channel_blocks` | A **sub-band** spans 8% of the frequency, or 4% where channels are plentiful. It has at least 32 channels and at most 2,048. |
+| `group_rows` | A **group** is the block's rows in one cell of a polar grid. A chunk is one group in one sub-band. |
+
+A row's channels lie on a ray through the origin, so the grid's axes are the **radius**, max(|u|, |v|);
+the **direction**; and the **slope**, w over the radius. The last two do not change with frequency.
+Each octave of radius is halved along these axes in a fixed sequence, until a chunk's visibilities
+times its width, as a share of the longest baseline, are below 16,384, and further at the rim if channels are many. So chunks are large where rows
+are dense and small where they are sparse. The places of the cuts never depend on the data, and chunks
+of different dumps and sub-bands therefore share their edges in direction.
+
+| | chunks | median visibilities | median width, in cells of 1 / field |
+|---|---|---|---|
+| `standin` | 10,800 | 190,000 | 270 |
+| `wedge` | 4,400 | 470,000 | 70 |
+| `karoo`, for each dump | 47,000 | 690,000 | 880 |

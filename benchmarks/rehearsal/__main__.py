@@ -1,0 +1,109 @@
+"""Estimate the true run's time on a large cluster, by rehearsing it with stand-in workers.
+
+Admission, the planner, the workflow, the coordinator and its commits are real. Every figure is an
+estimate: docs/rehearsal.md says what is extrapolated, and what is not modelled.
+"""
+
+import argparse
+import gc
+import json
+import pickle
+import sys
+from pathlib import Path
+
+from threadpoolctl import threadpool_limits
+
+from benchmarks.rehearsal import report
+from benchmarks.rehearsal.director import Director, Settings
+from benchmarks.rehearsal.hardware import GIB, Hardware
+from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit
+from skyfacet.cli.parsing import settings as parse_options
+from skyfacet.coordinator.__main__ import OBJECTS_BETWEEN_COLLECTIONS
+from skyfacet.errors import SkyfacetError
+from skyfacet.simulate.presets import TRUE_DUMPS
+from skyfacet.state.records import SimulationSpec, encode
+from skyfacet.store import checksum
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.rehearsal", description=__doc__)
+    add = parser.add_argument
+    add("kind", choices=["invert", "predict", "selfcal"])
+    add("--nodes", type=int, default=500)
+    add("--cores", type=int, default=8, help="of each node")
+    add("--gib", type=float, default=64, help="of each node")
+    add("--ingest", type=float, default=0, metavar="GB/S", help="beside the run, such as 20")
+    add(
+        "--small-every",
+        type=float,
+        default=Settings.small_run_seconds,
+        metavar="SECONDS",
+        help="between the small runs of 40 users, on average; 0 for none",
+    )
+    add(
+        "--units-each",
+        type=int,
+        default=Settings.units_each,
+        metavar="N",
+        help="rehearse so many of a pass's units for each gridder",
+    )
+    add("--set", action="append", default=[], metavar="NAME=NUMBER", help="change `karoo`")
+    add("--seed", type=int, default=1)
+    add("--keep", type=Path, metavar="FOLDER", help="keep the plans here, or use those kept")
+    arguments = parser.parse_args()
+    if min(arguments.nodes, arguments.cores, arguments.gib, arguments.units_each) <= 0:
+        parser.error("--nodes, --cores, --gib and --units-each must be above 0")
+    if min(arguments.ingest, arguments.small_every) < 0:
+        parser.error("--ingest and --small-every must not be negative")
+    return arguments
+
+
+def admitted(
+    arguments: argparse.Namespace, table: SimulatedTable, hardware: Hardware
+) -> AdmittedRun:
+    if not arguments.keep:
+        return admit(arguments.kind, table, hardware)
+    request = arguments.set, arguments.seed, hardware.nodes, hardware.cores, hardware.caps
+    path = arguments.keep / f"{arguments.kind}-{checksum(encode(request))}.pickle"
+    if not path.exists():
+        arguments.keep.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(pickle.dumps(admit(arguments.kind, table, hardware)))
+    return pickle.loads(path.read_bytes())
+
+
+def main(arguments: argparse.Namespace) -> None:
+    hardware = Hardware(
+        arguments.nodes, arguments.cores, arguments.gib, ingest=1e9 * arguments.ingest
+    )
+    if min(hardware.left_by_ingest) <= 0:
+        sys.exit("That ingest alone would take all of this cluster: give more nodes, or less.")
+    options = {"dumps": TRUE_DUMPS} | parse_options(arguments.set)
+    table = SimulatedTable(SimulationSpec("karoo", arguments.seed, options))
+    gridder, facet = (cap / GIB for cap in hardware.caps)
+    print(
+        f"Planning {table.accepted.visibilities:.2g} visibilities in {table.accepted.chunks:,} "
+        f"chunks, for gridders of {gridder:.1f} GiB and facet workers of {facet:.1f} GiB.",
+        flush=True,
+    )
+    run = admitted(arguments, table, hardware)
+    print(f"Accepted after {run.planning_seconds:.0f} s.", *run.submission.run.warnings, sep="\n")
+    print(
+        f"All that follows is an estimate. Of each kind of pass, {arguments.units_each} units for "
+        "each gridder are rehearsed, and the rest are extrapolated. No machine fails.",
+        flush=True,
+    )
+    gc.set_threshold(OBJECTS_BETWEEN_COLLECTIONS)
+    settings = Settings(
+        arguments.units_each, arguments.small_every, arguments.seed, on_step=report.print_step
+    )
+    outcome = Director(run, table, hardware, settings).rehearse()
+    report.print_stages(outcome)
+    print(json.dumps(report.summary(outcome)))
+
+
+if __name__ == "__main__":
+    threadpool_limits(1)
+    try:
+        main(parse())
+    except SkyfacetError as error:
+        sys.exit(str(error))

@@ -1,0 +1,257 @@
+"""Taking a run through the real coordinator, with small runs beside it, and timing its steps."""
+
+import asyncio
+import logging
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
+from functools import cache
+from itertools import count
+from typing import NamedTuple
+
+import numpy as np
+
+from benchmarks.rehearsal import results, timing
+from benchmarks.rehearsal.backends import TimedCatalog, TimedStore
+from benchmarks.rehearsal.clock import VirtualClock
+from benchmarks.rehearsal.estimates import Reading, StepEstimate, extrapolate
+from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.observation import AdmittedRun, SimulatedTable, admit, report_nodes
+from benchmarks.rehearsal.timing import PassCosts
+from benchmarks.rehearsal.workers import StandInRuntime
+from benchmarks.rehearsal.workload import Workload
+from skyfacet.coordinator import fleet
+from skyfacet.coordinator.loop import Coordinator
+from skyfacet.planning import Plan
+from skyfacet.state.records import Leader, Run, SimulationSpec, Step, decode, encode
+from skyfacet.state.runs import Runs
+from skyfacet.store import Store, read, write
+
+USERS = 40
+SMALL_RUN = SimulationSpec("demo", 1)
+SETTLING_SECONDS = 20.0
+"""For which the cluster is left alone once it has formed, to see what an idle coordinator costs."""
+
+Measure = Callable[[Step, Plan, SimulatedTable, Store], PassCosts]
+
+
+@dataclass(frozen=True)
+class Settings:
+    """How a rehearsal is made."""
+
+    units_each: int = 2  # of a pass that are rehearsed, for each gridder
+    small_run_seconds: float = 5.0  # between two small runs, on average; 0 for none
+    seed: int = 1
+    cpu_factor: float = 1.0  # see `VirtualClock`
+    measure: Measure = timing.measure
+    on_step: Callable[[StepEstimate], None] = lambda _: None
+
+
+@dataclass
+class Outcome:
+    """What a rehearsal has found."""
+
+    planning_seconds: float
+    steps: list[StepEstimate] = field(default_factory=list)
+    small_run_seconds: list[float] = field(default_factory=list)  # from submit to complete
+    longest_silence: float = 0.0  # between two of the coordinator's heartbeats
+    retired_workers: int = 0  # which were all healthy
+
+    @property
+    def seconds(self) -> float:
+        return self.planning_seconds + sum(step.seconds for step in self.steps)
+
+
+class _Kind(NamedTuple):
+    """What steps have in common if they take the same time."""
+
+    operation: str
+    plan: str
+    has_gains: bool
+    has_directions: bool
+    is_cached: bool
+
+
+class _SampledRuns(Runs):
+    """The runs as the coordinator sees them, whose plans have only a sample of their units."""
+
+    workload_of: Callable[[Run], Workload]
+
+    def plan(self, run: Run, step: Step | None = None) -> Plan:
+        self.store.get(run.step.plan.key)  # which takes the time of reading the whole
+        return self.workload_of(run).plan
+
+
+class Director:
+    """One rehearsal."""
+
+    def __init__(
+        self, large: AdmittedRun, table: SimulatedTable, hardware: Hardware, settings: Settings
+    ) -> None:
+        self._large, self._table, self._hardware, self._settings = large, table, hardware, settings
+        self._id, self._outcome = large.submission.run.id, Outcome(large.planning_seconds)
+        self._clock = clock = VirtualClock(settings.cpu_factor)
+        self._store = TimedStore(clock, hardware)
+        self._runs = _SampledRuns(TimedCatalog(clock, hardware, self._on_commit), self._store)
+        self._runs.workload_of = self._workload_of
+        self._runtime = StandInRuntime(clock, hardware, self._store, settings.seed)
+        self._whole_plan = cache(lambda ref: Plan.decode(read(self._store, ref)))
+        self._estimates: dict[_Kind, StepEstimate] = {}
+        self._read: set[tuple[str, bool]] = set()  # the data in the caches, and if whole
+        self._directions, self._idle_share = 0.0, 0.0
+        self._last_beat = math.inf
+        self._step_began: Reading
+        self._unfinished: dict[str, float] = {}  # when each run was submitted
+
+    def rehearse(self) -> Outcome:
+        """Take the run to its end."""
+        fleet.log.addFilter(self._count_retirement)
+        try:
+            with results.standing_in(
+                lambda job: self._statistics(self._runtime.workloads[job.run])
+            ):
+                self._clock.run(self._direct())
+        finally:
+            fleet.log.removeFilter(self._count_retirement)
+        return self._outcome
+
+    def touch(self) -> None:
+        """Stand in for the file of the coordinator's heartbeat."""
+        now, outcome = self._clock.now(), self._outcome
+        outcome.longest_silence = max(outcome.longest_silence, now - self._last_beat)
+        self._last_beat = now
+
+    def _count_retirement(self, record: logging.LogRecord) -> bool:
+        self._outcome.retired_workers += record.msg.startswith("Retiring")
+        return True
+
+    async def _direct(self) -> None:
+        catalog = self._runs.catalog
+        report_nodes(catalog, self._hardware)
+        fence = catalog.commit({}, {"leader": encode(Leader(1, "leader", ""))})
+        coordinator = Coordinator(self._runs, self._runtime, "leader", fence, self)
+        tasks = map(asyncio.create_task, (coordinator.run(), self._use_cluster()))
+        [ended], _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+        ended.result()
+
+    async def _use_cluster(self) -> None:
+        clock, hardware = self._clock, self._hardware
+        await asyncio.sleep(SETTLING_SECONDS + 4 * hardware.gridders * hardware.call_seconds)
+        began, busy = clock.now(), clock.busy
+        await asyncio.sleep(SETTLING_SECONDS)
+        with clock.stopped():
+            self._idle_share = (clock.busy - busy) / (clock.now() - began)
+            if self._settings.small_run_seconds:
+                self._start_small_runs()
+            self._step_began, self._unfinished[self._id] = self._reading(), clock.now()
+            self._runs.submit(self._large.submission)
+        while self._unfinished:
+            await asyncio.sleep(1)
+
+    # The small runs
+
+    def _start_small_runs(self) -> None:
+        """Have users submit small inverts at random times, the busiest 40 times as often as the
+        least busy.
+        """
+        table, random, numbers = SimulatedTable(SMALL_RUN), self._runtime.random, count()
+        admitted = admit("invert", table, self._hardware)
+        small, step = admitted.submission, admitted.submission.run.step
+        for ref, document in small.documents.items():
+            write(self._store, ref.key, document)
+        plan = self._whole_plan(step.plan)
+        costs = self._settings.measure(step, plan, table, self._store)
+        workload = Workload(step, plan, plan.unit_count, costs, self._hardware, is_cached=True)
+
+        def submit() -> None:
+            if self._id not in self._unfinished:
+                return
+            [user] = random.choices(range(USERS), 1 / np.arange(1, USERS + 1))
+            id, owner = f"small-{next(numbers)}", f"user{user}"
+            run, ticket = replace(small.run, id=id, owner=owner), replace(small.ticket, owner=owner)
+            self._runtime.workloads[id] = workload
+            self._unfinished[id] = self._clock.now() - admitted.planning_seconds
+            self._runs.submit(replace(small, run=run, ticket=ticket, documents={}))
+            submit_later()
+
+        def submit_later() -> None:
+            pause = random.expovariate(1 / self._settings.small_run_seconds)
+            self._clock.at(self._clock.now() + pause, submit)
+
+        submit_later()
+
+    # The steps of the large run
+
+    def _workload_of(self, run: Run) -> Workload:
+        workloads = self._runtime.workloads
+        if run.id not in workloads:
+            blocked = self._clock.blocked
+            with self._clock.stopped():
+                workloads[run.id] = self._new_workload(run.step)
+            self._clock.blocked = blocked
+        return workloads[run.id]
+
+    def _new_workload(self, step: Step) -> Workload:
+        """A step of a kind that has been rehearsed is gone through with one unit and no work."""
+        plan, hardware, kind = self._whole_plan(step.plan), self._hardware, self._kind_of(step)
+        workload = Workload(step, plan, 1, PassCosts(), hardware, kind.is_cached)
+        if kind in self._estimates:
+            return workload
+        found = Counter(self._statistics(workload))
+        if not step.reads_data:
+            recorded = results.recording()
+            seconds = found["load_seconds"] + found["stream_seconds"] + found["finish_seconds"]
+            larger = plan.layout.facet_size**2 / recorded["pixels"] * recorded["cores"] / plan.slots
+            return replace(workload, finishing_seconds=seconds * larger)
+        return replace(
+            workload,
+            most_units=self._settings.units_each * hardware.gridders,
+            costs=self._settings.measure(step, plan, self._table, self._store),
+            finishing_seconds=found["finish_seconds"] * ("gains" in step.makes),
+        )
+
+    def _statistics(self, workload: Workload) -> dict[str, float]:
+        is_large = workload.step.plan in self._large.submission.documents
+        replays = is_large and self._large.submission.run.kind == "selfcal"
+        return results.recorded_like(workload.step) if replays else {}
+
+    def _kind_of(self, step: Step) -> _Kind:
+        operation = step.operation["type"]
+        held = {(step.observation.id, whole) for whole in (True, step.reads_visibilities)}
+        has_gains = bool(step.operation.get("gains"))
+        has_directions = has_gains and step.reads_visibilities and self._directions > 0
+        is_cached = step.reads_data and bool(held & self._read)
+        return _Kind(operation, step.plan.key, has_gains, has_directions, is_cached)
+
+    def _on_commit(self, put: Mapping[str, bytes]) -> None:
+        for run in (decode(Run, value) for key, value in put.items() if key.startswith("runs/")):
+            if run.state == "failed":
+                raise SystemExit(f"Run {run.id} has failed in the rehearsal. {run.error}")
+            if run.id == self._id and run.agenda.done > len(self._outcome.steps):
+                self._end_step(self._runtime.workloads.pop(run.id))
+            if run.finished:
+                seconds = self._clock.now() - self._unfinished.pop(run.id)
+                self._outcome.small_run_seconds += [seconds] * (run.id != self._id)
+
+    def _end_step(self, workload: Workload) -> None:
+        step, kind = workload.step, self._kind_of(workload.step)
+        began, self._step_began = self._step_began, self._reading()
+        if kind in self._estimates:
+            estimate = replace(self._estimates[kind], name=step.name, rehearsed=0.0)
+        else:
+            estimate = extrapolate(workload, self._step_began.since(began), self._idle_share)
+            self._estimates[kind] = estimate
+        self._outcome.steps.append(estimate)
+        self._settings.on_step(estimate)
+        self._directions = self._statistics(workload).get("directions", self._directions)
+        if step.reads_data:
+            self._read.add((step.observation.id, step.reads_visibilities))
+
+    def _reading(self) -> Reading:
+        queues = (
+            np.array([getattr(machine, name).busy for machine in self._runtime.machines.values()])
+            for name in ("disk", "link_in", "link_out", "facet_worker")
+        )
+        clock = self._clock
+        return Reading(clock.now(), clock.busy, self._runtime.core_seconds[self._id], *queues)

@@ -1,0 +1,84 @@
+"""From the rehearsal of a sample of a step's units to an estimate for the whole step."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.rehearsal.workload import Workload
+from skyfacet.coordinator.passes.map import UNITS_CHECKED_AT_ONCE
+
+_PREDICTED_OBJECT_BYTES = 16e6
+
+
+class Reading(NamedTuple):
+    """The seconds that have passed, and for which each part of the cluster has been busy."""
+
+    seconds: float
+    coordinator: float
+    gridders: float  # all together
+    disks: NDArray[np.float64]  # [machine], like the rest
+    links_in: NDArray[np.float64]
+    links_out: NDArray[np.float64]
+    facet_workers: NDArray[np.float64]
+
+    def since(self, earlier: "Reading") -> "Reading":
+        return Reading(*(now - then for now, then in zip(self, earlier, strict=True)))
+
+
+@dataclass(frozen=True)
+class StepEstimate:
+    """The estimated time of one step. All its figures but `rehearsed` are in seconds.
+
+    Attributes:
+        stage: What it has in common with others, such as "thin ResidualAndSolve".
+        rehearsed: The share of its units that were. It is 0 if an earlier step stands for it.
+        needs: How long its work would take if only the `cores`, the `disks` or the `links` were
+            the limit, and were evenly used; or only the busiest `host` of facets, or the
+            `coordinator`.
+    """
+
+    name: str
+    stage: str
+    seconds: float
+    rehearsed: float
+    coordinator_busy: float
+    needs: dict[str, float]
+
+    @property
+    def roofline(self) -> float:
+        """The least time that the hardware allows, at today's cost of each unit."""
+        return max(self.needs[each] for each in ("cores", "disks", "links"))
+
+
+def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEstimate:
+    """Add the units that were left out, at the pace of whatever the sample kept busiest.
+
+    Args:
+        used: What rehearsing the sample took.
+        idle_share: Of its time for which the coordinator is busy even with nothing to do.
+    """
+    step, scale, hardware = workload.step, workload.scale, workload.hardware
+    for_units = max(used.coordinator - idle_share * used.seconds, 0)
+    links = np.maximum(used.links_in, used.links_out)
+    needs = {
+        "cores": used.gridders / hardware.gridders,
+        "disks": used.disks.mean(),
+        "links": links.mean(),
+        "host": max(used.facet_workers.max(), links[used.facet_workers.argmax()]),
+        "coordinator": for_units / (1 - idle_share),
+    }
+    more = (scale - 1) * max(needs.values())
+    # A predict ends by asking for every object, of which each stand-in has named only one.
+    objects = max(workload.costs.written_bytes / _PREDICTED_OBJECT_BYTES - len(workload.units), 0)
+    more += objects * max(hardware.store_latency / UNITS_CHECKED_AT_ONCE, hardware.call_seconds)
+    seconds = used.seconds + more
+    return StepEstimate(
+        name=step.name,
+        stage="thin " * (step.thin and step.reads_data) + step.operation["type"],
+        seconds=seconds,
+        rehearsed=1 / scale,
+        coordinator_busy=scale * for_units + idle_share * seconds + objects * hardware.call_seconds,
+        needs={name: scale * float(each) for name, each in needs.items()},
+    )

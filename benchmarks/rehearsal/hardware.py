@@ -1,0 +1,99 @@
+"""The machines of a rehearsal: their rates, and the queues for their cores, links and disks."""
+
+from dataclasses import dataclass, field
+
+from skyfacet.system.machine import memory_caps
+
+GIB = 2**30
+STORED_BYTES = 12.2
+"""What a visibility of the true run takes in the store, with its weight and its coordinates."""
+
+
+@dataclass(frozen=True)
+class Hardware:
+    """A cluster of like nodes, each of which also holds a share of the store.
+
+    Rates are in bytes a second, and costs in CPU seconds for each byte. journal/rehearsal.md says
+    where each default was measured.
+    """
+
+    nodes: int
+    cores: int  # of each
+    gib: float  # of each
+    link: float = 1.25e9  # each way
+    disk: float = 1e9
+    copies: int = 3
+    ingest: float = 0.0  # of visibilities at 8 bytes each, beside the run
+
+    is_remote: bool = True  # the store is Ceph, and not a folder
+    fetch_cost: float = 7.6e-9  # on the reader's machine and the store's together
+    write_cost: float = 17.4e-9  # likewise, for all the copies
+    cached_cost: float = 0.3e-9
+    cache_hits: float = 0.92  # when data are read again
+    ingest_cost: float = 29e-9
+    exchange_cost: float = 2.1e-9  # at each end of a call between workers
+
+    exchange_call_seconds: float = 2.5e-3  # likewise
+    call_seconds: float = 0.39e-3  # of the coordinator, for a call to a worker, etcd or Ceph
+    network_latency: float = 0.5e-3
+    catalog_latency: float = 3e-3
+    store_latency: float = 10e-3
+
+    @property
+    def gridders(self) -> int:
+        return self.nodes * self.cores
+
+    @property
+    def caps(self) -> tuple[int, int]:
+        """The default memory limits of a gridder and of a facet worker."""
+        return memory_caps(int(self.gib * GIB), self.cores)
+
+    @property
+    def node_names(self) -> list[str]:
+        return [f"node{number:04}" for number in range(self.nodes)]
+
+    @property
+    def left_by_ingest(self) -> tuple[float, float, float]:
+        """The shares of the cores, the links and the disks that an ingest leaves to the runs."""
+        stored = self.ingest * STORED_BYTES / 8 / self.nodes
+        moved = stored * (self.copies + 1)  # what is written is read back
+        busy = self.ingest * self.ingest_cost / self.gridders
+        return 1 - busy, 1 - moved / self.link, 1 - moved / self.disk
+
+
+@dataclass
+class Queue:
+    """Something that serves one request at a time, such as a disk."""
+
+    busy: float = 0.0  # seconds, in all
+    _free: float = 0.0
+    _free_for_short: float = 0.0
+
+    def serve(self, now: float, seconds: float) -> float:
+        """Add a request that takes so long, and return when it will have been served."""
+        self.busy += seconds
+        self._free = max(self._free, now) + seconds
+        return self._free
+
+    def serve_first(self, now: float, seconds: float) -> float:
+        """The same for a short request, which overtakes the long ones, as sharing would let it."""
+        self.serve(now, seconds)
+        self._free_for_short = max(self._free_for_short, now) + seconds
+        return self._free_for_short
+
+    def clear(self, now: float) -> None:
+        """Drop the requests that have yet to be served."""
+        self.busy -= max(self._free - now, 0)
+        self._free = self._free_for_short = now
+
+
+@dataclass
+class Machine:
+    """One node."""
+
+    slowness: float  # of its cores, as the runs get them
+    owed: float = 0.0  # core-seconds that its facet worker has taken from its gridders
+    disk: Queue = field(default_factory=Queue)
+    link_in: Queue = field(default_factory=Queue)
+    link_out: Queue = field(default_factory=Queue)
+    facet_worker: Queue = field(default_factory=Queue)

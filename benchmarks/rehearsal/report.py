@@ -1,0 +1,47 @@
+"""Printing a rehearsal's estimates."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from benchmarks.rehearsal.director import Outcome
+from benchmarks.rehearsal.estimates import StepEstimate
+
+HOUR = 3600
+
+
+def print_step(step: StepEstimate) -> None:
+    basis = f"{step.rehearsed:.0%} rehearsed" if step.rehearsed else "as an earlier step"
+    print(f"{step.name:24}{step.stage:24}{step.seconds:8,.0f} s   {basis}", flush=True)
+
+
+def print_stages(outcome: Outcome) -> None:
+    """Print where the hours go, with each stage's roofline and what each resource alone needs."""
+    stages = defaultdict[str, list[StepEstimate]](list)
+    for step in outcome.steps:
+        stages[step.stage].append(step)
+    columns = "in all", "roofline", *outcome.steps[0].needs
+    print(f"\n{'estimated hours':24}steps", *(f"{name:>11}" for name in columns))
+    print(f"{'planning':29}", f"{outcome.planning_seconds / HOUR:11.2f}")
+    for stage, steps in (stages | {"all the steps": outcome.steps}).items():
+        rows = [(step.seconds, step.roofline, *step.needs.values()) for step in steps]
+        print(f"{stage:24}{len(steps):5}", *(f"{each:11.2f}" for each in np.sum(rows, 0) / HOUR))
+
+
+def summary(outcome: Outcome) -> dict[str, object]:
+    """Return the main estimates. The shares are of the time from the run's first step on."""
+    steps, small = outcome.steps, outcome.small_run_seconds
+    running = sum(step.seconds for step in steps)
+    figures = {
+        "hours": outcome.seconds / HOUR,
+        "planning_hours": outcome.planning_seconds / HOUR,
+        "roofline_hours": sum(step.roofline for step in steps) / HOUR,
+        "coordinator_busy": sum(step.coordinator_busy for step in steps) / running,
+        "gridders_busy": sum(step.needs["cores"] for step in steps) / running,
+        "longest_heartbeat_gap_seconds": outcome.longest_silence,
+        "retired_workers": outcome.retired_workers,
+        "small_runs": len(small),
+        "small_run_median_seconds": float(np.median(small)) if small else None,
+        "small_run_p99_seconds": float(np.percentile(small, 99)) if small else None,
+    }
+    return {"estimate": True} | {name: each and round(each, 3) for name, each in figures.items()}

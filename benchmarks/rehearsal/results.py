@@ -1,0 +1,107 @@
+"""Stand-ins for the results of steps: of the true size, and with a real run's statistics."""
+
+import json
+import math
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from functools import cache
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import numpy as np
+
+from skyfacet.data.spectra import TaylorTerms
+from skyfacet.operations import OPERATIONS, MinorCycle
+from skyfacet.operations.base import Job, PassResults, PerFacet, Result
+from skyfacet.science.calibration import GainSummary
+from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins
+from skyfacet.science.calibration.directions import Chain, Direction, PointSource
+from skyfacet.science.calibration.gain_table import chain_dtype
+from skyfacet.science.weighting.weight_grid import WeightGrid
+from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
+from skyfacet.state.gains import TILE_BYTES
+from skyfacet.state.records import Step
+from skyfacet.store import Ref, Store, checksum, write
+
+RECORDING = Path(__file__).with_name("recording.json")
+
+
+@cache
+def recording() -> dict[str, Any]:
+    return json.loads(RECORDING.read_text())
+
+
+def recorded_like(step: Step) -> dict[str, float]:
+    """Return the statistics of the recorded step of this name, or else of the last one like it."""
+    alike = [each for each in recording()["steps"] if each["kind"] == step.kind]
+    if not alike:
+        raise LookupError(f"The recording has no step like {step.name}: make it again.")
+
+    def likeness(recorded: dict[str, Any]) -> tuple[bool, ...]:
+        solves = "snr" in recorded["statistics"]
+        same_name, same_data = recorded["name"] == step.name, recorded["thin"] == step.thin
+        return solves == ("gains" in step.makes), same_name, same_data
+
+    return max(reversed(alike), key=likeness)["statistics"]
+
+
+@contextmanager
+def standing_in(statistics_of: Callable[[Job], dict[str, float]]) -> Iterator[None]:
+    """Replace the coordinator's part of each operation, which would need the workers' results."""
+
+    def conclude(operation: Any, gathered: PassResults) -> Result:
+        job, found = gathered.job, statistics_of(gathered.job)
+        makers = {"image": _image, "density": _density, "gains": _gains}
+        wanted = makers.keys() & operation.makes
+        made = {kind: makers[kind](job, gathered.store, found) for kind in wanted}
+        accepted = job.observation.accepted
+        return Result(Manifest(accepted, (accepted,) * job.layout.facet_count, **made), found)
+
+    with ExitStack() as patches:
+        for kind in OPERATIONS:
+            patches.enter_context(patch.object(kind, "conclude", conclude))
+            for method in ("prepare", "decide") if issubclass(kind, PerFacet) else ():
+                patches.enter_context(patch.object(kind, method, lambda *_: None))
+        yield
+
+
+def _stored(store: Store, values: np.ndarray) -> Ref:
+    return write(store, f"stand-ins/{checksum(values.tobytes())}", values.tobytes())
+
+
+def _image(job: Job, store: Store, statistics: dict[str, float]) -> StoredImage:
+    layout, operation, pointing = job.layout, job.operation, job.observation.pointing
+    has_spectrum = isinstance(operation, MinorCycle) and operation.planes > 1
+    terms = TaylorTerms(pointing.frequency, operation.planes - 1) if has_spectrum else None
+    tiles = (None,) * layout.facet_count * operation.planes
+    return StoredImage(layout.image, pointing, layout.facet_size, "float32", tiles, terms=terms)
+
+
+def _density(job: Job, store: Store, statistics: dict[str, float]) -> StoredDensity:
+    grid = WeightGrid(job.layout.image, job.layout.facets_per_axis)
+    tile = _stored(store, np.ones(grid.tile_cells, "<f4"))
+    return StoredDensity(grid.shards_per_axis, 1.0, (tile,) * grid.tile_count)
+
+
+def _gains(job: Job, store: Store, statistics: dict[str, float]) -> StoredGains:
+    """Make a chain of gains near 1, with as many directions as the recorded solve had."""
+    solving, random = job.operation.solver.read(job, store), np.random.default_rng(0)
+    count, outside = (int(statistics.get(name, 0)) for name in ("directions", "outside_sources"))
+    image, antennas = job.layout.image, len(solving.intervals.antennas)
+    places = image.size * image.pixel * random.uniform(-0.5, 0.5, (count, 2))
+    directions = tuple(
+        Direction(
+            f"source-{n}", l, m, (PointSource(l, m, (1e-3, 0, 0)),), ((0, 0),) * (n >= outside)
+        )
+        for n, (l, m) in enumerate(places.tolist())
+    )
+    rows = max(TILE_BYTES // (antennas * chain_dtype(count).itemsize), 1)
+    tile = np.zeros((rows, antennas), chain_dtype(count))
+    for name in {"gain", "slopes", "directions"}.intersection(tile.dtype.names):
+        tile[name] = (name == "gain") + 0.01j * random.normal(size=tile[name].shape)
+    tiles = (_stored(store, tile),) * math.ceil(len(solving.intervals) / rows)
+    bandpass = _stored(store, np.full((antennas, len(BandpassBins(solving.bins))), 0.01j, "<c8"))
+    chain = Chain(directions, tuple(range(1, count + 1)), ((0.0,) * FAST_TERMS,) * (count + 1), 1.0)
+    summary = GainSummary(solving.intervals.solutions, 0, 1.0, 1.0, 0.0, 0.0, 1.0)
+    return StoredGains(solving, summary, (*tiles, bandpass), chain=chain)

@@ -1,0 +1,254 @@
+"""What a pass costs, from running its real operation on samples of its real units."""
+
+import math
+import multiprocessing
+import time
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from benchmarks.rehearsal.observation import SimulatedTable
+from benchmarks.unit_costs import spread_by_cost
+from skyfacet.data.chunks import Chunk, footprints
+from skyfacet.data.parts import ChunkOrPart
+from skyfacet.operations import operation_of
+from skyfacet.operations.base import Gridding, Job, Map, Reduce, Visibilities
+from skyfacet.planning import Plan
+from skyfacet.planning.boxes import UvBoundingBoxes, chunk_boxes
+from skyfacet.planning.costs import CostModel
+from skyfacet.state import packing
+from skyfacet.state.records import Step
+from skyfacet.state.sources import ChunkSource
+from skyfacet.state.views import View
+from skyfacet.store import Store, read
+from skyfacet.system import allocator
+from skyfacet.system.machine import usable_cores
+from skyfacet.transform import FacetModel, Unit, Workspace, join_contributions
+from skyfacet.transform.sub_bands import SubBandUnit
+from skyfacet.transform.towers import scratch_bytes
+from skyfacet.workers.reserve import HEAP_BYTES
+from skyfacet.workers.unit import GridderUnit
+
+T = TypeVar("T")
+
+SAMPLED_UNITS = 4
+MOST_VISIBILITIES = 1e8
+"""Of a larger unit, only a stretch of its chunks with about so many visibilities is run."""
+
+_SLOWER_WITH_MODEL = 4  # so such a pass gets a shorter stretch
+
+
+@dataclass(frozen=True)
+class PassCosts:
+    """What a whole pass costs its workers, apart from reading, writing and sending."""
+
+    transform_seconds: float = 0.0  # shared among the units as the plan's estimates are
+    other_seconds: float = 0.0  # for weights, gains and outliers: shared as their visibilities are
+    sent_bytes: float = 0.0  # from the gridders to the facets
+    model_bytes: float = 0.0  # the other way
+    last_facet_bytes: float = 0.0  # that each unit sends to the last facet alone, in a solve
+    written_bytes: float = 0.0  # of a prediction
+    fold_seconds: float = 0.0  # of one core, for one w-plane of one facet
+
+
+class _Sample(NamedTuple):
+    """What was measured on one stretch of a unit, and what the plan says of that stretch."""
+
+    visibilities: float
+    planned_seconds: float
+    planned_bytes: float
+    transform_seconds: float
+    other_seconds: float
+    image_bytes: float
+    model_bytes: float
+    term_bytes: float
+    last_facet_bytes: float
+    written_bytes: float
+
+
+@dataclass
+class _Stopwatch:
+    seconds: float = 0.0
+
+    def timing(self, items: Iterable[T]) -> Iterator[T]:
+        """Yield the items, and count the CPU time that making them takes."""
+        began = time.thread_time()
+        for item in items:
+            self.seconds += time.thread_time() - began
+            yield item
+            began = time.thread_time()
+        self.seconds += time.thread_time() - began
+
+
+@dataclass
+class _TimedUnit(GridderUnit):
+    """A gridder's unit that times its transform, and whose facets send it a constant model."""
+
+    in_transform: _Stopwatch = field(default_factory=_Stopwatch)
+    image_bytes: int = 0
+    model_bytes: int = 0
+
+    def predictions(self, transform: Unit) -> Iterator[Visibilities]:
+        layout, subgrids = self.job.layout, transform.model_subgrids
+        self.model_bytes = layout.facet_count * sum(map(layout.contribution_bytes, subgrids))
+        images = (
+            join_contributions(
+                layout, e, [np.full((e.y.bins, e.x.bins), 1e-9j)] * layout.facet_count
+            )
+            for e in subgrids
+        )
+        return self.in_transform.timing(transform.predict(images))
+
+    def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
+        [whole] = self.in_transform.timing(self._transform for _ in range(1))
+        predictions = self.predictions(whole.model if isinstance(whole, SubBandUnit) else whole)
+        for predicted, chunk in zip(predictions, self.chunks, strict=True):
+            yield chunk, predicted
+
+    def invert(self, chunks: Iterable[Chunk]) -> Gridding:
+        preparing, began = _Stopwatch(), time.thread_time()
+        gridding = super().invert(preparing.timing(chunks))
+        self.image_bytes = sum(_bytes_by_facet(gridding, self.job.layout.facet_count))
+        self.in_transform.seconds += time.thread_time() - began - preparing.seconds
+        return Gridding.empty(gridding.tally)
+
+
+def _bytes_by_facet(gridding: Gridding, facets: int) -> list[int]:
+    """Cut a unit's result as the facets would pull it, and return the bytes for each."""
+    sizes, start = [0] * facets, 0
+    while True:
+        message = gridding.cut(range(facets), start)
+        start += len(message.subgrids)
+        for facet in range(facets):
+            sizes[facet] += sum(_bytes_in(each[facet]) for each in message.contributions)
+        if message.last:
+            return sizes
+
+
+def _bytes_in(value: Any) -> int:
+    is_nested = isinstance(value, tuple | list)
+    return sum(map(_bytes_in, value)) if is_nested else getattr(value, "nbytes", 0)
+
+
+class _Sampler:
+    """Runs stretches of the units of one step."""
+
+    def __init__(self, step: Step, plan: Plan, table: SimulatedTable, store: Store) -> None:
+        self._plan, self._table, self._store = plan, table, store
+        self._operation = operation = operation_of(step)
+        assert isinstance(operation, Map | Reduce)
+        data, self._workspace, self._cache = step.observation, Workspace(), dict[str, Any]()
+        self._source: ChunkSource = table
+        if data.members:
+            self._source = View(data, [table], lambda: bytes(read(store, data.table)))
+        sizes = plan.slots, plan.unit_count, plan.credit_bytes, plan.facet_credit_bytes
+        terms = operation.model.image(store).terms if operation.model else None
+        means = {"sample_bytes": plan.sample_bytes, "terms": terms}
+        self._job = Job("job", "run", data, plan.layout, *sizes, operation, **means)
+
+    def fold_seconds(self) -> float:
+        layout = self._plan.layout
+        pixels = np.ones([side.stop - side.start for side in layout.facet_region(0)], np.float32)
+        model, began = FacetModel(layout, 0, pixels, 1), time.thread_time()
+        model.prepare(0)
+        return time.thread_time() - began
+
+    def sample(self, number: int) -> _Sample:
+        plan, members = self._plan, self._plan.unit_chunks_and_parts(number)
+        most = MOST_VISIBILITIES / (_SLOWER_WITH_MODEL if self._operation.model else 1)
+        count = min(len(members), math.ceil(len(members) * most / plan.sizes[number]))
+        stretch = members[(len(members) - count) // 2 :][:count]
+        allocator.reuse_buffers(HEAP_BYTES)
+        self._workspace.store(plan.sample_bytes).fill(0)
+        self._workspace.scratch(scratch_bytes(plan.layout)).fill(0)
+        self._run(stretch[:1])  # so that what a gridder does once in a pass is done
+        unit, seconds, terms, written = self._run(stretch)
+
+        estimates = CostModel(plan.layout, plan.sample_bytes)
+        own = self._box(
+            np.concatenate([footprints(e.uvw, [e.frequencies]) for e in unit.samplings])
+        )
+        whole = self._box(np.array([self._footprint(each) for each in plan.unit(number).tolist()]))
+        for_last = max(terms[-1] - np.mean(terms), 0) if "gains" in self._operation.makes else 0
+        return _Sample(
+            visibilities=float(own.visibilities[0]),
+            planned_seconds=plan.costs[number]
+            * (estimates.seconds(own) / estimates.seconds(whole))[0],
+            planned_bytes=estimates.exchange_bytes(own)[0],
+            transform_seconds=unit.in_transform.seconds,
+            other_seconds=seconds - unit.in_transform.seconds,
+            image_bytes=unit.image_bytes,
+            model_bytes=unit.model_bytes,
+            term_bytes=sum(terms) - for_last,
+            last_facet_bytes=for_last,
+            written_bytes=written,
+        )
+
+    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, list[int], int]:
+        """Return the unit, its seconds, its terms' bytes for each facet, and the bytes to write."""
+        job, operation = self._job, self._operation
+        chunks = list(map(self._source.chunk, members))
+        samplings, hosts = [each.sampling for each in chunks], {None: []} if operation.model else {}
+        means = self._workspace, lambda: None, self._store, self._cache
+        unit = _TimedUnit(job, iter(chunks), samplings, hosts, *means)
+        terms, written, began = [0], 0, time.thread_time()
+        if isinstance(operation, Reduce):
+            terms = _bytes_by_facet(operation.grid(unit), job.layout.facet_count)
+        else:
+            written = self._predict(unit, operation)
+        return unit, time.thread_time() - began, terms, written
+
+    def _predict(self, unit: _TimedUnit, operation: Map) -> int:
+        job, written, began = self._job, 0, time.thread_time()
+        means = self._workspace, job.sample_bytes, unit.check, job.terms
+        transform = Unit(job.layout, unit.samplings, "predict", *means)
+        unit.in_transform.seconds += time.thread_time() - began
+        produced = operation.produce(unit.predictions(transform))
+        for sampling, values in zip(unit.samplings, produced, strict=True):
+            cycles = packing.bandwidth(job.layout.image, sampling)
+            packed = (
+                packing.pack(values, cycles, operation.accuracy) if self._store.remote else None
+            )
+            written += (values if packed is None else packed).nbytes
+        return written
+
+    def _footprint(self, chunk: int) -> np.void:
+        source = self._source
+        return self._table.footprint(source.locate(chunk)[1] if isinstance(source, View) else chunk)
+
+    def _box(self, found: NDArray[np.void]) -> UvBoundingBoxes:
+        return chunk_boxes(self._plan.layout, found).merged(np.arange(len(found)), np.array([0]))
+
+
+_inherited: list[_Sampler] = []
+"""The sampler of the forked processes, which is too large to be sent to them."""
+
+
+def _call_sampler(method: str, *arguments: int) -> Any:
+    return getattr(_inherited[0], method)(*arguments)
+
+
+def measure(step: Step, plan: Plan, table: SimulatedTable, store: Store) -> PassCosts:
+    """Run a few of a step's units, chosen by their cost, and scale their figures to the pass."""
+    _inherited[:] = [_Sampler(step, plan, table, store)]
+    calls = [("sample", unit) for unit in spread_by_cost(plan, SAMPLED_UNITS)] + [("fold_seconds",)]
+    with multiprocessing.get_context("fork").Pool(min(usable_cores(), len(calls))) as processes:
+        *samples, fold_seconds = processes.starmap(_call_sampler, calls, chunksize=1)
+    # Each unit stands for an equal share of the plan's seconds.
+    weights = [1 / each.planned_seconds for each in samples]
+    mean = _Sample(*np.average(samples, axis=0, weights=weights).tolist())
+    by_area = plan.exchange_bytes / mean.planned_bytes
+    by_size = plan.visibilities / mean.visibilities
+    return PassCosts(
+        transform_seconds=mean.transform_seconds * float(plan.costs.sum()) / mean.planned_seconds,
+        other_seconds=mean.other_seconds * by_size,
+        sent_bytes=mean.image_bytes * by_area
+        + mean.term_bytes * (by_size if "gains" in step.makes else by_area),
+        model_bytes=mean.model_bytes * by_area,
+        last_facet_bytes=mean.last_facet_bytes,
+        written_bytes=mean.written_bytes * by_size,
+        fold_seconds=fold_seconds,
+    )

@@ -1,0 +1,39 @@
+"""Rehearsals in which only calls take time, so that no result depends on a clock."""
+
+from dataclasses import replace
+from unittest.mock import patch
+
+import numpy as np
+
+from benchmarks.rehearsal.director import SMALL_RUN, Director, Outcome, Settings
+from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.observation import SimulatedTable, admit
+from benchmarks.rehearsal.timing import PassCosts
+from skyfacet.planning import Plan
+from skyfacet.planning.parts import plan_with_parts
+from skyfacet.service import admission
+
+UNIT_SECONDS = 40.0
+
+
+def rehearse(
+    hardware: Hardware, units_each: int, small_run_seconds: float = 0.0, sample: int = 0
+) -> Outcome:
+    """Run an invert of long units, which take just what their plan says.
+
+    Each gridder has `units_each`, of which a `sample` or else all are rehearsed.
+    """
+
+    def plan_long_units(*arguments) -> Plan:
+        ones = np.ones(units_each * hardware.gridders, int)
+        units = {"chunks": 0 * ones.astype(np.uint32), "edges": np.arange(len(ones) + 1)}
+        return replace(plan_with_parts(*arguments), **units, costs=UNIT_SECONDS * ones, sizes=ones)
+
+    def as_planned(step, plan, *_) -> PassCosts:
+        return PassCosts(transform_seconds=float(plan.costs.sum()))
+
+    table = SimulatedTable(replace(SMALL_RUN, options={"size": 2048, "dumps": 1}))
+    with patch.object(admission, "plan_with_parts", plan_long_units):
+        run = admit("invert", table, hardware)
+    settings = Settings(sample or units_each, small_run_seconds, cpu_factor=0, measure=as_planned)
+    return Director(run, table, hardware, settings).rehearse()

@@ -1,0 +1,43 @@
+"""The rehearsal keeps working as the product changes, and its arithmetic is sound."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.rehearsal.hardware import Hardware
+from tests.support.rehearsals import UNIT_SECONDS, rehearse
+
+TINY = [
+    f"--set={each}" for each in ("antennas=24", "channels=128", "dumps=4", "size=256", "field=2")
+]
+
+
+@pytest.mark.parametrize(
+    ("kind", "stage"), [("invert", "Invert"), ("predict", "Predict"), ("selfcal", "Restore")]
+)
+def test_the_command_takes_a_run_to_its_end_and_prints_json(kind, stage):
+    """If the workflow wants other steps or statistics, run `benchmarks.rehearsal.recording`."""
+    command = [sys.executable, "-m", "benchmarks.rehearsal", kind, "--nodes=2", "--cores=2", *TINY]
+    root = Path(__file__).parents[1]
+    lines = subprocess.check_output([*command, "--small-every=0"], cwd=root, text=True).splitlines()
+    figures = json.loads(lines[-1])
+    assert any(line.startswith(stage) for line in lines)
+    assert figures.keys() >= {"hours", "small_run_p99_seconds"}
+    assert 0 < figures["gridders_busy"] < 1 and 0 < figures["coordinator_busy"] < 1
+    assert figures["retired_workers"] == 0
+
+
+def test_a_sample_of_the_units_gives_the_time_of_them_all():
+    whole, sampled = (rehearse(Hardware(4, 4, 64), 16, sample=n).steps[0] for n in (16, 4))
+    assert (whole.rehearsed, sampled.rehearsed) == (1, 0.25)
+    assert whole.seconds == pytest.approx(16 * UNIT_SECONDS, rel=0.2)
+    assert sampled.seconds == pytest.approx(whole.seconds, rel=0.1)
+
+
+def test_an_ingest_that_takes_half_the_cores_doubles_a_pass():
+    half = 0.5 * 16 / Hardware.ingest_cost
+    alone, beside = (rehearse(Hardware(4, 4, 64, ingest=n), 3).steps[0] for n in (0, half))
+    assert beside.seconds == pytest.approx(2 * alone.seconds, rel=0.1)
