@@ -25,6 +25,7 @@ from skyfacet.errors import DamagedError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.operations.base import Job
 from skyfacet.scheduler.dispatch import choose_run_and_unit
+from skyfacet.scheduler.failures.rows import Part
 from skyfacet.scheduler.invert import (
     FinishFacetOrder,
     InvertSchedule,
@@ -257,7 +258,7 @@ class Epoch:
         workers.append(self.worker())
         if self.schedule:
             self.schedule.worker_lost(lost, self.now)
-            self.schedule.quarantine.on_unrelated_worker_death()
+            self.schedule.failures.excuse_deaths(Part.UNIT)
 
 
 class ExactlyOnce(RuleBasedStateMachine):

@@ -6,6 +6,8 @@ import pytest
 from skyfacet.data.chunks import Tally
 from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.draining import move_work_off_nodes, occupied_nodes
+from skyfacet.scheduler.failures.rows import Part
+from skyfacet.scheduler.failures.verdict import TRIES, UNIT_FAILURES
 from skyfacet.scheduler.invert import (
     FinishFacetOrder,
     InvertSchedule,
@@ -33,7 +35,6 @@ from skyfacet.scheduler.schedule import (
     UnitAttempt,
 )
 from skyfacet.scheduler.stragglers import BrokenConnections
-from skyfacet.scheduler.unit_quarantine import STRIKES, TRIALS
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.commits import MAX_RECEIPTS
 from skyfacet.store import Ref
@@ -442,7 +443,7 @@ class TestFailingUnits:
             if attempt := feed(schedule, gridder, now):
                 schedule.failed(attempt, "It breaks.", now, died)
             elif outside_faults:
-                schedule.quarantine.on_unrelated_worker_death()
+                schedule.failures.excuse_deaths(Part.UNIT)
             if failures := taken(schedule, FailRunOrder):
                 return failures
         return []
@@ -454,9 +455,9 @@ class TestFailingUnits:
     def test_a_death_in_the_last_trial_does_not_hide_that_a_chunk_is_missing(self) -> None:
         """The coordinator suspends the run, and does not fail it, only if it is told that."""
         schedule = inverting(units=1)
-        for now in range(STRIKES + TRIALS):
+        for now in range(UNIT_FAILURES + TRIES):
             attempt = feed(schedule, Worker(f"g{now}", f"node{now % 3}", 4 * GIB), now)
-            if now < STRIKES + TRIALS - 1:
+            if now < UNIT_FAILURES + TRIES - 1:
                 schedule.failed(attempt, "A chunk is missing.", now)
             else:
                 schedule.worker_lost(attempt.gridder, now)
@@ -465,7 +466,7 @@ class TestFailingUnits:
 
     def test_another_error_in_the_last_trial_does_not_hide_it_either(self) -> None:
         schedule = inverting(units=1)
-        reasons = ["A chunk is missing."] * (STRIKES + TRIALS - 1) + ["MemoryError"]
+        reasons = ["A chunk is missing."] * (UNIT_FAILURES + TRIES - 1) + ["MemoryError"]
         for now, reason in enumerate(reasons):
             attempt = feed(schedule, Worker(f"g{now}", f"node{now % 3}", 4 * GIB), now)
             schedule.failed(attempt, reason, now)
@@ -483,11 +484,11 @@ class TestFailingUnits:
             feed(schedule, gridder)
             schedule.worker_lost(gridder, 0.0)
         trial = feed(schedule, G3)
-        assert trial.trial
+        assert trial.alone
         assert choose_run_and_unit(G3, [schedule, other], 2, 0.0) is None
         assert feed(schedule, G1) is None
         finish(schedule, trial)
-        assert not feed(schedule, G1).trial
+        assert not feed(schedule, G1).alone
 
 
 class TestResidual:

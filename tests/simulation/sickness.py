@@ -17,7 +17,7 @@ from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.store_watch import StoreWatch
 from skyfacet.errors import UnavailableError
 from skyfacet.runtime.simulated.world import this_thread
-from skyfacet.scheduler.blame import Witnesses
+from skyfacet.scheduler.failures.verdict import Quorum
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 from tests.simulation import cluster as simulated
@@ -131,8 +131,8 @@ def _refuse_memory() -> None:
 
 def one_node_convicts() -> None:
     """Failures on one node are enough to fail a run."""
-    Witnesses.agree = lambda *_: True
-    Witnesses.wanted = lambda self, _: frozenset()
+    Quorum.agree = lambda *_: True
+    Quorum.wanted = lambda self, _: frozenset()
     housing.avoiding = lambda demand, *_: demand
 
 

@@ -10,8 +10,8 @@ import pytest
 from skyfacet.coordinator.passes import base
 from skyfacet.errors import DamagedError, NotFoundError, UnavailableError
 from skyfacet.runtime.simulated.world import this_thread
+from skyfacet.scheduler.failures.verdict import TRIES, UNIT_FAILURES
 from skyfacet.scheduler.schedule import Schedule
-from skyfacet.scheduler.unit_quarantine import STRIKES, TRIALS
 from skyfacet.state import probes
 from skyfacet.state.commits import FencedRun
 from skyfacet.state.drains import request_drain
@@ -189,11 +189,11 @@ def a_chunk_is_missing_amid_errors(desk: Desk, comes_back: bool) -> None:
     def fail(self: Any, attempt: Any, reason: str, *rest: Any) -> None:
         nonlocal back
         reasons.append(reason)
-        back = 0 if comes_back and len(reasons) > STRIKES else back
+        back = 0 if comes_back and len(reasons) > UNIT_FAILURES else back
         failed(self, attempt, reason, *rest)
 
     def lack_memory(*_: object) -> None:
-        if STRIKES < len(reasons) < STRIKES + TRIALS or (comes_back and not back):
+        if UNIT_FAILURES < len(reasons) < UNIT_FAILURES + TRIES or (comes_back and not back):
             raise MemoryError
 
     store, failed, reasons = desk.cluster.store, Schedule.failed, list[str]()

@@ -14,7 +14,7 @@ from skyfacet.coordinator.passes import base
 from skyfacet.errors import SuspectObjectError
 from skyfacet.planning.memory import PROCESS_BYTES
 from skyfacet.runtime.simulated.world import this_thread
-from skyfacet.scheduler.blame import NodeBlame
+from skyfacet.scheduler.failures.nodes import NodeHealth
 from skyfacet.service.app import list_nodes
 from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.drains import request_drain
@@ -171,8 +171,8 @@ def a_run_is_faulty(desk: Desk, fault: str, room: int, sickness: str) -> None:
         before(FacetWorker, "restore", lambda job, incarnation, _: strike(job, incarnation.facet))
     if room:
         leave_room_for(room)
-    held, hold = set(), NodeBlame._hold
-    NodeBlame._hold = lambda self, node, *rest: (held.add(node), hold(self, node, *rest))
+    held, hold = set(), NodeHealth.hold
+    NodeHealth.hold = lambda self, node, *rest: (held.add(node), hold(self, node, *rest))
     sick = set(desk.followers[:1] if sickness else ())
     for node in sick:
         desk.sickness.strike(node, sickness)

@@ -15,8 +15,8 @@ from skyfacet.scheduler.sharing import ClusterSharingPolicy
 
 
 def _needs_any_gridder(schedule: Schedule, largest_sound: float) -> bool:
-    """Return whether a run is too large for the sound gridders, or needs more nodes for a trial."""
-    return bool(schedule.quarantine.trials.nodes) or schedule.plan.gridder_bytes > largest_sound
+    """Return whether a run is too large for the sound gridders, or needs more nodes to try on."""
+    return schedule.has_failed_alone or schedule.plan.gridder_bytes > largest_sound
 
 
 class UnitDispatcher:

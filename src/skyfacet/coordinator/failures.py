@@ -1,17 +1,15 @@
 """Telling whether a failure is a run's own, or that of a worker, a node or this leader."""
 
 import logging
+import math
+import random
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import replace
-from typing import Any
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.drainer import NodeDrainer
 from skyfacet.coordinator.fleet import Spawn, WorkerFleet
-from skyfacet.coordinator.passes.base import (
-    Pass,
-)
 from skyfacet.coordinator.run_queue import (
     OVERDUE_SECONDS,
     RETRY_SECONDS,
@@ -24,18 +22,19 @@ from skyfacet.errors import (
     MissingObjectError,
     UnreadableError,
 )
-from skyfacet.scheduler.blame import LeaderFailures, NodeBlame
+from skyfacet.scheduler.failures.nodes import FIRST_HOLD
+from skyfacet.scheduler.failures.rows import Outcome, Part, Row, Work
+from skyfacet.scheduler.failures.table import FailureTable
+from skyfacet.scheduler.failures.verdict import Quorum, Verdict, verdict
 from skyfacet.scheduler.messages import Worker
-from skyfacet.scheduler.overflows import MemoryOverflowTracker
-from skyfacet.scheduler.placement import (
-    fits_alone,
-)
-from skyfacet.scheduler.run_quarantine import RunProgressAtCrash, RunQuarantine
+from skyfacet.scheduler.placement import fits_alone
 from skyfacet.scheduler.schedule import FailRunOrder, Schedule
 from skyfacet.state.records import Node, QueueState
 from skyfacet.store import Store
 
 log = logging.getLogger(__name__)
+
+_INHERITED = -math.inf  # the time of an earlier coordinator's failure
 
 
 class UnconfirmedError(Exception):
@@ -65,12 +64,10 @@ class FailureJudge:
         clock: PauseAwareClock,
         spawn: Spawn,
     ) -> None:
-        self.blame = NodeBlame()
+        self.table = FailureTable()
         self.set_aside: dict[str, str] = {}
         """The nodes that get no work, with the reasons, as of the latest tick."""
-        self.store_watch = StoreWatch(store, node, fleet, self.blame, clock, spawn)
-        self._overflows, self._quarantine = MemoryOverflowTracker(), RunQuarantine()
-        self._own_failures = LeaderFailures(node, {})
+        self.store_watch = StoreWatch(store, node, fleet, self.table, clock, spawn)
         self._node, self._queue, self._fleet = node, queue, fleet
         self._drainer, self._clock = drainer, clock
 
@@ -78,25 +75,30 @@ class FailureJudge:
 
     def inherit(self, standing: QueueState) -> None:
         """Go on from what an earlier coordinator published."""
-        self.blame.inherit(standing.set_aside, self._clock.now())
-        self._own_failures = LeaderFailures(self._node, standing.failed_steps)
+        until = self._clock.now() + FIRST_HOLD
+        self.table.nodes.held = {node: (until, why) for node, why in standing.set_aside.items()}
+        for id, leaders in standing.failed_steps.items():
+            for node in leaders:
+                self.table.report(Row(Work(id, Part.LEADER), node, Outcome.ERROR, _INHERITED))
 
     def added_to(self, standing: QueueState) -> QueueState:
         """Return the queue's state with what a later coordinator must know of failures."""
+        steps = self.table.by_work[Part.LEADER]
+        has_failed = any(rows[-1].when != _INHERITED for rows in steps.values())
         return replace(
             standing,
-            set_aside=self.blame.set_aside,
-            failed_steps=dict(self._own_failures.nodes),
-            gives_way=self._fleet.fence if self._own_failures.wants_another_leader else None,
+            set_aside=self.table.nodes.set_aside,
+            failed_steps={work.run: tuple(row.node for row in steps[work]) for work in steps},
+            gives_way=self._fleet.fence if has_failed else None,
         )
 
     def note_nodes(self, nodes: list[Node]) -> None:
         working = {each.node for each in self._drainer.staying(self._fleet.gridders)}
         working &= {each.node for each in self._fleet.facet_workers}
-        self.blame.update(nodes, working, self._clock.now())
+        self.table.report_nodes(nodes, working, self._clock.now())
 
     def tick(self) -> None:
-        self.set_aside = self.blame.set_aside
+        self.set_aside = self.table.nodes.set_aside
         now, entries = self._clock.now(), self._queue.entries.values()
         for entry in entries:
             if entry.active and entry.active.streaming:
@@ -109,40 +111,39 @@ class FailureJudge:
 
     # One run
 
-    def forget(self, id: str) -> None:
-        """Forget the failures of a run's step, which is over."""
-        for record in (self._overflows, self._quarantine, self.blame):
-            record.forget(id)
-
     def forget_own_failures(self, id: str) -> None:
         """Forget which leaders a run's step has failed on."""
-        self._own_failures.forget(id)
+        self.table.clear(Work(id, Part.LEADER))
 
     def forget_own_failures_of_ended_runs(self, queued: set[str]) -> None:
-        for id in self._own_failures.nodes.keys() - queued:
-            self._own_failures.forget(id)
+        for id in {work.run for work in self.table.by_work[Part.LEADER]} - queued:
+            self.forget_own_failures(id)
 
-    def is_resting(self, id: str) -> bool:
-        """Return whether a run must wait, to show whether facet workers die without it too."""
-        return self._quarantine.is_resting(id, self._clock.now())
+    def rest_left(self, id: str) -> float:
+        return self.table.rest_left(id, self._clock.now())
 
     def facet_order(self, id: str, count: int) -> Sequence[int]:
-        """Return the order in which to place a run's facets."""
-        return self._quarantine.facet_order(id, count)
+        """Return the order in which to place a run's facets.
+
+        It differs in each try, so that a deadly facet meets other nodes even if all are needed.
+        """
+        tries = len(self.table.rows(Work(id, Part.WORKERS)).counted)
+        return random.Random(tries).sample(range(count), count) if tries else range(count)
 
     def must_run_alone(self, id: str) -> bool:
-        entry = self._queue.entries[id]
-        overflows = self._overflows.is_suspect(id, entry.active.progress if entry.active else 0)
-        return overflows or self._quarantine.is_suspect(id, entry.reach)
+        entry, is_quarantined = self._queue.entries[id], self.table.is_quarantined
+        saved = entry.active.progress if entry.active else 0
+        overflows = is_quarantined(Work(id, Part.MEMORY), saved)
+        return overflows or is_quarantined(Work(id, Part.WORKERS), entry.reach)
 
-    def suspected_hosts(self, id: str) -> list[set[str]]:
+    def nodes_to_avoid(self, id: str) -> list[set[str]]:
         """Return sets of nodes that a run's facets should avoid, in order of preference."""
         active, aside = self._queue.entries[id].active, self.set_aside.keys()
-        own = [
-            *(active.schedule.suspected_hosts() if active else ()),
-            *self._quarantine.suspected_hosts(id),
-            self._overflows.suspected_hosts(id),
-        ]
+        own = active.schedule.nodes_to_avoid() if active else []
+        crashes = self.table.rows(Work(id, Part.WORKERS))
+        if verdict(crashes) >= Verdict.QUARANTINED:
+            own += [crashes.tried_nodes, crashes.agreeing_nodes]
+        own.append(self.table.rows(Work(id, Part.MEMORY)).agreeing_nodes)
         own = [nodes for nodes in own if nodes]
         if not own:
             return [set(aside)]
@@ -151,77 +152,83 @@ class FailureJudge:
     @asynccontextmanager
     async def doubting_own_errors(self, id: str, entry: QueuedRun) -> AsyncIterator[None]:
         """Get a second opinion on any error in a run's step that this node may cause."""
-        node = self._node
         try:
             yield
         except Exception as error:
             if isinstance(error, DamagedError) and error.ref:
                 entry.active = None
-                if not await self.store_watch.confirm_damage(error.ref, node):
+                if not await self.store_watch.confirm_damage(error.ref, self._node):
                     raise UnconfirmedError(PROBE_SECONDS) from error
-            elif (
-                _may_be_of_this_machine(error)
-                and self.blame.has_other_leader(node)
-                and not self._own_failures.is_guilty(id)
-            ):
+            elif _may_be_of_this_machine(error) and self._needs_another_leader(id):
                 log.warning("Another leader is to try run %s: %r", id, error, extra={"run": id})
                 raise UnconfirmedError(RETRY_SECONDS) from error
             raise
 
+    def _needs_another_leader(self, id: str) -> bool:
+        """Record this leader's failure at a step, and return whether another should try it."""
+        leaders = {name for name, node in self.table.nodes.reports.items() if node.may_lead}
+        if leaders <= {self._node}:
+            return False
+        row = Row(Work(id, Part.LEADER), self._node, Outcome.ERROR, self._clock.now())
+        rows = self.table.report(row)
+        any_two = Quorum(frozenset(leaders | rows.tried_nodes), enough=2)
+        return verdict(rows, any_two) is not Verdict.FAULTY
+
     # Lost workers
 
     def worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
-        suspects = {} if stalled else self._record_worker_death(worker, is_facet_worker)
+        quarantined = {} if stalled else self._report_death(worker, is_facet_worker)
         schedules = [each.schedule for each in self._queue.passes]
-        on_trial = any(attempt.trial for each in schedules for attempt in each.attempts_on(worker))
+        was_alone = any(attempt.alone for each in schedules for attempt in each.attempts_on(worker))
+        if not (was_alone or stalled):
+            self.table.excuse_deaths(Part.UNIT, Part.FACET)
         for each in self._queue.passes:
             with each.contain_errors():
-                if not (on_trial or stalled):
-                    each.schedule.on_unrelated_worker_death()
                 each.schedule.worker_lost(worker, self._clock.now(), stalled)
                 each.start_scheduled_calls()
-        for id, active in suspects.items():
-            if self._quarantine.is_guilty(id, active.schedule.facet_witnesses(self._clock.now())):
+        for id, schedule in quarantined.items():
+            if self._verdict(Work(id, Part.WORKERS), schedule) is Verdict.FAULTY:
                 reason = "Its facet workers die every time that it runs: see the nodes' logs."
-                active.schedule.actions.append(FailRunOrder(reason))
+                schedule.actions.append(FailRunOrder(reason))
             else:
                 self._queue.suspend(id, "to try it alone")
 
-    def _record_worker_death(
-        self, worker: Worker, is_facet_worker: bool
-    ) -> dict[str, Pass[Any, Any]]:
+    def _report_death(self, worker: Worker, is_facet_worker: bool) -> dict[str, Schedule]:
         """Record a worker's death, and return the runs that may well have caused it."""
         if not is_facet_worker:
-            self._quarantine.on_unrelated_worker_death()
+            self.table.excuse_deaths(Part.WORKERS)
             return {}
-        now, tenants, passes = self._clock.now(), {}, {}
+        now, runs, schedules = self._clock.now(), {}, {}
         for id, entry in self._queue.entries.items():
             if entry.active and entry.active.schedule.facets.on(worker):
-                tenants[id], passes[id] = (
-                    RunProgressAtCrash(entry.reach, now - entry.active_since),
-                    entry.active,
-                )
-        return {id: passes[id] for id in self._quarantine.record(tenants, now, worker.node)}
+                runs[id] = entry.reach, now - entry.active_since
+                schedules[id] = entry.active.schedule
+        return {id: schedules[id] for id in self.table.report_crash(worker.node, now, runs)}
 
     def on_memory_overflow(self, worker: Worker) -> None:
         active = {id: entry.active for id, entry in self._queue.entries.items() if entry.active}
         tenants = {id: each for id, each in active.items() if worker in each.schedule.lost_hosts}
-        for id in tenants:
-            self._quarantine.forget(id)  # this death has its explanation
         progress = {id: each.progress for id, each in tenants.items()}
-        guilty = self._overflows.record(progress, worker.node)
-        if guilty and not self._may_fit_elsewhere(guilty, tenants[guilty].schedule):
-            reason = (
-                f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
-                "raise --facet-memory, or ask for more facets."
-            )
-            tenants[guilty].schedule.actions.append(FailRunOrder(reason))
+        self.table.report_overflow(worker.node, self._clock.now(), progress)
+        for id, each in tenants.items():
+            self.table.clear(Work(id, Part.WORKERS))  # this death has its explanation
+            if self._fits_nowhere(Work(id, Part.MEMORY), each.schedule):
+                reason = (
+                    f"Its facet workers pass their cap of {worker.memory >> 20:,} MiB every time: "
+                    "raise --facet-memory, or ask for more facets."
+                )
+                each.schedule.actions.append(FailRunOrder(reason))
         for id in list(tenants)[1:]:
             self._queue.suspend(id, "to try it alone")
 
-    def _may_fit_elsewhere(self, id: str, schedule: Schedule) -> bool:
-        """Return whether a run that passes its cap has done so on few nodes, and can avoid them."""
-        now, nodes = self._clock.now(), self._overflows.suspected_hosts(id)
-        demand, workers = schedule.demand(now), self._drainer.staying(self._fleet.facet_workers)
+    def _verdict(self, work: Work, schedule: Schedule) -> Verdict:
+        return verdict(self.table.rows(work), schedule.quorum(work, self._clock.now()))
+
+    def _fits_nowhere(self, work: Work, schedule: Schedule) -> bool:
+        """Return whether a run keeps passing its cap, on enough nodes or on those that it needs."""
+        if (state := self._verdict(work, schedule)) is not Verdict.UNCONFIRMED:
+            return state is Verdict.FAULTY
+        nodes = self.table.rows(work).agreeing_nodes
+        workers = self._drainer.staying(self._fleet.facet_workers)
         others = {each for each in workers if each.node not in nodes}
-        return not schedule.facet_witnesses(now).agree(nodes) and fits_alone(demand, others)
+        return not fits_alone(schedule.demand(self._clock.now()), others)

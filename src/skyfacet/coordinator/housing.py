@@ -101,7 +101,7 @@ class FacetHousing:
         for id, entry in self._queue.entries.items():
             if demand := entry.demand(now):
                 alone = self._judge.must_run_alone(id)
-                demand = avoiding(demand, workers, self._judge.suspected_hosts(id))
+                demand = avoiding(demand, workers, self._judge.nodes_to_avoid(id))
                 shunned = {
                     *demand.shunned,
                     *sluggish,
@@ -113,7 +113,7 @@ class FacetHousing:
 
     def _evict_unsavable_facets(self, schedule: Schedule, barred: set[Worker]) -> None:
         """Take facets off nodes that cannot use the store, if they can or must go elsewhere."""
-        sick = self._judge.blame.cannot_use_store
+        sick = self._judge.table.nodes.cannot_use_store
         for host, facets in list(schedule.facets.by_host().items()) if sick else ():
             if host.node in sick and (host in barred or host.node in self._drainer.leaving):
                 for incarnation in list(facets):

@@ -118,7 +118,7 @@ class Coordinator:
             dispatcher.feed,
             dispatcher.feed_all,
             {},
-            judge.blame,
+            judge.table,
             judge.store_watch,
         )
         self._steps = StepRunner(
@@ -205,7 +205,7 @@ class Coordinator:
             for id in self._queue.entries.keys() - set(waiting):
                 self._queue.entries.pop(id).task.cancel()
                 self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
-                self._judge.forget(id)
+                self._judge.table.end_step(id)
             self._judge.forget_own_failures_of_ended_runs(set(waiting))
             for id in waiting:
                 if id not in self._queue.entries:

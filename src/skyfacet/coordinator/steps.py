@@ -115,7 +115,7 @@ class StepRunner:
             if not delay:
                 self._judge.forget_own_failures(id)
             if not fenced.run.finished:
-                self._judge.forget(id)
+                self._judge.table.end_step(id)
                 self._queue.enqueue(id, entry.reserved, delay)
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: QueuedRun) -> None:
@@ -222,9 +222,10 @@ class StepRunner:
                 return
 
     async def _rest(self, fenced: FencedRun) -> None:
-        if self._judge.is_resting(fenced.run.id):
-            await self._say_waiting(fenced, "a sign that facet workers die without it too")
-        while self._judge.is_resting(fenced.run.id):
+        if seconds := math.ceil(self._judge.rest_left(fenced.run.id)):
+            reason = f"a retry alone, after {seconds} s in quarantine for repeated worker crashes"
+            await self._say_waiting(fenced, reason)
+        while self._judge.rest_left(fenced.run.id):
             await asyncio.sleep(REST_POLL_SECONDS)
 
     async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:

@@ -10,7 +10,9 @@ from itertools import count
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.fleet import Spawn, WorkerFleet, WorkerLostError
-from skyfacet.scheduler.blame import NodeBlame, Work
+from skyfacet.scheduler.failures.rows import Outcome, Part, Row, Rows, Weight, Work
+from skyfacet.scheduler.failures.table import FailureTable
+from skyfacet.scheduler.failures.verdict import Verdict, verdict
 from skyfacet.scheduler.messages import Worker
 from skyfacet.state.probes import is_damaged, probe_store
 from skyfacet.store import Ref, Store
@@ -41,11 +43,11 @@ class StoreWatch:
         store: Store,
         node: str,
         fleet: WorkerFleet,
-        blame: NodeBlame,
+        table: FailureTable,
         clock: PauseAwareClock,
         spawn: Spawn,
     ) -> None:
-        self._store, self._own_node, self._fleet, self._blame = store, node, fleet, blame
+        self._store, self._own_node, self._fleet, self._table = store, node, fleet, table
         self._now, self._spawn = clock.now, spawn
         self._examined: dict[str, int] = {}  # with the largest write that each has failed
         self._cleared: dict[str, float] = {}  # when each node last passed its examination
@@ -61,7 +63,7 @@ class StoreWatch:
         self._examined[node] = max(self._examined.get(node, 0), unwritten_bytes)
 
     async def _examine(self, node: str) -> None:
-        failures, sick = 0, self._blame.cannot_use_store
+        failures, sick = 0, self._table.nodes.cannot_use_store
         with suppress(WorkerLostError):  # its next failure begins another examination
             await asyncio.sleep(PROBE_SECONDS)  # most failures pass by themselves
             relapsed = self._now() < self._cleared.get(node, -math.inf) + RELAPSE_SECONDS
@@ -98,9 +100,11 @@ class StoreWatch:
 
         A caller that `can_wait` needs a second node even if all others have long been away.
         """
-        agreeing = {node}
-        while not (witnesses := self._blame.witnesses(self._now())).agree(agreeing):
-            peer = self._peer(witnesses.able - witnesses.wanted(agreeing) | agreeing)
+        read, reason = Work("", Part.READ), f"It misreads {ref.key}."
+        rows = Rows([Row(read, node, Outcome.ERROR, self._now())])
+        while verdict(rows, quorum := self._table.quorum(self._now())) is not Verdict.FAULTY:
+            agreeing = rows.agreeing_nodes
+            peer = self._peer(quorum.able - quorum.wanted(agreeing) | agreeing)
             if peer is None:
                 return None
             seconds = CALL_SECONDS + ref.size / SLOWEST_READ
@@ -109,16 +113,15 @@ class StoreWatch:
             except WorkerLostError:
                 return None
             if found is False:
-                work, now = Work("", "", "read", 0), self._now()
-                self._blame.record_failure(node, work, f"It misreads {ref.key}.", False, now)
-                self._blame.record_success(peer.node, work, now)
+                now = self._now()
+                self._table.report(Row(read, node, Outcome.ERROR, now, reason, Weight.NONE))
+                self._table.report(Row(read, peer.node, Outcome.SUCCESS, now))
             if not found:
                 return found
-            agreeing.add(peer.node)
-        if agreeing == {node} and can_wait and self._blame.has_other_witness(node):
+            rows = Rows([*rows, Row(read, peer.node, Outcome.ERROR, self._now())])
+        others = (each for each in self._table.nodes.reports.values() if each.name != node)
+        if len(rows) == 1 and can_wait and any(each.cores for each in others):
             return None
-        if (
-            agreeing == {node} and node != self._own_node
-        ):  # the only other is a leader with no cores
+        if len(rows) == 1 and node != self._own_node:  # the only other is a leader with no cores
             return await asyncio.to_thread(is_damaged, self._store, ref)
         return True

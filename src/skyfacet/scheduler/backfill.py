@@ -51,7 +51,7 @@ class Backfill:
         for lender in self._lenders:
             for gridder in self.lent:
                 lender.actions.extend(
-                    ReleaseAttemptOrder(a) for a in lender.attempts_on(gridder) if not a.trial
+                    ReleaseAttemptOrder(a) for a in lender.attempts_on(gridder) if not a.alone
                 )
 
     def _take_sides(self, schedules: Collection[Schedule], gridders: int) -> None:

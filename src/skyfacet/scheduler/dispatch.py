@@ -24,7 +24,7 @@ def choose_run_and_unit(
     another run could keep it waiting for ever.
     """
     attempts = [attempt for schedule in schedules for attempt in schedule.attempts_on(gridder)]
-    if len(attempts) >= DEPTH or any(attempt.trial for attempt in attempts):
+    if len(attempts) >= DEPTH or any(attempt.alone for attempt in attempts):
         return None
     # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
     sharing_the_tail = gridders if len(schedules) == 1 else 0
@@ -34,7 +34,7 @@ def choose_run_and_unit(
         unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)
         if unit is None:
             continue
-        needs_solitude = unit == schedule.quarantine.accused and bool(attempts)
+        needs_solitude = unit == schedule.quarantined and bool(attempts)
         if needs_solitude or peak_bytes(gridder, schedule, schedules) > gridder.memory:
             return None
         return schedule, unit

@@ -16,14 +16,15 @@ from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
-from skyfacet.scheduler.blame import NodeBlame, Witnesses, Work
+from skyfacet.scheduler.failures.rows import Outcome, Part, Row, Rows, Weight, Work
+from skyfacet.scheduler.failures.table import FailureTable
+from skyfacet.scheduler.failures.verdict import Quorum, Verdict, facet_due, unit_due, verdict
 from skyfacet.scheduler.fair_share import RunShare
 from skyfacet.scheduler.locality import UnitQueuesByNode
 from skyfacet.scheduler.messages import FacetIncarnation, UnitCoreTime, Worker
 from skyfacet.scheduler.placement import FacetMemoryDemand, Homes, assign_facets_to_workers
 from skyfacet.scheduler.residency import FacetLocations
 from skyfacet.scheduler.stragglers import BrokenConnections, LaggingWorkerDetector
-from skyfacet.scheduler.unit_quarantine import STRIKES, Trials, UnitQuarantine
 
 OVERDUE = 3.0
 """A unit is given to a second gridder once it has taken this many times what was expected."""
@@ -32,8 +33,8 @@ EARLY_SECONDS = 2.0
 """With a remote store, a unit may be queued at most so many planned seconds sooner. That hides its
 first reads, while a long unit that is queued behind another would only lengthen the tail."""
 
-LONGEST_FACET_TRIAL = 30.0
-"""The most seconds of a facet's trial that lengthen its next rest, in which it holds its memory."""
+LONGEST_FACET_TRY = 30.0
+"""The most seconds of a facet's try that lengthen its next rest, in which it holds its memory."""
 
 SHUN_SECONDS = 120.0  # doubled each time
 HOSTS_PER_MOVE = 4
@@ -56,7 +57,7 @@ class UnitAttempt:
     gridder: Worker
     since: float
     cost: float  # with that of the attempt ahead of it on the gridder
-    trial: bool
+    alone: bool  # the unit is quarantined
     adopted: bool = False  # an earlier coordinator began it
 
 
@@ -96,9 +97,9 @@ class Schedule(ABC):
         self.plan = plan
         self.actions: deque[object] = deque()
         self.facets = FacetLocations(plan.layout.facet_count)
-        self.quarantine = UnitQuarantine()
-        self.blame, self.work = NodeBlame(), Work("", "", "", 0)
-        """The cluster's record of its nodes' failures, and this pass's name there."""
+        self.failures, self._name = FailureTable(), Work("", Part.UNIT)  # until `report_to`
+        self.quarantined: int | None = None
+        """The unit that is being tried alone, while the rest of the pass waits."""
         self.cuts = BrokenConnections()
         self.pace = LaggingWorkerDetector(
             4 + plan.facet_bytes / 1e8, now
@@ -139,12 +140,15 @@ class Schedule(ABC):
         self._by_unit: dict[int, list[UnitAttempt]] = {}  # only those whose result we still want
         self._cost_done = self._seconds_taken = 0.0
         self._shunned: dict[Worker, float] = {}
-        self._offences: Counter[Worker] = Counter()
+        self._times_shunned: Counter[Worker] = Counter()
         self._rebalance_due = now + REBALANCE_SECONDS
-        self._facet_trials: dict[int, Trials] = {}  # of facets whose latest stay has failed
-        self._facet_deaths: Counter[int] = Counter()
         self._exchanged: set[str] = set()  # nodes that have given up a failing facet for another
-        self._unit_witnesses: tuple[float, Witnesses] = -math.inf, Witnesses()  # and as of when
+        self._unit_quorum = -math.inf, Quorum()  # and as of when
+
+    def report_to(self, failures: FailureTable, run: str, step: str, operation: str) -> None:
+        """Use the cluster's table of failures, in which this pass's work starts afresh."""
+        self.failures, self._name = failures, Work(run, Part.UNIT, step, operation)
+        failures.clear_run(run, Part.UNIT, Part.FACET)
 
     @property
     def unit_bytes(self) -> int:
@@ -247,11 +251,12 @@ class Schedule(ABC):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
             return None
-        if (accused := self.quarantine.accused) is not None:
-            if self._needs_computing(accused):
-                due = accused not in self._by_unit and self._may_try(accused, gridder.node, now)
-                return accused if due else None
-            self.quarantine.clear_suspicion(accused)
+        if (alone := self.quarantined) is not None:
+            if self._needs_computing(alone):
+                due = alone not in self._by_unit and self._may_try(alone, gridder.node, now)
+                return alone if due else None
+            self.failures.clear(self._work(Part.UNIT, alone))
+            self.quarantined = None
         while self._pending and not self._is_open(self._pending[0][1]):
             self._dequeue(heapq.heappop(self._pending)[1])
         if not self._pending:
@@ -274,10 +279,17 @@ class Schedule(ABC):
         in_time = self._seconds_until_finished(unit, gridder) * gridders <= rest
         return unit if idle or in_time or not gridders else None
 
-    def _may_try(self, accused: int, node: str, now: float) -> bool:
-        if now > self._unit_witnesses[0] + 0.1:  # every gridder asks
-            self._unit_witnesses = now, self._witnesses_of_unit(accused, now)
-        return now >= self.quarantine.trials.due(node, self._unit_witnesses[1])
+    def _may_try(self, unit: int, node: str, now: float) -> bool:
+        work = self._work(Part.UNIT, unit)
+        if now > self._unit_quorum[0] + 0.1:  # every gridder asks
+            self._unit_quorum = now, self.quorum(work, now)
+        return now >= unit_due(self.failures.rows(work), node, self._unit_quorum[1])
+
+    @property
+    def has_failed_alone(self) -> bool:
+        """Whether a unit has failed in quarantine, so that even nodes set aside may try it."""
+        unit = self.quarantined
+        return unit is not None and bool(self.failures.rows(self._work(Part.UNIT, unit)).counted)
 
     def _seconds_until_finished(self, unit: int, gridder: Worker) -> float:
         """Return the estimated seconds until a gridder would finish this unit, after its present
@@ -288,10 +300,10 @@ class Schedule(ABC):
 
     def begin(self, unit: int, gridder: Worker, now: float, id: int | None = None) -> UnitAttempt:
         """Record a new attempt at a unit, or with `id` one that an earlier coordinator began."""
-        cost, trial = self._seconds_until_finished(unit, gridder), unit == self.quarantine.accused
+        cost, alone = self._seconds_until_finished(unit, gridder), unit == self.quarantined
         adopted = id is not None
         attempt = UnitAttempt(
-            next(self._ids) if id is None else id, unit, gridder, now, cost, trial, adopted
+            next(self._ids) if id is None else id, unit, gridder, now, cost, alone, adopted
         )
         self.counts["units_speculated"] += unit in self._by_unit and not adopted
         self._dequeue(unit)
@@ -312,7 +324,7 @@ class Schedule(ABC):
 
         A unit that is being tried alone keeps its gridder.
         """
-        if attempt.id in self.running and not attempt.trial:
+        if attempt.id in self.running and not attempt.alone:
             self._leave_core(attempt)
             self._off_cores[attempt.id] = attempt
             self._writing[attempt.gridder] += 1
@@ -340,21 +352,32 @@ class Schedule(ABC):
             return
         self.on_attempt_abandoned(attempt)
         unit, node = attempt.unit, attempt.gridder.node
-        self.blame.record_failure(node, self._work("unit", unit), reason, died, now)
-        if not (attempt.trial and unit == self.quarantine.accused):
-            self.quarantine.count_failure(unit, node, now)
-            return
-        trials = self.quarantine.trials
-        trials.record(node, reason, died, now - attempt.since, now, counts)
-        if counts and trials.is_guilty(self._witnesses_of_unit(unit, now)):
-            self.actions.append(FailRunOrder(f"Unit {unit} fails every time. {trials.reason}"))
+        work, outcome = self._work(Part.UNIT, unit), Outcome.DEATH if died else Outcome.ERROR
+        row = Row(work, node, outcome, now, reason, Weight.SHARED, now - attempt.since)
+        state = verdict(Rows((*self.failures.rows(work), row)))
+        if attempt.alone and unit == self.quarantined:
+            row = row._replace(weight=Weight.COUNTED if counts else Weight.EXCUSED)
+        elif self.quarantined is None and state is Verdict.QUARANTINED:
+            self.quarantined, row = unit, row._replace(weight=Weight.SPARED)
+        self._report_failure(row)
 
-    def _work(self, part: str, number: int) -> Work:
-        return self.work._replace(kind=(self.work.kind, part), number=number)
+    def _work(self, part: Part, number: int) -> Work:
+        return self._name._replace(part=part, number=number)
 
-    def _witnesses_of_unit(self, unit: int, now: float) -> Witnesses:
-        work = self._work("unit", unit)
-        return self.blame.witnesses(now, gridder_bytes=self.plan.gridder_bytes, work=work)
+    def _report_failure(self, row: Row) -> None:
+        """Add a unit's or a facet's failure to the table, and fail the run if that is faulty."""
+        rows, work = self.failures.report(row), row.work
+        counts = rows[-1].weight is Weight.COUNTED
+        if counts and verdict(rows, self.quorum(work, row.when)) is Verdict.FAULTY:
+            reason = f"{work.part.title()} {work.number} fails every time. {rows.reason}"
+            self.actions.append(FailRunOrder(reason))
+
+    def quorum(self, work: Work, now: float) -> Quorum:
+        """Return the nodes that could confirm a failure of some of this pass's work."""
+        if work.part is Part.UNIT:
+            return self.failures.quorum(now, work, gridder_bytes=self.plan.gridder_bytes)
+        size = PROCESS_BYTES + self.plan.overhead_bytes + self.plan.facet_bytes
+        return self.failures.quorum(now, work, facet_bytes=size)
 
     def _record_success(self, attempt: UnitAttempt, spent: UnitCoreTime, now: float) -> bool:
         """Record a successful attempt, and return whether its result is the one that counts.
@@ -363,8 +386,10 @@ class Schedule(ABC):
         """
         if not self._end(attempt):
             return False
-        self.quarantine.clear_suspicion(attempt.unit)
-        self.blame.record_success(attempt.gridder.node, self._work("unit", attempt.unit), now)
+        if attempt.unit == self.quarantined:
+            self.quarantined = None
+        work = self._work(Part.UNIT, attempt.unit)
+        self.failures.report(Row(work, attempt.gridder.node, Outcome.SUCCESS, now))
         if not attempt.adopted:  # or most of its time was spent before this pass began
             self._cost_done += attempt.cost
             self._seconds_taken += now - attempt.since
@@ -442,7 +467,7 @@ class Schedule(ABC):
 
     def place(self, homes: Homes) -> None:
         hosts = {facet: host for host, facets in homes.items() for facet in facets}
-        for facet in sorted(self._facet_trials.keys() & hosts.keys()):
+        for facet in sorted(self._failing_facets().keys() & hosts.keys()):
             self._exchange_if_failed_there(facet, hosts)
         for facet, host in hosts.items():
             self.actions.append(LoadFacetOrder(self.facets.place(facet, host)))
@@ -453,12 +478,13 @@ class Schedule(ABC):
         Otherwise no second node could confirm its failure. A node does this once until some facet
         succeeds on it, or a sick node would take every facet in turn, and waste its work.
         """
-        host, failed = hosts[facet], self._facet_trials[facet].suspected_nodes
+        failing = self._failing_facets()
+        host, failed = hosts[facet], failing[facet].tried_nodes
         if host.node not in failed or host.node in self._exchanged:
             return
         everywhere = hosts | {other: each.host for other, each in self.facets.current.items()}
         for other, place in everywhere.items():
-            if place.node not in failed and other not in self._facet_trials:
+            if place.node not in failed and other not in failing:
                 if other not in hosts:
                     self.evict_facet(self.facets.current[other])
                 hosts[facet], hosts[other] = place, host
@@ -483,12 +509,12 @@ class Schedule(ABC):
         few = sluggish and len(self.demand(now).shunned) < len(workers) / 4
         foreseen = sluggish if few and self.fraction_processed < NEARLY_STREAMED else ()
         cut_off = self.cuts.cut_off(hosts, gridders, now)
-        suspects = [
+        candidates = [
             *((host, "gridders cannot reach it") for host in cut_off),
             (laggard, "it holds the pass back"),
             *((host, "its processor or its link is slow") for host in foreseen),
         ]
-        for host, reason in suspects:
+        for host, reason in candidates:
             away = [each for each in self.facets.current.values() if each.facet in self.facets.away]
             # The pass waits for every move, so among many hosts those that are cut off go together.
             joins = host in cut_off and HOSTS_PER_MOVE * (len(self.facets.away) + 1) <= len(hosts)
@@ -499,8 +525,8 @@ class Schedule(ABC):
                 if assign_facets_to_workers(
                     demand, others, workers - {host, *demand.shunned, *sluggish}
                 ):
-                    self._shunned[host] = now + SHUN_SECONDS * 2 ** self._offences[host]
-                    self._offences[host] += 1
+                    self._shunned[host] = now + SHUN_SECONDS * 2 ** self._times_shunned[host]
+                    self._times_shunned[host] += 1
                     self.cuts.forget(host)
                     self.move_facets_off_workers(hosts[host], now)
                     moved[host] = reason
@@ -565,50 +591,38 @@ class Schedule(ABC):
         if not self.facets.is_current(incarnation):
             return
         self.evict_facet(incarnation)
-        facet, node, died = incarnation.facet, incarnation.host.node, died_after is not None
-        self.blame.record_failure(node, self._work("facet", facet), reason, died, now)
-        self._facet_deaths[facet] += died
-        counts &= not died or self._facet_deaths[facet] > STRIKES
-        trials = self._facet_trials.setdefault(facet, Trials())
-        trials.record(node, reason, died, min(died_after or 0.0, LONGEST_FACET_TRIAL), now, counts)
-        if counts and trials.is_guilty(self.facet_witnesses(now, facet)):
-            self.actions.append(FailRunOrder(f"Facet {facet} fails every time. {trials.reason}"))
+        work, node = self._work(Part.FACET, incarnation.facet), incarnation.host.node
+        outcome = Outcome.ERROR if died_after is None else Outcome.DEATH
+        weight = Weight.COUNTED if counts else Weight.EXCUSED
+        seconds = min(died_after or 0.0, LONGEST_FACET_TRY)
+        self._report_failure(Row(work, node, outcome, now, reason, weight, seconds))
 
     def on_facet_succeeded(self, incarnation: FacetIncarnation, now: float) -> None:
         """Note that a facet has saved or finished its work, so its failures were not its own."""
-        facet, node = incarnation.facet, incarnation.host.node
-        self._facet_trials.pop(facet, None)
-        del self._facet_deaths[facet]
+        work, node = self._work(Part.FACET, incarnation.facet), incarnation.host.node
         self._exchanged.discard(node)
-        self.blame.record_success(node, self._work("facet", facet), now)
+        self.failures.report(Row(work, node, Outcome.SUCCESS, now))
 
-    def facet_witnesses(self, now: float, facet: int | None = None) -> Witnesses:
-        size = PROCESS_BYTES + self.plan.overhead_bytes + self.plan.facet_bytes
-        work = None if facet is None else self._work("facet", facet)
-        return self.blame.witnesses(now, facet_bytes=size, work=work)
+    def _failing_facets(self) -> dict[int, Rows]:
+        facets = self.failures.by_work[Part.FACET]
+        return {work.number: rows for work, rows in facets.items() if work.run == self._name.run}
 
     def facet_rest(self, incarnation: FacetIncarnation, now: float) -> float:
         """Return the seconds to wait before loading a facet, which are 0 unless it has failed."""
-        if (trials := self._facet_trials.get(incarnation.facet)) is None:
-            return 0.0
-        return max(0.0, trials.rests_until(incarnation.host.node) - now)
+        rows = self.failures.rows(self._work(Part.FACET, incarnation.facet))
+        return max(0.0, facet_due(rows, incarnation.host.node) - now) if rows else 0.0
 
-    def suspected_hosts(self) -> list[set[str]]:
+    def nodes_to_avoid(self) -> list[set[str]]:
         """Return sets of nodes that facets should avoid, from the widest to the most necessary.
 
-        The last is for the facet that is nearest to a verdict, which needs to try other nodes.
+        The last is for the facet that has failed on most nodes, which needs to try others.
         """
-        trials = self._facet_trials
-        if not trials:
+        failing, homeless = self._failing_facets(), self.facets.homeless
+        if not failing:
             return []
-        first = trials[max(trials, key=lambda f: (f in self.facets.homeless, len(trials[f].nodes)))]
-        everywhere = set[str]().union(*(each.suspected_nodes for each in trials.values()))
-        return [everywhere, first.suspected_nodes, first.nodes]
-
-    def on_unrelated_worker_death(self) -> None:
-        self.quarantine.on_unrelated_worker_death()
-        for trials in self._facet_trials.values():
-            trials.on_unrelated_worker_death()
+        first = max(failing, key=lambda f: (f in homeless, len(failing[f].agreeing_nodes)))
+        everywhere = {row.node for rows in failing.values() for row in rows}
+        return [everywhere, failing[first].tried_nodes, failing[first].agreeing_nodes]
 
     def worker_lost(self, worker: Worker, now: float, stalled: bool = False) -> None:
         """Take back a worker's work.
@@ -625,8 +639,8 @@ class Schedule(ABC):
             if stalled:
                 self.on_facet_error(incarnation, _STALLED, now, died_after=0.0, counts=False)
                 continue
-            work, reason = self._work("facet", incarnation.facet), "Its facet worker dies."
-            self.blame.record_failure(worker.node, work, reason, True, now)
+            work, reason = self._work(Part.FACET, incarnation.facet), "Its facet worker dies."
+            self.failures.report(Row(work, worker.node, Outcome.DEATH, now, reason, Weight.NONE))
             self.evict_facet(incarnation)
         self.cuts.forget(worker)
         self.pace.restart(now)  # waiting for the lost worker made others look slow

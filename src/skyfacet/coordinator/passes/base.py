@@ -26,8 +26,8 @@ from skyfacet.errors import (
 )
 from skyfacet.operations.base import Job, Operation, PassResults
 from skyfacet.runtime import Method
-from skyfacet.scheduler.blame import NodeBlame, Work
 from skyfacet.scheduler.commit_budget import CommitBudget
+from skyfacet.scheduler.failures.table import FailureTable
 from skyfacet.scheduler.locality import ChunkCacheLocations
 from skyfacet.scheduler.messages import (
     FacetIncarnation,
@@ -127,7 +127,7 @@ class PassContext:
     released: dict[Worker, Released]
     """The results that each gridder may free. It is told with its next unit, when it needs the
     room."""
-    blame: NodeBlame
+    failures: FailureTable
     store_watch: StoreWatch
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
     budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
@@ -149,8 +149,8 @@ class Pass(ABC, Generic[S, O]):
         self._committing, self._budget = asyncio.Lock(), context.budgets[job.owner]
         self._budget.reserve(fenced.record_bytes, self._now())  # for the commit that started it
         self._store_watch = context.store_watch
-        schedule.blame = context.blame
-        schedule.work = Work(job.run, fenced.run.step.name, type(job.operation).__name__, 0)
+        step, operation = fenced.run.step.name, type(job.operation).__name__
+        schedule.report_to(context.failures, job.run, step, operation)
         schedule.remote_store = context.store.remote
         schedule.start_numbering_from(context.fleet.fence * NUMBERS_PER_FENCE)
         self._report = PassProgressReport(schedule, self._now())
@@ -300,13 +300,13 @@ class Pass(ABC, Generic[S, O]):
             case FailRunOrder(reason):
                 raise await self._missing_input(reason) or SkyfacetError(reason)
 
-    async def _missing_input(self, verdict: str) -> MissingObjectError | None:
-        """Return the object that the run should wait for, in place of failing with this verdict.
+    async def _missing_input(self, reason: str) -> MissingObjectError | None:
+        """Return the object that the run should wait for, in place of failing for this reason.
 
         Work that lacks an object can succeed nowhere, so its other failures prove nothing.
         """
         for text, error in list(self._missing.items()):
-            if verdict.endswith(text) or not await is_back(self._store, error):
+            if reason.endswith(text) or not await is_back(self._store, error):
                 return error
         return None
 

@@ -82,7 +82,7 @@ class PassProgressReport:
             "the store": now < schedule.paused_until + 5 * STORE_PAUSE,
             "facets to load": schedule.facets.away,
             "a gridder with enough memory": not usable,
-            "a unit that has failed": schedule.quarantine.accused is not None,
+            "a unit that has failed": schedule.quarantined is not None,
             "the network": all(schedule.cuts.excluded_gridders(each, now) for each in usable),
             "its work to be saved": schedule.winding_down,
             "its share of the gridders": schedule.crowded and schedule.has_units_left,
