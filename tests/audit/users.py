@@ -157,15 +157,20 @@ class Load:
         return self.record.note("http", **line, status=reply.status_code)
 
     def _send(self, line: Line, headers: dict, seconds: float, content: dict) -> httpx.Response:
-        """Send a request, with a fence where the documents demand one."""
+        """Send a request, with a fence where the documents demand one.
+
+        Whoever is forbidden a fence sends the command without, so that its own refusal is judged.
+        """
         request = partial(self._http.request, headers=headers, timeout=seconds)
         method, url, path = line["method"], line["url"], line["path"]
         if NEEDS_FENCE.match(f"{method} {path}"):
             line["unsent"] = True
             fence = request("POST", f"{url}/fences", params={"path": path.partition("?")[0]})
-            if not fence.is_success:
+            if fence.is_success:
+                headers["Skyfacet-Fence"] = fence.text
+            elif fence.status_code not in (401, 403):
                 return fence
-            headers["Skyfacet-Fence"], line["unsent"] = fence.text, False
+            line["unsent"], line["start"] = False, time.monotonic()
         while (reply := request(method, url + path, **content)).status_code == 412:
             headers["Skyfacet-Fence"] = reply.headers["Skyfacet-Fence"]
         return reply
