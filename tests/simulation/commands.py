@@ -42,7 +42,10 @@ def weaken(defence: str) -> None:
 
     if defence != "fences":
         patch.object(FencedCatalog, "_commit_fenced", commit).start()
-        patch.object(Sender, "refresh", lambda *_: False).start()
+
+
+def _lateness() -> float:
+    return (random.random() < LATE_CHANCE) * random.uniform(0, LONGEST_DELAY)
 
 
 class Commander(httpx.BaseTransport):
@@ -91,7 +94,7 @@ class Commander(httpx.BaseTransport):
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         node, command = self._cluster.nodes[request.url.host], self._command
         fence, closed = request.headers.get(FENCE_HEADER), False
-        delay = (random.random() < LATE_CHANCE) * random.uniform(0, LONGEST_DELAY)
+        delay = _lateness()
 
         def serve(api: Context) -> httpx.Response:
             time.sleep(delay)
@@ -101,6 +104,7 @@ class Commander(httpx.BaseTransport):
                     taken = api.catalog.take_fence(request.url.params["path"])
                     return httpx.Response(200, json=taken)
                 api.catalog.begin_command(request.url.path, int(fence), needs_fence=True)
+                time.sleep(_lateness())  # after the fence was checked, and before the commit
                 command(api)
             except SkyfacetError as error:
                 refusal = problem(error)
