@@ -5,7 +5,7 @@ from functools import partial
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.drainer import NodeDrainer
-from skyfacet.coordinator.failures import FailureJudge
+from skyfacet.coordinator.failures import FailureWatch
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.run_queue import RunQueue
 from skyfacet.scheduler.dispatch import choose_run_and_unit
@@ -28,21 +28,21 @@ class UnitDispatcher:
         sharing: ClusterSharingPolicy,
         fleet: WorkerFleet,
         drainer: NodeDrainer,
-        judge: FailureJudge,
+        watch: FailureWatch,
         clock: PauseAwareClock,
     ) -> None:
         self._queue, self._sharing, self._fleet = queue, sharing, fleet
-        self._drainer, self._judge, self._clock = drainer, judge, clock
+        self._drainer, self._watch, self._clock = drainer, watch, clock
         self._largest_sound_gridder = 0  # bytes
         self._in_line: set[Worker] = set()  # to be offered a unit
 
     def share(self) -> None:
         """Update the runs' shares of the gridders, and suspend those that must make way."""
-        sound = self._judge.sound(self._fleet.gridders) if self._judge.set_aside else ()
+        sound = self._watch.sound(self._fleet.gridders) if self._watch.set_aside else ()
         self._largest_sound_gridder = max((each.memory for each in sound), default=0)
         passes = {id: entry.active for id, entry in self._queue.entries.items() if entry.active}
         schedules = {id: each.schedule for id, each in passes.items() if each.streaming}
-        gridders = self._judge.sound(self._fleet.gridders) or self._drainer.staying(
+        gridders = self._watch.sound(self._fleet.gridders) or self._drainer.staying(
             self._fleet.gridders
         )
         was_lent = set(self._sharing.backfill.lent)
@@ -84,8 +84,8 @@ class UnitDispatcher:
             return False
         passes = {each.schedule: each for each in self._queue.passes if each.streaming}
         barred = self._sharing.backfill.runs_barred_from(gridder)
-        is_slow = self._fleet.is_gridder_excluded(gridder, self._judge.set_aside)
-        if is_slow or gridder.node in self._judge.set_aside:
+        is_slow = self._fleet.is_gridder_excluded(gridder, self._watch.set_aside)
+        if is_slow or gridder.node in self._watch.set_aside:
             spare = math.inf if is_slow else self._largest_sound_gridder
             barred = [*barred, *(each for each in passes if not _needs_any_gridder(each, spare))]
         choice = choose_run_and_unit(

@@ -51,8 +51,8 @@ def _may_be_of_this_machine(error: Exception) -> bool:
     return isinstance(error, OSError | MemoryError) or str(error) == "can't start new thread"
 
 
-class FailureJudge:
-    """The coordinator's record of failures, by which it sets nodes aside, and fails runs."""
+class FailureWatch:
+    """The part of the coordinator that reports failures to the table, and acts on the verdicts."""
 
     def __init__(
         self,

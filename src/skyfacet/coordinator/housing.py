@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.drainer import NodeDrainer
-from skyfacet.coordinator.failures import FailureJudge
+from skyfacet.coordinator.failures import FailureWatch
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.run_queue import OVERDUE_SECONDS, RunQueue
 from skyfacet.coordinator.staffing import Staffing
@@ -32,11 +32,11 @@ class FacetHousing:
         fleet: WorkerFleet,
         staffing: Staffing,
         drainer: NodeDrainer,
-        judge: FailureJudge,
+        watch: FailureWatch,
         clock: PauseAwareClock,
     ) -> None:
         self._node, self._queue, self._sharing, self._fleet = node, queue, sharing, fleet
-        self._staffing, self._drainer, self._judge, self._clock = staffing, drainer, judge, clock
+        self._staffing, self._drainer, self._watch, self._clock = staffing, drainer, watch, clock
 
     def admit(self) -> None:
         """Give homes to the facets that lack them, and let in the runs that there is room for."""
@@ -97,11 +97,11 @@ class FacetHousing:
     def _demands(self, now: float) -> dict[str, FacetMemoryDemand]:
         demands, sluggish = {}, self._fleet.sluggish
         workers = self._drainer.staying(self._fleet.facet_workers)
-        usable = {each for each in workers - sluggish if each.node not in self._judge.set_aside}
+        usable = {each for each in workers - sluggish if each.node not in self._watch.set_aside}
         for id, entry in self._queue.entries.items():
             if demand := entry.demand(now):
-                alone = self._judge.must_run_alone(id)
-                demand = avoiding(demand, workers, self._judge.nodes_to_avoid(id))
+                alone = self._watch.must_run_alone(id)
+                demand = avoiding(demand, workers, self._watch.nodes_to_avoid(id))
                 shunned = {
                     *demand.shunned,
                     *sluggish,
@@ -113,7 +113,7 @@ class FacetHousing:
 
     def _evict_unsavable_facets(self, schedule: Schedule, barred: set[Worker]) -> None:
         """Take facets off nodes that cannot use the store, if they can or must go elsewhere."""
-        sick = self._judge.table.nodes.cannot_use_store
+        sick = self._watch.table.nodes.cannot_use_store
         for host, facets in list(schedule.facets.by_host().items()) if sick else ():
             if host.node in sick and (host in barred or host.node in self._drainer.leaving):
                 for incarnation in list(facets):

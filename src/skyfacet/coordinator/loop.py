@@ -18,7 +18,7 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.drainer import NodeDrainer
-from skyfacet.coordinator.failures import FailureJudge
+from skyfacet.coordinator.failures import FailureWatch
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.housekeeping import cleanup_loops
 from skyfacet.coordinator.housing import FacetHousing
@@ -107,10 +107,10 @@ class Coordinator:
         self._drainer = drainer = NodeDrainer(runs.catalog, node, fence)
         self._queue = queue = RunQueue(clock, self._start_step)
         self._fleet = fleet = WorkerFleet(runtime, fence, clock, spawn, self._worker_lost)
-        self._judge = judge = FailureJudge(runs.store, node, queue, fleet, drainer, clock, spawn)
-        self._staffing = staffing = Staffing(runtime, fleet, clock, spawn, judge.on_memory_overflow)
-        self._housing = FacetHousing(node, queue, sharing, fleet, staffing, drainer, judge, clock)
-        self._dispatcher = dispatcher = UnitDispatcher(queue, sharing, fleet, drainer, judge, clock)
+        self._watch = watch = FailureWatch(runs.store, node, queue, fleet, drainer, clock, spawn)
+        self._staffing = staffing = Staffing(runtime, fleet, clock, spawn, watch.on_memory_overflow)
+        self._housing = FacetHousing(node, queue, sharing, fleet, staffing, drainer, watch, clock)
+        self._dispatcher = dispatcher = UnitDispatcher(queue, sharing, fleet, drainer, watch, clock)
         self._context = context = PassContext(
             runs.store,
             fleet,
@@ -118,11 +118,11 @@ class Coordinator:
             dispatcher.feed,
             dispatcher.feed_all,
             {},
-            judge.table,
-            judge.store_watch,
+            watch.table,
+            watch.store_watch,
         )
         self._steps = StepRunner(
-            runs, context, queue, staffing, self._housing, dispatcher, judge, self._begin_again
+            runs, context, queue, staffing, self._housing, dispatcher, watch, self._begin_again
         )
 
     async def run(self) -> None:
@@ -132,15 +132,15 @@ class Coordinator:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(IO_THREADS, "io"))
         standing = await retry_until_available(self._runs.standing)
         self._sharing.inherit(standing)
-        self._judge.inherit(standing)
-        STORE_WATCH.set(self._judge.store_watch)
+        self._watch.inherit(standing)
+        STORE_WATCH.set(self._watch.store_watch)
         # No failure can be judged until the other nodes are known, with the silent ones.
-        self._judge.note_nodes(await retry_until_available(all_nodes, self._runs.catalog))
+        self._watch.note_nodes(await retry_until_available(all_nodes, self._runs.catalog))
         async with self._tasks:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
             self._spawn(self._fleet.pacer.run())
-            patrol = CheckpointPatrol(self._runs, self._judge.store_watch, self._node, self._fence)
+            patrol = CheckpointPatrol(self._runs, self._watch.store_watch, self._node, self._fence)
             for chore in (self._keep_standing, patrol.run, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
 
@@ -169,7 +169,7 @@ class Coordinator:
     def _worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
         self._staffing.worker_lost(worker, is_facet_worker)
         self._context.released.pop(worker, None)
-        self._judge.worker_lost(worker, is_facet_worker, stalled)
+        self._watch.worker_lost(worker, is_facet_worker, stalled)
 
     async def _follow_nodes(self) -> None:
         catalog = self._runs.catalog
@@ -179,7 +179,7 @@ class Coordinator:
         nodes = await retry_until_available(live_nodes, catalog)
         self._drainer.heed(await retry_until_available(all_drains, catalog), nodes)
         while True:
-            self._judge.note_nodes(nodes)
+            self._watch.note_nodes(nodes)
             self._staffing.sync_with_live_nodes(await asyncio.to_thread(self._runtime.nodes), nodes)
             await asyncio.sleep(max(NODES_SECONDS, len(nodes) / 200))
             with suppress(UnavailableError):
@@ -205,8 +205,8 @@ class Coordinator:
             for id in self._queue.entries.keys() - set(waiting):
                 self._queue.entries.pop(id).task.cancel()
                 self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
-                self._judge.table.end_step(id)
-            self._judge.forget_own_failures_of_ended_runs(set(waiting))
+                self._watch.table.end_step(id)
+            self._watch.forget_own_failures_of_ended_runs(set(waiting))
             for id in waiting:
                 if id not in self._queue.entries:
                     self._queue.enqueue(id)
@@ -226,7 +226,7 @@ class Coordinator:
             hosts = {host for each in self._queue.passes for host in each.schedule.facets.counts()}
             self._staffing.liveness.attention.update(self._fleet.facet_workers, hosts)
             self._staffing.liveness.tick()
-            self._judge.tick()
+            self._watch.tick()
             self._dispatcher.share()
             self._housing.admit()
             self._housing.move_facets()
@@ -240,12 +240,12 @@ class Coordinator:
 
     async def _keep_standing(self) -> None:
         catalog, due = self._runs.catalog, 0.0
-        told = replace(self._judge.added_to(QueueState()), gives_way=None)
+        told = replace(self._watch.added_to(QueueState()), gives_way=None)
         while True:
             users = await retry_until_available(Users(catalog).all)
             self._sharing.shares.entitled = {user.name: user.share for user in users}
             standing, now = self._sharing.standing(self._queue.admitted()), self._clock.now()
-            standing = self._judge.added_to(standing)
+            standing = self._watch.added_to(standing)
             has_news = replace(standing, use=told.use) != told
             if has_news or (now >= due and standing != told):
                 await retry_until_available(publish_standing, catalog, self._fence, standing)

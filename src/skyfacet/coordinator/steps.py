@@ -9,7 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from skyfacet.coordinator.dispatcher import UnitDispatcher
-from skyfacet.coordinator.failures import FailureJudge, UnconfirmedError
+from skyfacet.coordinator.failures import FailureWatch, UnconfirmedError
 from skyfacet.coordinator.housing import FacetHousing
 from skyfacet.coordinator.inheritance import InheritedJob, new_job_id
 from skyfacet.coordinator.pacing import RUN
@@ -67,11 +67,11 @@ class StepRunner:
         staffing: Staffing,
         housing: FacetHousing,
         dispatcher: UnitDispatcher,
-        judge: FailureJudge,
+        watch: FailureWatch,
         begin_again: Callable[[str], Awaitable[None]],
     ) -> None:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
-        self._housing, self._dispatcher, self._judge = housing, dispatcher, judge
+        self._housing, self._dispatcher, self._watch = housing, dispatcher, watch
         self._fleet, self._clock, self._begin_again = context.fleet, context.clock, begin_again
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
@@ -113,14 +113,14 @@ class StepRunner:
                 self._staffing.inheritance.end_jobs_of_run(id)
                 entry.reserved, delay = None, partial(self._await_missing_input, fenced, error)
             if not delay:
-                self._judge.forget_own_failures(id)
+                self._watch.forget_own_failures(id)
             if not fenced.run.finished:
-                self._judge.table.end_step(id)
+                self._watch.table.end_step(id)
                 self._queue.enqueue(id, entry.reserved, delay)
 
     async def _succeed_or_fail(self, fenced: FencedRun, entry: QueuedRun) -> None:
         try:
-            async with self._judge.doubting_own_errors(fenced.run.id, entry):
+            async with self._watch.doubting_own_errors(fenced.run.id, entry):
                 await self._carry_out(fenced, entry)
         except (UnconfirmedError, DeposedError, RunEndedError, StepEndedError):
             raise
@@ -190,7 +190,7 @@ class StepRunner:
         The plan is read again on admission, because a long queue's plans would fill memory.
         """
         plan = self._runs.plan(run)
-        facets = self._judge.facet_order(run.id, plan.layout.facet_count)
+        facets = self._watch.facet_order(run.id, plan.layout.facet_count)
         demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes
 
@@ -222,10 +222,10 @@ class StepRunner:
                 return
 
     async def _rest(self, fenced: FencedRun) -> None:
-        if seconds := math.ceil(self._judge.rest_left(fenced.run.id)):
+        if seconds := math.ceil(self._watch.rest_left(fenced.run.id)):
             reason = f"a retry alone, after {seconds} s in quarantine for repeated worker crashes"
             await self._say_waiting(fenced, reason)
-        while self._judge.rest_left(fenced.run.id):
+        while self._watch.rest_left(fenced.run.id):
             await asyncio.sleep(REST_POLL_SECONDS)
 
     async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
