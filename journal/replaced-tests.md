@@ -95,3 +95,15 @@ An independent review read these changes. For the kills, it counted the calls of
 | `test_ms_swap.py` and `test_other_programs.py` | Stricter, but for one thing: flags that an unseen program saves in replaced files are no longer read. The guide states that limit. |
 | `test_reuse.py` | Stricter about counting twice. **Looser about acceptance, by design:** sparse dumps and overlapping windows now need `--independent`, and must then count in full. |
 | An odd model, a wholly flagged file, and a listed source outside the image | As strict. Each refusal is still demanded where it applies, and what is now accepted has its values checked. |
+
+## The fault tests that required fences changed
+
+An independent review read three changes. None altered a limit, a timing or an existing seed, but two had made a test looser.
+
+| Change | Verdict |
+|---|---|
+| `tests/simulation/commands.py`: the plain sender takes fences, and the planted bugs also remove the check on arrival | **Looser, and restored.** The sender had to change, and may now lose its close too, which is stricter. But commands were held up mostly before that check, so the test had come to need a larger bug. The original one, which takes fences only out of commits, was caught in 5 and 1 of 8 episodes, where 4 are demanded. That bug is back, and a node may now also freeze between the check and the commit, with the same chance and length as before the check. At the first try it was caught in 7 and 7 of 8, and the real code had no violation. Seeds and thresholds are the same. No unfenced command is simulated any more: only creations may be, and they may now happen late. |
+| `tests/audit/users.py`: it takes fences, and repeats after a 412 | **Looser, and restored.** A revoked token was refused its fence, and that 401 was recorded for a command that had never been sent. The command is now sent all the same. Its recorded start had also moved to before its fence, which gave the judge fewer orderings to check; it is the first sending again. A 412 is now repeated and not recorded, as the documents tell users to, and an endless series still fails the audit. Not counting an unsent try as in doubt is right, but changes no verdict, since only uploads' counts are used. |
+| `test_spoilt_writes_lose_no_sample_of_a_regrouping` plays up to four episodes (50a6c2c3) | **As strict about the promises.** The old and new command lines give the same digest for the first episode. Any violation in any episode fails the test at once, and another is played only if every run was cancelled. It does pass that one case, which the old test failed for having checked nothing. At 661dfef7 the first episode checks three copies, so no other is played. |
+
+The reviewer wrote the two repairs, which have had no review of their own.

@@ -43,7 +43,7 @@ The same holds for a run that has begun again after an upgrade.
 ## Sick nodes
 
 A node may answer every ping and yet be unable to work: it misreads, cannot write, has a full temporary folder, or
-kills its workers. So the coordinator counts failures by node (`scheduler/blame.py`).
+kills its workers. So the coordinator counts failures by node (`scheduler/failures/`).
 
 - **Work that fails is tried elsewhere.** A run's facets avoid the nodes where they have failed. If the run needs those
   nodes' memory, the failing facet changes places with another.

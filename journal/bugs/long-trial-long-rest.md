@@ -10,7 +10,7 @@ Found by: the project's simulation.
 
 **Fix.** A first trial that lasted over five minutes is not counted, once for each suspicion, and so needs no rest. A verdict needs the same trials and rests as before.
 
-**Test.** `tests/scheduler/test_run_quarantine.py::test_one_long_trial_costs_no_rest_and_a_guilty_run_only_one_trial_more`, and that seed, which is unchanged.
+**Test.** `tests/scheduler/test_failing_runs.py::test_one_long_try_costs_no_rest_and_a_faulty_run_only_one_try_more`, and that seed, which is unchanged.
 
 **Cost.** A guilty run that takes so long to kill its worker has one trial more. A sound run that loses a second long trial still rests for twice as long as it lasted.
 

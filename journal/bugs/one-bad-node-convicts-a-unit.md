@@ -8,12 +8,12 @@ Found by: the independent review of commit 30df955.
 
 **Cause.** Failures were counted by unit, by facet and by run, but never by node. A sick node fails at once, so it was always the idlest or the emptiest, and got the next try too.
 
-**Fix.** `scheduler/blame.py` keeps one record of failures by node, and the trials of units, facets and runs all ask it whether enough nodes agree.
+**Fix.** `scheduler/failures/` keeps one record of failures by node, and the trials of units, facets and runs all ask it whether enough nodes agree.
 Work that has failed avoids its node. Only work that then succeeds elsewhere counts against a node, so a faulty run gets none set aside.
 `skyfacet nodes` names a node that is set aside, with its error. [The architecture](../../docs/architecture.md#sick-nodes) gives the rules.
 
 **Test.** In `tests/simulation/test_sick_nodes.py`: `test_a_sick_node_fails_no_run_and_is_set_aside`, `test_a_sick_node_convicts_nothing_while_the_only_other_is_away`
-and `test_a_faulty_run_fails_and_gets_no_node_set_aside`. The rules have `tests/scheduler/test_blame.py`.
+and `test_a_faulty_run_fails_and_gets_no_node_set_aside`. The rules have `tests/scheduler/test_failing_nodes.py`.
 `python -m tests.simulation --sick` adds unequal nodes and faults that never heal, and `tests/simulation/test_simulation.py::test_a_bug_of_blame_is_caught` puts the old bugs back.
 Seeds 730001 to 730004, one for each setting of `--by-kind`, gave 29,847 faults, 819 complete runs and one violation, which is [now fixed](one-bad-read-discards-checkpoints.md).
 After that fix, 4,000 faults with seed 730005 and `--sick misreads` gave none. The simulation has no store that is nearly full among these faults.
