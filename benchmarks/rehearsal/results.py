@@ -16,7 +16,7 @@ from skyfacet.operations import OPERATIONS, MinorCycle
 from skyfacet.operations.base import Job, PassResults, PerFacet, Result
 from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins
-from skyfacet.science.calibration.directions import Chain, Direction, PointSource
+from skyfacet.science.calibration.directions import Chain, Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gain_table import chain_dtype
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.state.artifacts import Manifest, StoredDensity, StoredGains, StoredImage
@@ -100,8 +100,11 @@ def _gains(job: Job, store: Store, statistics: dict[str, float]) -> StoredGains:
     tile = np.zeros((rows, antennas), chain_dtype(count))
     for name in {"gain", "slopes", "directions"}.intersection(tile.dtype.names):
         tile[name] = (name == "gain") + 0.01j * random.normal(size=tile[name].shape)
+    tile["levels"] = 1
     tiles = (_stored(store, tile),) * math.ceil(len(solving.intervals) / rows)
     bandpass = _stored(store, np.full((antennas, len(BandpassBins(solving.bins))), 0.01j, "<c8"))
-    chain = Chain(directions, tuple(range(1, count + 1)), ((0.0,) * FAST_TERMS,) * (count + 1), 1.0)
+    levels = UsualLevels((1.0, 1.0), (1.0, 1e6), ((1.0, 1.0),) * 2, 1.0)
+    offsets = ((0.0,) * FAST_TERMS,) * (count + 1)
+    chain = Chain(directions, tuple(range(1, count + 1)), offsets, 1.0, levels=levels)
     summary = GainSummary(solving.intervals.solutions, 0, 1.0, 1.0, 0.0, 0.0, 1.0)
     return StoredGains(solving, summary, (*tiles, bandpass), chain=chain)
