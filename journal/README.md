@@ -5,19 +5,19 @@ and what we guessed wrong.
 
 | | |
 |---|---|
-| **Bugs** | [those of the last round, one page each](bugs/README.md) |
+| **Bugs** | [one page each](bugs/README.md) |
 | **The transform** | [padding and window](padding-and-window.md), [precision](precision.md), [the error budget](accuracy-budget.md), [w-planes](w-planes.md) |
-| **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [units](units.md), [units in polar terms](polar-units.md) |
-| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md) |
-| **Imaging** | [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [model and residual in the workers](resident-tiles.md) |
-| **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [a trial of random cases](no-harm-trial.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md) |
+| **Its speed** | [the baseline](baseline.md), [towers](towers.md), [sparse towers and crowded tiles](sparse-towers.md), [the kernel's width](kernel-width.md), [condensing](condensing.md), [gridding along rays](rays.md), [the inner loops, and a ninth tap](inner-loops.md), [units](units.md), [units in polar terms](polar-units.md), [every run behind the figures of 111f88ec](figures-at-111f88ec.md), [removed benchmarks](removed-benchmarks.md) |
+| **A pass** | [a lean service](lean-service.md), [the fixed seconds of a short pass](short-passes.md), [superseded figures](superseded-figures.md), [pull against push](pull-against-push.md), [the exchange alone](exchange.md), [what a predict waits for](predict-waits.md), [packing its results](packed-predictions.md), [packing for a local disk](packing-for-a-disk.md), [the last profiles](last-profiles.md), [stragglers and suspects](stragglers-and-suspects.md), [replay](replay.md), [admission](admission.md), [forty users](sharing.md), [a hostile user](hostile-user.md), [keeping finished facets](finished-facets.md), [one table of failures](one-table-of-failures.md) |
+| **Imaging** | [runs of several steps](steps.md), [operations and workflows](operations-and-workflows.md), [weights, the beam and residuals](weighting.md), [cleaning](cleaning.md), [a sky with a spectrum](spectra.md), [joined minor cycles](joined-cleaning.md), [model and residual in the workers](resident-tiles.md), [cleaning that repeats](repeatable-cleaning.md), [direct sums](direct-sums.md) |
+| **Calibration** | [solving for gains](gains.md), [a chain of gains, outliers and directions](gain-chain.md), [the cycles of self-calibration](selfcal.md), [a recipe for real skies](recipe.md), [doing no harm to real data](do-no-harm.md), [a trial of random cases](no-harm-trial.md), [how much it reads](passes.md), [extended skies](balanced-solves.md), [centring the sky](centring.md), [points between pixels](between-pixels.md), [a readable self-calibration](readable-selfcal.md), [the survey of the sky](sky-survey.md), [gradual outliers](gradual-outliers.md), [the noise at ingest](noise-at-ingest.md) |
 | **Real data** | [wrong answers that exited 0](wrong-answers.md) |
-| **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [losing a node in seconds](quick-failover.md), [slow machines and repeated faults](slow-and-repeated-faults.md), [timing links](timing-links.md), [a node that has just come back](returning-nodes.md), [losing a machine at 65,536 pixels](losing-large-facets.md), [the last trials of recovery](last-recovery-trials.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md) |
+| **Nodes** | [starting Ray](starting-ray.md), [failover](failover.md), [losing a node in seconds](quick-failover.md), [slow machines and repeated faults](slow-and-repeated-faults.md), [timing links](timing-links.md), [a node that has just come back](returning-nodes.md), [losing a machine at 65,536 pixels](losing-large-facets.md), [the last trials of recovery](last-recovery-trials.md), [commands without a service](commands-without-a-service.md), [the API under load](api-back-pressure.md), [status calls and fixed seconds](status-latency.md), [required fences](required-fences.md), [responses to faults](responses-to-faults.md) |
 | **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md), [from a file to an image in one command](one-command.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Security** | [locking every port](security.md) |
-| **Words** | [docstrings and names that a stranger can read](plain-words.md) |
-| **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md) |
-| **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [killing exports](export-trial.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md) |
-| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md) |
+| **Words** | [docstrings and names that a stranger can read](plain-words.md), [the earlier changelog](changes-before-format-4.md) |
+| **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md), [racks](racks.md), [whole writes](whole-writes.md), [generations of restores](generations.md), [format 4](format-4.md), [room and intents](room-and-intents.md) |
+| **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [killing exports](export-trial.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md), [exports of one column](one-column-exports.md), [overlapping data](overlapping-data.md), [ordinary files](ordinary-files.md), [dumps](dumps.md), [full links](full-links.md) |
+| **At scale** | [the large runs on true input](large-runs.md), [from 4 to 64 machines](four-to-sixty-four-machines.md), [why a predict on five machines was slow](writing-to-a-busy-store.md), [those before it](scaling-before-time-order.md), [65,536 pixels, 64 nodes and 500](scaling.md), [reading from S3](reading-from-s3.md), [slow checkpoints](slow-checkpoints.md), [the coordinator's load](coordinator-load.md), [completing runs on 500 machines](five-hundred-machines.md), [the tail of their passes](tail-on-500-machines.md), [memory after facets move](memory-after-moves.md), [accepting the true run](accepting-the-true-run.md), [pacing the coordinator](pacing.md), [the rehearsal](rehearsal.md) |
 | **Faults** | [campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [what faults cost](recovery-and-overload.md), [the audit](audit.md), [the promises, checked again](promises-audit.md), [one driver for real faults](one-fault-driver.md), [campaigns in the simulation](simulation-campaigns.md), [a review of the fault tests](review-of-the-fault-tests.md), [tests that were replaced](replaced-tests.md), [loose ends](loose-ends.md), [bad records and wrong stores](bad-records-and-wrong-stores.md), [what may be deleted](what-may-be-deleted.md) |

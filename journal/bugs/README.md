@@ -1,17 +1,17 @@
-# The bugs of the last round
+# Bugs
 
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
-[The audit](../promises-audit.md) has a verdict on each promise, and [the performance page](../figures-at-111f88ec.md#what-the-last-rounds-fixes-cost) has the cost in speed.
+Of 359 bugs, 333 are fixed, 11 went with their feature, 11 leave a stated limit, and 4 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+[The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
 
 | bug | state |
 |---|---|
 | [An export left a compressed or a joined set impossible to open](dysco-set-destroyed.md) | fixed |
-| [An export damaged a set that another program had open](set-open-elsewhere.md) | **partly fixed** |
+| [An export damaged a set that another program had open](set-open-elsewhere.md) | fixed |
 | [A killed export could leave a set that would not open, or that hung every later export](killed-export-hangs.md) | fixed |
 | [An export onto a full disk aborted, and kept the room that it had taken](full-disk-aborts.md) | fixed |
 | [Any user could destroy any stored observation](regroup-deletes-anothers-observation.md) | fixed |
@@ -21,13 +21,13 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A command wrote over a file that it had been given to read](outputs-overwrite-inputs.md) | fixed |
 | [A prediction was written to another snapshot of a drift scan](other-snapshot-accepted.md) | fixed |
 | [One machine with an old disk voted or answered, and acknowledged data were lost](old-osd-disk-loses-data.md) | fixed |
-| [A frozen node woke, and carried out requests that had been refused or reversed](refused-delete-happens-later.md) | **partly fixed** |
+| [A frozen node woke, and carried out requests that had been refused or reversed](refused-delete-happens-later.md) | a stated limit remains |
 | [One bad write spoilt a regrouped copy, a prediction or an accepted chunk, or failed a run](regroup-seals-a-damaged-copy.md) | fixed |
 | [A node with an old copy of the store acknowledged data that the cluster never had](old-copy-of-the-store-takes-data.md) | fixed |
 | [A new catalog adopted another's store, and its sweep deleted a complete run there](second-catalog-sweeps-store.md) | fixed |
 | [A Ceph store that filled while its monitors had no quorum never answered again](overfilled-store-never-answers.md) | fixed |
 | [`site status` succeeded while Ceph lacked copies, or held nothing at all](status-succeeds-without-the-copies.md) | fixed |
-| [With SeaweedFS, `site status` succeeded whatever had been lost](seaweed-status-hides-lost-copies.md) | **partly fixed** |
+| [With SeaweedFS, `site status` succeeded whatever had been lost](seaweed-status-hides-lost-copies.md) | gone with its feature |
 | [A scrub said that all was whole, although a declaration was lost or a record was unreadable](scrub-misses-objects.md) | fixed |
 | [Ingesting again did not mend a lost chunk, as the runbook said that it would](ingest-again-does-not-mend.md) | fixed |
 | [A suspended run slept for ten minutes after its lost chunk had been sent again](mended-run-sleeps-ten-minutes.md) | fixed |
@@ -50,17 +50,17 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [Self-calibration rejected spectral lines and flares as outliers](outliers-erase-sources.md) | fixed |
 | [Multiscale cleaning took the cut sidelobes of points for a diffuse source](invented-diffuse-source.md) | fixed |
 | [Solves used the baselines that the image's uv limits left out](solves-ignore-uv-limits.md) | fixed |
-| [Good gains were given up because the model's total flux had fallen](good-gains-thrown-away.md) | fixed |
+| [Good gains were given up because the model's total flux had fallen](good-gains-thrown-away.md) | **partly fixed** |
 | [A pause made the estimate of the thermal noise several times too low](pause-spoils-thermal-noise.md) | fixed |
-| [Interference and far sources were counted as thermal noise, and some bursts were kept](interference-counted-as-thermal.md) | **partly fixed** |
+| [Interference and far sources were counted as thermal noise, and some bursts were kept](interference-counted-as-thermal.md) | a stated limit remains |
 | [Flagging a joined set did not change its next image](joined-set-stale.md) | fixed |
 | [An ingest with one of an H5parm's solution sets was reused for another](other-table-stale.md) | fixed |
 | [A flagged file whose times were put back was not ingested again](times-kept-stale.md) | fixed |
 | [Shards sealed an observation with parts of two versions of a file](shards-mix-two-versions.md) | fixed |
 | [One of two jobs that were started together on a new file failed](two-commands-one-file.md) | fixed |
-| [Samples that were in two files, or in two observations, were counted twice](overlapping-files-count-twice.md) | **partly fixed** |
+| [Samples that were in two files, or in two observations, were counted twice](overlapping-files-count-twice.md) | fixed |
 | [A beam cube was taken to be 0 beyond its edge, which inflated fluxes](beam-cube-edge-inflates-fluxes.md) | fixed |
-| [The beam was centred on the phase centre, and not where the antennas pointed](beam-at-phase-centre.md) | **partly fixed** |
+| [The beam was centred on the phase centre, and not where the antennas pointed](beam-at-phase-centre.md) | a stated limit remains |
 | [An image of one band ignored how its weights were spread in frequency](beam-of-flat-model.md) | fixed |
 | [The low end of MeerKAT's L band got the UHF beam](meerkat-wrong-receiver.md) | fixed |
 | [A beam cube's turned or exchanged axes were read as east and north](beam-cube-axes-ignored.md) | fixed |
@@ -73,22 +73,22 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A source list's unknown columns were dropped](list-columns-ignored.md) | fixed |
 | [A model that was turned about the pole was predicted as if it were not](polar-model-turned.md) | fixed |
 | [A rectangular dirty image was predicted with the hidden pixels around it](rectangle-as-a-model.md) | fixed |
-| [A result that is much smaller than its input missed 1e-6](source-outside-the-image.md) | **partly fixed** |
+| [A result that is much smaller than its input missed 1e-6](source-outside-the-image.md) | a stated limit remains |
 | [An earlier run's gains and images were left beside a new image](stale-gains-file.md) | fixed |
-| [The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped](catalogue-merges-sources.md) | **partly fixed** |
+| [The catalogue merged sources that lay behind diffuse emission, or whose wings overlapped](catalogue-merges-sources.md) | a stated limit remains |
 | [A window that was not solved on got its neighbours' gains](unsolved-window-corrected.md) | fixed |
 | [An H5parm gave two antennas of one name the same gains](repeated-antenna-names.md) | fixed |
 | [An ICRS phase centre was written as FK5](icrs-called-fk5.md) | fixed |
 | [A moving target was placed at RA 0, Dec 0](moving-target-header.md) | fixed |
 | [Samples that a UVFITS file's FG table flagged were imaged](uvfits-flag-table-ignored.md) | fixed |
-| [An incomplete copy of an MSv4 was imaged as if it were whole](msv4-missing-chunk.md) | **partly fixed** |
+| [An incomplete copy of an MSv4 was imaged as if it were whole](msv4-missing-chunk.md) | a stated limit remains |
 | [Self-calibration ignored `--no-multiscale`](cycle-option-ignored.md) | fixed |
 | [An export to a Measurement Set ignored a product that the run did not have](product-typo-ignored.md) | fixed |
 | [Refined gains depended on the cluster if the band was stored in several sub-bands](gains-depend-on-the-plan.md) | fixed |
-| [Which outliers were rejected depended on the gridders' memory](outliers-depend-on-memory.md) | **partly fixed** |
+| [Which outliers were rejected depended on the gridders' memory](outliers-depend-on-memory.md) | fixed |
 | [Very small weights failed a run, or spoilt its image in silence](imaging-weights-in-float32.md) | fixed |
-| [Progress overstated what was saved after a checkpoint was lost](progress-overstates.md) | **partly fixed** |
-| [Progress went back, unexplained, after the catalog was restored](restore-takes-progress-back.md) | **partly fixed** |
+| [Progress overstated what was saved after a checkpoint was lost](progress-overstates.md) | a stated limit remains |
+| [Progress went back, unexplained, after the catalog was restored](restore-takes-progress-back.md) | a stated limit remains |
 
 ## Holes in security
 
@@ -143,7 +143,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [After a restore of the catalog, a run waited for ever for objects that it had deleted itself](restored-run-waits-for-ever.md) | fixed |
 | [Half-written checkpoints took the room that their next attempts needed](half-written-checkpoints-deadlock.md) | fixed |
 | [A run filled the store with its own checkpoints, and then waited for room for ever](checkpoints-fill-the-store.md) | fixed |
-| [One unreadable file was taken for an outage of the whole store](bad-sector-hangs-run.md) | **partly fixed** |
+| [One unreadable file was taken for an outage of the whole store](bad-sector-hangs-run.md) | a stated limit remains |
 | [A monitor whose machine was replaced by one with another address never started](replaced-monitor-new-address.md) | fixed |
 | [With five etcd members, an empty one could not rejoin while another was away](five-members-cannot-refill-one.md) | fixed |
 | [A worker that died while it was starting was replaced only after a minute](worker-that-dies-while-starting.md) | fixed |
@@ -164,7 +164,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [The coordinator's own commits could fill etcd, after which an admin could not cancel](coordinator-fills-etcd.md) | fixed |
 | [An observation without contents was imaged with its own regrouped copy](copy-without-contents-counts-twice.md) | fixed |
 | [The mark of corrected data belonged to a column, and survived its rewriting](correction-keyword-outlives-its-data.md) | fixed |
-| [Ctrl-C could hang a command that had no service](ctrl-c-hangs.md) | **partly fixed** |
+| [Ctrl-C could hang a command that had no service](ctrl-c-hangs.md) | fixed |
 | [A run failed, and did not wait for its missing chunk, because its last trial failed for another reason](death-hides-a-missing-chunk.md) | fixed |
 | [A command from another machine waited for as long as its user sent others](distant-command-starves.md) | fixed |
 | [Queued runs said that the catalog had been restored, when it had not](false-restore.md) | fixed |
@@ -179,20 +179,20 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A residual failed if a chunk had only one or two samples](noise-of-a-tiny-chunk.md) | fixed |
 | [An OSD could not start beside many others, and blamed its disk](osds-use-up-the-aio-slots.md) | fixed |
 | [The page of a run in sub-bands, or of one whose observation was deleted, answered 500](page-of-a-run-answers-500.md) | fixed |
-| [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | **partly fixed** |
+| [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | a stated limit remains |
 | [A leader that misread discarded sound checkpoints while the other nodes were drained](patrol-trusts-a-lone-leader.md) | fixed |
 | [What was peeled from Stokes V was written as Stokes I](peeled-as-stokes-i.md) | fixed |
 | [A thinned self-calibration could store one image more than it had reserved](psf-holds-old-images.md) | fixed |
 | [A chunk was acknowledged while only a spoilt copy of it was durable](read-back-sees-a-rivals-write.md) | fixed |
 | [A node that had passed one probe of the store passed all later ones without writing](repeated-probe-writes-nothing.md) | fixed |
 | [Sealing a regrouped copy began again at every outage](sealing-a-copy-starts-again.md) | fixed |
-| [SeaweedFS could not copy a volume that was being written when its disk filled](seaweed-repair-after-a-full-disk.md) | fixed |
+| [SeaweedFS could not copy a volume that was being written when its disk filled](seaweed-repair-after-a-full-disk.md) | gone with its feature |
 | [`serve` under another machine's name took that machine's OSD out of the store](serve-under-another-name.md) | fixed |
 | [`site keys` made new keys for Ceph's administrator if their file was missing](site-keys-makes-a-new-admin-key.md) | fixed |
 | [Self-calibration ended early, or gave up, after a clean without gains](slight-errors-stay-in-the-model.md) | fixed |
 | [A slow node that spoilt its writes destroyed a chunk that another had acknowledged](slow-spoilt-put-replaces-a-chunk.md) | fixed |
-| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | **partly fixed** |
-| [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | **partly fixed** |
+| [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | fixed |
+| [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | fixed |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
 | [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | **partly fixed** |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
@@ -211,7 +211,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A chain's directions were subtracted in the wrong place, and from the wrong Stokes parameter](directions-at-another-centre.md) | fixed |
 | [Gains were written to the wrong antennas of a set that numbers them otherwise](export-to-renumbered-antennas.md) | fixed |
 | [A disk that was mounted after `serve` had started was marked as old for good](late-mount-condemns-current-disks.md) | fixed |
-| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | **partly fixed** |
+| [One node that misread the store made downloads of a sound run fail](misreading-api-calls-sound-data-damaged.md) | fixed |
 | [After the list of members changed, current disks of etcd were called old](moved-member-condemns-another.md) | fixed |
 | [A notebook wrote a prediction when it was asked for a residual](notebook-residual-writes-the-model.md) | fixed |
 | [A model that was turned by `PC01_01` was predicted as if north were up](old-pc-keywords-ignored.md) | fixed |
@@ -240,9 +240,9 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A branch was refused after its parent's export](branch-refused-after-to-ms.md) | fixed |
 | [A backup of Ceph gave up whenever a run replaced a checkpoint](ceph-backup-aborts-under-a-run.md) | fixed |
 | [Mending one object of Ceph from a backup lost all newer data](ceph-import-loses-newer-data.md) | fixed |
-| [Resetting an earlier version's corrected data gave `DATA` the scaled weights](clearcal-after-an-earlier-export.md) | **partly fixed** |
+| [Resetting an earlier version's corrected data gave `DATA` the scaled weights](clearcal-after-an-earlier-export.md) | fixed |
 | [Directions that held the whole model gave gains of NaN, unflagged](directions-that-hold-the-whole-model.md) | fixed |
-| [Sparse files that an earlier version had ingested were refused as copies](earlier-versions-split-files-refused.md) | **partly fixed** |
+| [Sparse files that an earlier version had ingested were refused as copies](earlier-versions-split-files-refused.md) | fixed |
 | [Gains could settle on a far source, and the trials in one process could not show it](far-source-still-draws-the-gains.md) | fixed |
 | [Gains of two observations were applied to one's band at the other's times](gains-for-a-band-at-other-times.md) | fixed |
 | [An MSv4's pointings were ignored if they had been interpolated to its dumps](interpolated-pointing-is-ignored.md) | fixed |
@@ -260,10 +260,10 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A residual without gains kept an earlier export's flags and weights](residual-keeps-an-earlier-exports-flags.md) | fixed |
 | [A scrub missed objects that a run's later steps need](scrub-misses-later-plans.md) | fixed |
 | [A scrub passed a store that the nodes refuse](scrub-passes-an-old-copy.md) | fixed |
-| [A lost SeaweedFS could not be restored from a whole backup](seaweed-site-cannot-be-restored-by-copy.md) | fixed |
-| [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | **partly fixed** |
+| [A lost SeaweedFS could not be restored from a whole backup](seaweed-site-cannot-be-restored-by-copy.md) | gone with its feature |
+| [A selection of an exported set gave `DATA` the export's weights and flags](selection-of-an-exported-set.md) | fixed |
 | [Running WSClean made an export's flags permanent](wsclean-makes-gain-flags-permanent.md) | fixed |
-| [Refining unflags antennas that were dead for a part of the track](refining-unflags-a-partial-outage.md) | **partly fixed** |
+| [Refining unflags antennas that were dead for a part of the track](refining-unflags-a-partial-outage.md) | fixed |
 | [A mark that landed in a copy of the store made the copy current](mark-lands-in-a-copy-of-the-store.md) | fixed |
 | [Objects that root mended could not be read by the nodes](root-mends-what-nodes-cannot-read.md) | fixed |
 | [A regrouping sealed a copy that had lost a chunk, and a predict completed without some of its own](regroup-seals-a-copy-that-has-lost-a-chunk.md) | fixed |
@@ -279,7 +279,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A source list's spectra gave Q, U and V other values than in DP3](listed-spectra-of-quv-differ-from-dp3.md) | fixed |
 | [An MSv4's UVW were turned from B1950 although they were in J2000](msv4-uvw-frame-ignored.md) | fixed |
 | [`delete --older-than` deleted the parent of a branch that it kept](older-than-takes-a-branchs-parent.md) | fixed |
-| [Preparing SeaweedFS a second time ended in a traceback](seaweed-prepare-fails-a-second-time.md) | fixed |
+| [Preparing SeaweedFS a second time ended in a traceback](seaweed-prepare-fails-a-second-time.md) | gone with its feature |
 | [The sky of a set from `chgcentre -shiftback` was misplaced](shiftback-set-is-misplaced.md) | fixed |
 | [With a very wide beam, the catalogue was measured in an image whose wings were cut off](catalogue-lacks-far-wings.md) | fixed |
 | [An earlier version's thinned self-calibration still gave its sample as the dirty image](earlier-runs-sample-as-dirty.md) | fixed |
@@ -293,7 +293,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [`site keys` took an authority's key that had been replaced](keys-takes-a-replaced-authority.md) | fixed |
 | [Objects vanished when all three monitors were rolled back together](monitors-rolled-back-together.md) | fixed |
 | [Members that were added with `--bootstrap` founded a second, empty catalog](new-members-found-a-second-catalog.md) | fixed |
-| [A restore brought back removed admins](restore-brings-back-admins.md) | **partly fixed** |
+| [A restore brought back removed admins](restore-brings-back-admins.md) | a stated limit remains |
 | [After a restore, a regrouped copy was sealed without some of its chunks](restored-copy-lacks-chunks.md) | fixed |
 | [An H5parm flagged solved dumps whose times wandered](deleted-observations-h5parm-flags-solved-dumps.md) | fixed |
 | [Two drains left no node that could lead](drained-successor-leaves-no-leader.md) | fixed |
@@ -317,7 +317,7 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [Refining onto a fainter flux scale subtracted a source outside the image many times over](refining-on-a-fainter-scale-oversubtracts.md) | fixed |
 | [Root of a user namespace could not write to another user's open folder](root-of-a-namespace-cannot-write.md) | fixed |
 | [A self-calibration failed if the first major cycle of cleaning alone diverged](selfcal-fails-after-a-first-divergence.md) | fixed |
-| [An upgrade from 30df955 failed some self-calibrations that were under way](upgrade-fails-a-saved-selfcal.md) | **partly fixed** |
+| [An upgrade from 30df955 failed some self-calibrations that were under way](upgrade-fails-a-saved-selfcal.md) | fixed |
 | [A job reused its ingest after the frame of the frequencies had been corrected](corrected-spectral-frame-is-ignored.md) | fixed |
 | [What a sender had declared to 30df955 could not be mended](last-releases-ingest-cannot-be-mended.md) | fixed |
 | [A self-calibration without cycles left its starting model out of the image](selfcal-without-cycles-drops-its-model.md) | fixed |
@@ -327,14 +327,14 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A monitor that was dropped could not be added again until its folder was deleted](dropped-monitor-cannot-come-back.md) | fixed |
 | [An empty `authority.key` gave a traceback](empty-authority-key.md) | fixed |
 | [After a member was replaced, a power cut could leave the catalog without a quorum](power-cut-with-a-learner-waits-for-ever.md) | fixed |
-| [Refining kept the flags of sound antennas whose delays wrap](refining-keeps-flags-of-delayed-antennas.md) | **partly fixed** |
+| [Refining kept the flags of sound antennas whose delays wrap](refining-keeps-flags-of-delayed-antennas.md) | fixed |
 | [A restore that had been given up replaced the catalog of a later one](abandoned-restore-wipes-the-later-one.md) | fixed |
 | [Self-calibration gave up true gains beside a far source](clear-true-gains-are-given-up.md) | fixed |
 | [A member that missed a restore never joined](member-that-missed-a-restore-never-joins.md) | fixed |
 | [The sources that share a direction's gains depended on the facets](directions-depend-on-the-facets.md) | fixed |
 | [A read that was under way when a mount was mended called a sound object lost](mended-mount-calls-a-sound-object-lost.md) | fixed |
 | [A read of an object with no sound copy kept a sound one beside it unreadable](unfound-read-takes-every-osds-lead.md) | fixed |
-| [An export of a second column scaled the weights twice](export-of-another-column-scales-twice.md) | **partly fixed** |
+| [An export of a second column scaled the weights twice](export-of-another-column-scales-twice.md) | fixed |
 | [A selection from several files left out all but the first](spw-of-several-files-drops-a-file.md) | fixed |
 | [A solve's export flagged sky below its `--min-uv`](solve-flags-sky-below-its-min-uv.md) | fixed |
 | [A branch gave its parent's dirty image, although its settings differed](branch-copies-a-dirty-image-of-other-settings.md) | fixed |
@@ -342,34 +342,60 @@ Of 338 bugs, 300 are fixed, 36 partly fixed and 2 open. [The known issues](../..
 | [A run that waited to be tried alone shut small runs out](suspected-run-blocks-the-queue.md) | fixed |
 | [An MSv4 with corrected data was imaged raw without the usual remark](msv4-corrected-group-goes-unmentioned.md) | fixed |
 | [The guide's command left the weights scaled if `WEIGHT_SPECTRUM` had been empty](restoring-an-empty-spectrum-keeps-scaled-weights.md) | fixed |
-| [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | **partly fixed** |
+| [An export to a second column unflagged the uncorrected samples of the first](second-column-unflags-the-first.md) | fixed |
 | [A series of images left an earlier run's image under the name given to `-o`](series-leaves-the-named-output-stale.md) | fixed |
 | [An unfinished run's early gains were exported as its own](unfinished-run-exports-its-first-gains.md) | fixed |
-| [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | **partly fixed** |
-| [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | fixed |
-| [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | **partly fixed** |
+| [With SeaweedFS, `site repair` deleted the only copies of sealed data](seaweed-repair-deletes-the-current-copies.md) | gone with its feature |
+| [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | gone with its feature |
+| [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | fixed |
 | [A process kept the locations of chunks that it had misread once](misread-locations-are-kept.md) | fixed |
-| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | **open** |
+| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | **partly fixed** |
 | [A branch with no cycles erased a line if 30df955 had completed its parent](branch-of-an-older-run-erases-a-line.md) | fixed |
 | [A branch was planned without its parent's spectral terms](branch-plans-for-too-few-terms.md) | fixed |
 | [A read that a deletion overtook said that the store had lost an object](slow-read-calls-a-deleted-thing-lost.md) | fixed |
-| [A SeaweedFS master with an empty disk gave out a volume's number again](seaweed-empty-master-reuses-volume-numbers.md) | fixed |
-| [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | **partly fixed** |
-| [A pause discards finished facets while another is being rebuilt](pause-discards-finished-facets.md) | **open** |
+| [A SeaweedFS master with an empty disk gave out a volume's number again](seaweed-empty-master-reuses-volume-numbers.md) | gone with its feature |
+| [After SeaweedFS's folders were copied back, deleting a lost object destroyed a new one](seaweed-restored-folders-delete-new-data.md) | gone with its feature |
+| [A pause discards finished facets while another is being rebuilt](pause-discards-finished-facets.md) | fixed |
 | [A self-calibration's uniform and Briggs weights counted samples that its gains had flagged](selfcal-density-keeps-flagged-samples.md) | fixed |
-| [After SeaweedFS's folders were copied back, a later volume made `site repair` fail for good](seaweed-restored-folders-lack-a-volume.md) | fixed |
-| [During an ingest, `site status` and `site repair` called SeaweedFS's new volumes lost](seaweed-status-calls-new-volumes-lost.md) | fixed |
+| [After SeaweedFS's folders were copied back, a later volume made `site repair` fail for good](seaweed-restored-folders-lack-a-volume.md) | gone with its feature |
+| [During an ingest, `site status` and `site repair` called SeaweedFS's new volumes lost](seaweed-status-calls-new-volumes-lost.md) | gone with its feature |
 | [Three refusals of ordinary work, which the fixes to exports brought](odd-complex-column-stops-an-export.md) | fixed |
 | [Exports to sets that lay near each other could refuse each other](parallel-exports-refuse-each-other.md) | fixed |
-| [A residual without gains was read with the next export's scaled weights](residual-column-gets-the-next-exports-weights.md) | **partly fixed** |
-| [With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy](seaweed-repair-deletes-the-only-sound-copy.md) | **partly fixed** |
+| [A residual without gains was read with the next export's scaled weights](residual-column-gets-the-next-exports-weights.md) | fixed |
+| [With SeaweedFS, `site repair` copied a flipped bit, and then deleted the only sound copy](seaweed-repair-deletes-the-only-sound-copy.md) | gone with its feature |
 | [A node that alone misread a mended chunk had it confirmed as lost](misread-replacement-is-confirmed-as-lost.md) | fixed |
 | [The overload test excused a 412 by fences that were taken after it](overload-judge-excuses-a-412-afterwards.md) | fixed |
 | [A stranger could replay a node's question for ever](stranger-replays-a-second-opinion.md) | fixed |
 | [Verifying a run as it completed blamed a sound machine](verify-of-a-finishing-run-blames-the-machine.md) | fixed |
 | [After a restore during an upgrade, an added member joined again and again](added-member-rejoins-for-ever.md) | fixed |
-| [One old disk from another restore replaced the catalog in use](old-disk-of-an-earlier-restore-wins.md) | **partly fixed** |
+| [One old disk from another restore replaced the catalog in use](old-disk-of-an-earlier-restore-wins.md) | fixed |
 | [An export of one field gave another field's uncorrected columns the scaled weights](kept-column-of-another-field-gets-scaled-weights.md) | fixed |
-| [The antennas' own errors in a few channels are taken for a line](antennas-own-narrow-errors-pass-for-a-line.md) | **partly fixed** |
+| [The antennas' own errors in a few channels are taken for a line](antennas-own-narrow-errors-pass-for-a-line.md) | fixed |
 | [A steady source under a changing ionosphere was taken for a flare](ionosphere-passes-for-a-flare.md) | fixed |
 | [A sound run rested for twice as long as its first trial had lasted](long-trial-long-rest.md) | fixed |
+
+## Found since 111f88ec
+
+| bug | state |
+|---|---|
+| [A refusal's advice made a wrong mosaic](advice-makes-a-wrong-mosaic.md) | fixed |
+| [A solve flagged the rows whose time averaging had moved](averaged-times-lose-gains.md) | fixed |
+| [A beam cube's axes and values were assumed](beam-cube-is-assumed.md) | fixed |
+| [A large cluster's coordinator was killed at every start](coordinator-killed-at-every-start.md) | fixed |
+| [The default iterations ran out on a large image, in silence](default-iterations-run-out.md) | fixed |
+| [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |
+| [A feed's offset was ignored](feed-offset-ignored.md) | fixed |
+| [A fence that was taken for a URL voided nothing](fence-for-a-url-voids-nothing.md) | fixed |
+| [On a full link, an ingest stalled and filled the store with duplicates](full-link-stalls-ingest.md) | fixed |
+| [An H5parm was applied to data that it did not cover](h5parm-of-another-band.md) | fixed |
+| [Every MSv4 from xarray-ms was called damaged](msv4-of-xarray-ms.md) | fixed |
+| [One unusable file or window refused the whole](one-flagged-sub-band-file.md) | fixed |
+| [Losing one rack destroyed accepted data](one-rack-destroys-data.md) | fixed |
+| [Sound models, text files and polar fields were refused](ordinary-files-refused.md) | fixed |
+| [An overloaded coordinator retired healthy workers](overload-retires-healthy-workers.md) | fixed |
+| [A DS9 point beside its source got no gains](region-point-beside-its-source.md) | fixed |
+| [Two runs of one self-calibration differed by several sigma](selfcal-does-not-repeat.md) | fixed |
+| [A small run waited behind a large one](small-run-waits-behind-a-large-one.md) | fixed |
+| [The true run's self-calibration was refused](true-selfcal-is-refused.md) | fixed |
+| [Two listed sources could need a terabyte](two-listed-sources-need-a-huge-image.md) | fixed |
+| [UVFITS had its lower sideband reversed, or was called damaged](uvfits-lower-sideband.md) | fixed |
