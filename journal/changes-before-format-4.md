@@ -4,7 +4,7 @@ This was the changelog. [The present one](../CHANGELOG.md) keeps only what a use
 
 ## The last round
 
-This round only fixes bugs. [The journal](bugs/README.md) has a page for each.
+This version only fixes bugs. [The journal](bugs/README.md) has a page for each.
 
 - In self-calibration, neither the bandpass nor a source's own gains follow a line or a flare. Errors of phase that dim a source for a while, or that lie in a few channels, are still corrected. A run whose last solve sees one is compared with cleaning alone, which can take the reads of a clean more. A refinement has the new statistic `varying_sources`.
 - A self-calibration's final uniform or Briggs weights no longer count samples that its gains have flagged. That takes another density and PSF, and can take one more read. Its workflow has the new field `renews_density`.

@@ -21,7 +21,6 @@ from tests.support.measurement_sets import PLAIN, Setup, all_chunks, build, edit
 from tests.support.wsclean import column
 
 WEIGHTED = Setup(PLAIN.frequencies, spectrum=1)
-KEPT_WEIGHTS = "SKYFACET_ORIGINAL_WEIGHT_SPECTRUM"
 
 
 @pytest.fixture

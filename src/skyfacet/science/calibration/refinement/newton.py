@@ -38,7 +38,6 @@ class Step(NamedTuple):
     scale: float  # of the data over the model, which has been divided out
     sensitivities: Floats  # [interval, antenna], power over each one's own noise, which may be more
     signals: Floats  # likewise, the chi squared of the data's mean along the model
-    own_noises: Floats  # likewise, or infinite if there are too few baselines to tell
 
 
 def newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> Step:
@@ -88,15 +87,7 @@ def newton_step(sums: Floats, trusted: NDArray[np.bool_]) -> Step:
     sensitivities = power / np.maximum(np.where(np.isfinite(alone), alone, 0), noises[:, None])
     signals = np.abs(1 + cross[..., 0] / np.where(present, power, 1)) ** 2 * sensitivities
     return Step(
-        linear,
-        precisions,
-        noise,
-        noises,
-        float(explained),
-        float(scale),
-        sensitivities,
-        signals,
-        alone,
+        linear, precisions, noise, noises, float(explained), float(scale), sensitivities, signals
     )
 
 
