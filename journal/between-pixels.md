@@ -1,7 +1,7 @@
 # Points between pixels were restored too faint
 
 With sources between pixels, a bright one's relative flux was often wrong by 1.2 to 1.7%, where the aim is 1%. Figures are
-from a throwaway script of one process, with ducc0 for the passes. The service's are in [the guide](../docs/selfcal.md#measured).
+from a throwaway script of one process, with ducc0 for the passes. The service's are in [a page of their own](selfcal-measured.md).
 
 ## The cause
 

@@ -3,7 +3,7 @@
 With 20 to 32 antennas, and gains that are constant or sources between pixels, self-calibration stalled at 1.4 to 4
 times the noise. We had put that down to a blur, which the model and the amplitudes hand back and forth, and I
 meant to extrapolate the iteration. Figures are the residual over the thermal noise, from a throwaway script with ducc0
-for the passes. The service's are in [the guide](../docs/selfcal.md#measured).
+for the passes. The service's are in [a page of their own](selfcal-measured.md).
 
 ## How I knew
 

@@ -8,10 +8,74 @@ array of 5 to 64 antennas, with errors of 0 to 30 degrees, thinned in a quarter 
 a line, a flare, diffuse emission, interference, a uv limit or a taper. The service's own workflow and operations run in one process, in a few seconds a case.
 
 A case has come to harm if, against the true sky, it is worse than cleaning alone by 5% in the rms error of the image, by 5% of the sources' summed peaks,
-or by a tenth of a beam in position. Cleaning alone has the settings of the run's final clean, or with `--plain` those of `invert --niter`.
-The wing of a source beyond the edge is left out of the error, since a run may rightly subtract it. That was decided after the first four rows below.
+or by a tenth of a beam in position. Cleaning alone has the settings of the run's final clean.
+The wing of a source beyond the edge is left out of the error, since a run may rightly subtract it. That was decided after the first four of the earlier trials.
 
-**Every figure on this page, but for those of seeds from 33000, is from runs that lacked one of a cluster's statistics.** They [never made the PSF again](bugs/far-source-still-draws-the-gains.md) after gains had flagged samples.
+Giving up every gain would never do harm. So each case is also cleaned without its errors, as the true gains would correct it, and there are three rates:
+
+- **Harm beyond the true gains':** a measure is worse, by those margins, than both cleaning alone's and the true gains'.
+- **Good gains given up:** no gains are kept, among the cases in which cleaning alone has over 1.5 times the true gains' error.
+- **Near the ideal:** the error is within 1.5 times the true gains'.
+
+## With the survey
+
+[The survey](sky-survey.md) and [the repairs for good gains](bugs/good-gains-thrown-away.md) were developed on the first two rows. The last was run once, with the self-calibration of `661dfef7`, and nothing was tuned on it.
+
+| seeds | code | harm | beyond the true gains' (aim: none) | given up (aim: under 2%) | near (aim: over 90%) |
+|---|---|---|---|---|---|
+| the 15 known misses, and 700000 to 700239 | before the survey | 14 of 255 | 11 | 2 of 45 | 236 |
+| 730000 to 730159 | part of the changes | 0 of 160 | 0 | 2 of 29 | 146 |
+| **800000 to 800299** | all of them | **1 of 300** | **0** | **1 of 55, or 1.8%** | **282, or 94.0%** |
+
+One case in 55 cannot show that the true rate is under 2%. The old code was not run on the last row's seeds, and the share that is near the ideal has hardly changed.
+Most cases have small errors or none, so that cleaning alone is near too: of the 55 that needed gains, 37 are near.
+
+**Every miss.** Seed 800213 came to harm: its error is 6% above cleaning alone's, and 4% above the true gains'. Seed 800184 gave up its gains, which had raised the residual by 7%.
+It and the other 17 are not near the ideal. Each triple is of cleaning alone, self-calibration and the true gains.
+
+| seed | antennas × dumps × channels | errors | weights and sky | error, in sigmas | fluxes | position, in beams |
+|---|---|---|---|---|---|---|
+| 800030 | compact, 12 × 41 × 16 | 30°, 10% | briggs, min-uv | 25.38, 4.35, 1.33 | 36.0%, 3.1%, 0.5% | 0.06, 0.06, 0.00 |
+| 800040 | Y, 17 × 26 × 128 | 15°, 0% | natural, edge, diffuse, thinned | 5.07, 1.75, 1.00 | 14.5%, 2.0%, 1.6% | 0.02, 0.01, 0.00 |
+| 800053 | east-west, 5 × 344 × 128 | 30°, 10% | natural, taper, thinned | 6.55, 3.74, 1.49 | 29.7%, 19.0%, 0.9% | 0.02, 0.02, 0.00 |
+| 800055 | Y, 11 × 44 × 16 | 30°, 0% | briggs | 5.93, 4.01, 1.43 | 28.1%, 17.3%, 1.6% | 0.16, 0.22, 0.00 |
+| 800059 | Y, 12 × 24 × 4 | 30°, 10% | briggs, edge | 34.81, 8.73, 1.43 | 22.9%, 6.2%, 1.3% | 0.08, 0.11, 0.00 |
+| 800069 | Y, 16 × 31 × 8 | 15°, 0% | natural, line | 5.82, 1.78, 1.13 | 8.9%, 0.6%, 0.5% | 0.03, 0.03, 0.00 |
+| 800123 | compact, 33 × 8 × 16 | 30°, 10% | briggs | 4.87, 2.38, 1.56 | 22.7%, 4.5%, 1.6% | 0.07, 0.09, 0.00 |
+| 800169 | compact, 6 × 100 × 4 | 15°, 10% | briggs, taper | 105.66, 31.07, 1.65 | 9.8%, 5.6%, 0.4% | 0.13, 0.09, 0.00 |
+| 800174 | Y, 13 × 15 × 8 | 15°, 10% | briggs | 6.59, 1.97, 1.27 | 7.6%, 2.9%, 1.0% | 0.10, 0.06, 0.00 |
+| 800179 | Y, 13 × 51 × 32 | 30°, 10% | natural | 21.39, 4.28, 0.97 | 18.8%, 0.8%, 0.2% | 0.01, 0.04, 0.00 |
+| 800184 | east-west, 7 × 164 × 128 | 15°, 0% | natural, thinned | 1.46, 1.46, 0.94 | 5.3%, 5.3%, 1.2% | 0.01, 0.01, 0.00 |
+| 800189 | east-west, 7 × 39 × 8 | 30°, 0% | natural, min-uv | 7.95, 4.11, 1.03 | 29.7%, 7.6%, 0.3% | 0.10, 0.14, 0.00 |
+| 800211 | Y, 55 × 8 × 8 | 15°, 10% | natural, max-uv | 9.59, 2.90, 1.10 | 5.5%, 0.3%, 0.1% | 0.01, 0.01, 0.00 |
+| 800213 | east-west, 10 × 20 × 4 | 1°, 0% | natural, max-uv, line | 20.70, 21.95, 21.08 | 5.7%, 3.7%, 5.9% | 0.02, 0.02, 0.03 |
+| 800219 | Y, 61 × 8 × 32 | 15°, 0% | natural | 8.37, 6.90, 1.03 | 5.1%, 2.3%, 0.2% | 0.01, 0.04, 0.00 |
+| 800222 | Y, 16 × 20 × 16 | 30°, 0% | natural | 41.86, 2.44, 1.01 | 21.8%, 0.4%, 0.1% | 0.02, 0.01, 0.00 |
+| 800228 | east-west, 15 × 11 × 16 | 4°, 0% | natural, max-uv | 3.74, 2.65, 1.20 | 0.3%, 0.2%, 0.1% | 0.00, 0.01, 0.00 |
+| 800272 | Y, 29 × 9 × 128 | 30°, 10% | natural, taper, thinned | 8.07, 1.83, 1.08 | 21.1%, 1.6%, 0.7% | 0.03, 0.03, 0.00 |
+| 800280 | compact, 21 × 19 × 4 | 30°, 10% | natural, max-uv, interference | 42.07, 5.95, 2.59 | 20.8%, 1.1%, 0.1% | 0.04, 0.03, 0.00 |
+
+These were not looked into one by one. Among the earlier rows, most such cases had a sky that steady errors had moved by 0.02 to 0.07 beams, which the data cannot show.
+That does not explain the fluxes of seeds 800053 and 800055.
+
+**The known misses**, from [the table below](#earlier-trials).
+
+| seeds | now |
+|---|---|
+| 200001, 41251, 3051, 41183, 310003, 310044, 310166, 310086, 302082, 302171, 60006 | no harm. The first three were expected failures in the tests, and pass |
+| 310076 | within the margin, but only just: an error of 37.0, where cleaning alone has 35.7 |
+| 301557 | an error of 14.1, where cleaning alone has 11.2 and the true gains 14.0. The errors had dimmed a flare's artefacts |
+| 50251 | likewise, with 39.1, 32.1 and 39.0. It had been mended by giving up true gains, which it now keeps |
+| 33033 | still misses in position, as the true gains do |
+
+**A near miss remains.** Thirty seeds that had once been mended were run with a tenth of their rows removed. Three came to harm, and one beyond the true gains:
+seed 60005 had an error of 4.82, where cleaning alone had 4.31 and the true gains 3.96. The survey missed its faint flare.
+
+## Earlier trials
+
+These counted only harm. An option `--plain`, which is gone, gave cleaning alone the settings of `invert --niter`.
+
+**Every figure below, but for those of seeds from 33000, is from runs that lacked one of a cluster's statistics.** They [never made the PSF again](bugs/far-source-still-draws-the-gains.md) after gains had flagged samples.
 Such a case could end otherwise on a cluster, and seed 12089 was ruined there while it passed here. The earlier rows were not run again.
 
 | seeds | code | harmed | what it led to |
@@ -38,7 +102,7 @@ Such a case could end otherwise on a cluster, and seed 12089 was ruined there wh
 | the first 100 from 61000 that have a line or a flare and are not thinned | the same | 4, and 3 | nothing |
 | 310000 to 310299 | `195586e`, and with [gains that follow no line or flare](bugs/lower-residual-worse-image.md#gains-that-followed-a-line-or-a-flare) and directions that no facets change | 6, and 5 | nothing |
 
-**The misses that remain.** Cleaning alone has the first figure of each pair. The worst error is that of seed 310003, which is 1.24 times cleaning alone's. The fluxes and the position are worst in seed 200001.
+**The misses that remained.** Cleaning alone has the first figure of each pair. The worst error is that of seed 310003, which is 1.24 times cleaning alone's. The fluxes and the position are worst in seed 200001.
 Seeds 301557, 302082 and 302171 are from 337 cases with a line, a flare or a source outside, on which those rules were developed.
 
 | seed | array and sky | error, in sigmas | fluxes | position, in beams |
@@ -57,7 +121,7 @@ Seeds 301557, 302082 and 302171 are from 337 cases with a line, a flare or a sou
 | 41183 | 23 in a Y, 8 dumps, 15 degrees, diffuse emission and a source far outside | 62.3, **65.4** | 13%, 10% | 0.05, 0.07 |
 | 33033 | 10 in a Y, 30 degrees, a flare and a source on the edge | 82.5, 30.9 | 51%, 27% | 0.01, **0.16** |
 
-Seeds 200001 and 41251 are in the tests as expected failures. So is 3051, which comes to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
+Seed 3051 came to harm [only with `--plain`](bugs/lower-residual-worse-image.md).
 Those rules mended 20066, 21143, 21457, 22101, 40083, 40100, 41299, 50127, 50250, 60005, 61144, 61476, 61495, 210489, 211704 and 310045.
 The earlier misses 404, 1006, 1052, 4031, 4036, 6163, 9114, 9131, 9161, 10021, 10062, 10076, 11052, 11090, 12004, 12089, 20175, 21256 and 33057 were mended, 12089 only at the second attempt. The six with `--plain` were not run again.
 The two repairs mended 40069, 50295 and 61038. The change before them mended 10102, 20062, 20180, 20233, 21140, 22038, 33041, 33069, 33103, 40065, 40131, 41107, 41153, 41164, 50141 and 50251, and with `--plain` 10037.

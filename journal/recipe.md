@@ -89,7 +89,7 @@ facets if that happens, but no test reaches that path, and the forecast leaves t
 
 ## 2,000 antennas on separate machines
 
-[The guide](../docs/selfcal.md#measured) has the run. Of its 486 seconds, 173 went on streaming, 193 on finishing steps and 70 on
+[Another page](selfcal-measured.md) has the run. Of its 486 seconds, 173 went on streaming, 193 on finishing steps and 70 on
 minor cycles, and the gridders were busy for only 5 of the 33 core-hours. A thinned pass took 34 s, and a full one, with seven
 times the data, only 41. Finishing took 24 s in most thinned passes that refined directions or searched outside the image, and 9 s
 in the full ones. We did not find out why. Cycle 3 added nothing on this sky. `skyfacet verify` was stopped after 25 s, unfinished.

@@ -3,7 +3,7 @@
 The defaults must take unseen data, with gain errors of 30 degrees and 10%, down to the thermal noise in few
 passes. Ideas were tried first in a throwaway script of one process, with ducc0 for the passes and our own minor
 cycles and solver. Figures are the whole residual's rms over the thermal noise, and are from that script unless
-they are said to be the service's. The final measurements are in [the guide](../docs/selfcal.md#measured).
+they are said to be the service's. The final measurements are in [a page of their own](selfcal-measured.md).
 
 ## Wrong components must leave
 
@@ -106,7 +106,7 @@ run would no longer be deleting a folder.
 
 Two faults of these cycles were mended later: they [harmed extended skies](balanced-solves.md), and they
 [stalled with few antennas](centring.md), where the blur that is blamed above was mostly a shift. What remains is in
-[the guide](../docs/selfcal.md#measured).
+[a page of their own](selfcal-measured.md).
 
 - **Passes.** A run took 17 to 38. [Large data are now thinned](passes.md), and small ones still take many.
 - **Multiscale fits the noise.** On a small `demo` with no gain errors, its automatic mask came to hold 49 to 72% of the

@@ -163,7 +163,7 @@ Uploads stalled for 45 and 75 s when a storage machine was destroyed, which is S
 ## Self-calibration
 
 Five machines of 8 cores, each with a node of 8 gridders, a volume server and a gateway, and three with etcd and a
-master. A sixth ran `benchmarks.selfcal` at 8,192 pixels, with the data and defaults of [its page](../docs/selfcal.md#measured).
+master. A sixth ran `benchmarks.selfcal` at 8,192 pixels, with the data and defaults of [its page](selfcal-measured.md).
 These are all the runs that ended, but for the one [without kept tiles](resident-tiles.md). Times are in seconds, and
 "between" includes waiting for a new leader.
 

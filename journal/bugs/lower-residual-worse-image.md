@@ -4,7 +4,7 @@ Scripts: none. State: partly fixed.
 
 Found by: the project's trials of self-calibration.
 
-**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. Since [the last change](#gains-that-followed-a-line-or-a-flare), it is in 5 of 300.
+**How it showed.** In a few of each hundred cases of [the trial](../no-harm-trial.md), which lists them, the image was further from the true sky than that of cleaning alone. With the rules on this page it was in 5 of 300. Since [the survey](../sky-survey.md) it is in 1 of 300: see [what is left](#what-is-left).
 
 **Cause.** The safeguards see the residual, and the sources that stand clear of it. In these cases no model can describe the data, because of a line, a flare or a source too far outside to be found, or so few dumps constrain it that many models fit. The gains then absorb part of what is left. The residual falls, the sources that stand clear of it keep what the rules ask, and the error lies in components that the data do not contradict.
 
@@ -18,7 +18,7 @@ These rules were chosen from runs in one process that [did not always take a clu
 
 For earlier causes, see [flares](outliers-erase-sources.md), [the edge](edge-source-moves-the-sky.md) and [the depth of the comparison](more-rounds-pass-for-gains.md).
 
-**Why it stays open.** In some cases a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
+**Why rules were not enough.** In some cases a far source is absorbed by gains that do settle. A lower residual with the same clear sources is also just what true gains give, and we found no figure of the two images that tells these cases from good ones. That is no proof that none exists. Making the cycles' model from nothing, with the first gains, was tried on 200 cases. It left four misses, made 17 images over 10% worse and 15 better, and was dropped.
 
 With a cluster's steps, 5 of 200 new cases came to harm. The worst is seed 33057, whose fluxes are 73% off where cleaning alone has 19%.
 It passes as plainly better, against its shallow first model. Held against a full clean, it gives up its gains. It has since been mended, as the end of this page says.
@@ -28,7 +28,7 @@ Gains for errors of 55 or 60 degrees can also leave a better image that lies ove
 The cause is that self-calibration cleans a wide band with Gaussians too, which does worse here beside a bright source just beyond the edge. With `--no-multiscale` they have 47% and 7%, though the first's error is still 7% above the plain clean's. Of 20 other wide bands with such a source, Gaussians harmed the clean of three and helped one.
 We tried keeping Gaussians half a width or a whole one from the edge, raising `_CUT_EDGES` to 8, `_MIN_RESPONSE` to 0.5, and `_PREFERENCE` to 1.3. Each helped some of six cases, but none mended both seeds, or seed 3051's error. The default stays, since diffuse emission needs it.
 
-**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. As expected failures, seeds 200001 and 41251 in the first of these, and seed 3051 of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
+**Test.** Seeds 12089, 21256 and 11090 in `tests/science/test_no_harm.py::test_it_is_no_worse_than_cleaning_alone`. In `tests/workflows/test_comparison.py`, `test_gains_must_settle_if_several_sources_were_found_outside` and `test_a_clean_that_is_still_falling_needs_a_clear_lead_at_the_same_depth`. Since the survey, also seeds 200001 and 41251 in the first of these, and seed 3051 of `test_beside_a_source_on_the_edge_it_is_no_worse_than_a_plain_clean`.
 
 **Cost.** Seed 21481 gives up gains that had lowered its error from 19.2 to 17.8 sigmas, and raised that of its fluxes from 11% to 14%.
 
@@ -128,11 +128,10 @@ Having no directions inside the image mended most misses, but the trial has no t
 
 ## What is left
 
-[The trial](../no-harm-trial.md) lists the misses. Most now have a bright source on the edge or outside. Seeds 200001 and 41251 are expected failures.
+Most misses had a bright source on the edge or outside, and no rule could tell their gains from good ones. [The survey](../sky-survey.md) puts such sources, and lines and flares, into the model before the first solve.
+In [the trial](../no-harm-trial.md#with-the-survey), none of the known misses and none of 300 new cases is now worse than both cleaning alone and the true gains.
 
-- In seed 200001 the search splits a source on the edge into several, and the gains follow those. The sources lose 18% and 22% are invented, but so they are in good cases.
-- In seed 41251 the gains wander after a source outside that is never found. A rule for it must tell that from the noise of faint data.
+- The survey can miss a faint flare, as in seed 60005 without a tenth of its rows. Its error is then 12% above cleaning alone's.
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
-- Nor can giving up gains meet it. Seeds 310044 and 310166 keep none, and their errors are still 11% and 12% above those of a separate clean. In the second, the two cleans' second rounds begin with peaks that differ by 1e-5 of themselves, and then take other paths beside a source on the edge.
 - With four channels, a line or a far source still raises the estimate of the thermal noise.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.
