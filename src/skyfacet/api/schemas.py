@@ -23,7 +23,7 @@ from skyfacet.science.calibration import (
     Refinement,
     SkyCircle,
 )
-from skyfacet.science.calibration.directions import Chain
+from skyfacet.science.calibration.directions import Chain, SurveyedSky
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,
@@ -676,6 +676,9 @@ class ManifestInfo(ResponseBody):
     accuracy: float | None = Field(
         default=None,
         description="The relative error that it is within, if the step has bounded it.",
+    )
+    surveyed: SurveyedSky | None = Field(
+        default=None, description="The sources outside, lines and flares that its survey found."
     )
 
 

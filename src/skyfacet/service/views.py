@@ -42,6 +42,7 @@ def manifest_info(product: str, manifest: Manifest) -> ManifestInfo:
         counted=[counts(tally) for tally in manifest.counted],
         image=image_info(manifest.image) if manifest.image else None,
         accuracy=manifest.accuracy,
+        surveyed=manifest.surveyed,
     )
 
 
