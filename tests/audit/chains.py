@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 
 from skyfacet.science.calibration.loudness import Expected
-from tests.audit import nights, sky
+from tests.audit import nights
 
 
 class Chain:
@@ -24,8 +24,10 @@ class Chain:
         self._bandpass = np.frombuffer(tiles[-1], "<c8").reshape(shape[1], -1).astype(complex)
         self._channels = [low for window in info["solving"]["bins"] for low, _ in window]
 
-    def expected(self, rows: nights.Samples) -> Expected:
-        """The levels that the solve measured, for one sample of each row."""
+    def expected(self, rows: nights.Samples) -> Expected | None:
+        """The levels that the solve measured, for one sample of each row. A survey has none."""
+        if not self._levels:
+            return None
         usual, metres = self._levels, np.hypot(*rows["metres"][:, :2].T)
         time = nights.intervals(rows, self._axes)[1]
         own = np.array([self.rows["levels"][time, rows[each]] for each in "pq"]) / usual["overall"]
@@ -55,9 +57,7 @@ class Chain:
                 of_baselines(self.rows["directions"][:, :, number]) if number < self._solved else 1
             )
             for point in direction["points"]:
-                l, m = point["l"], point["m"]
-                path = samples["metres"] @ [l, m, np.sqrt(1 - l * l - m * m) - 1]
                 source = np.polyval(point["spectrum"][::-1], x)
-                source = source * np.exp(2j * np.pi * path * frequencies / sky.LIGHT)
+                source = source * nights.towards(samples, point["l"], point["m"])
                 values -= (own - bool(direction["patches"])) * source
         return values

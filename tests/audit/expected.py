@@ -28,9 +28,24 @@ class Table(NamedTuple):
 class Model(NamedTuple):
     sources: nights.Sources
     reference: float = REFERENCE
+    surveyed: Line | None = None  # whose lines and flares are a part of the model
+    steady: bool = False  # and so are its steady points
 
     def predicted(self, samples: nights.Samples, size: int) -> np.ndarray:
-        return nights.predicted(samples, self.sources, size, self.reference)
+        values = nights.predicted(samples, self.sources, size, self.reference)
+        points = self._surveyed_fluxes(samples, self.surveyed) if self.surveyed else ()
+        return values + sum(flux * nights.towards(samples, e["l"], e["m"]) for e, flux in points)
+
+    def _surveyed_fluxes(
+        self, samples: nights.Samples, found: Line
+    ) -> Iterator[tuple[Line, np.ndarray]]:
+        for each in found["transients"]:
+            at = nights.DUMPS[samples["dump"]] if each["axis"] == "time" else samples["frequency"]
+            yield each, np.pad(each["fluxes"], 1)[np.searchsorted(each["edges"], at)]
+        if self.steady:
+            x = (2 * samples["frequency"] - sum(found["band"])) / np.ptp(found["band"])
+            for each in (*found["inside"], *(far["points"][0] for far in found["outside"])):
+                yield each, np.polyval(each["spectrum"][::-1], x)
 
 
 class Outliers(NamedTuple):

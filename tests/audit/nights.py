@@ -31,6 +31,7 @@ SAMPLE = np.dtype(
     + [(name, "i8") for name in ("chunk", "window", "channel", "dump", "p", "q")]
 )
 
+TROUBLED_SEEDS = 300_000
 _MOST_SUMMED = 50
 
 Samples = np.ndarray
@@ -45,11 +46,30 @@ def sources(seed: int, size: int = SIZE) -> Sources:
     return y, x, np.random.default_rng(seed).uniform(0.2, 1, len(y)).astype("f4") ** 3
 
 
+def trouble(seed: int) -> str | None:
+    """What a night has that no model image can hold."""
+    is_troubled = 0 <= seed % 10**6 - TROUBLED_SEEDS < 100_000
+    return ("outside", "flare", "interference")[seed % 3] if is_troubled else None
+
+
+def _troubling(chunk: Samples, kind: str | None) -> np.ndarray | float:
+    """The visibilities that a `trouble` adds."""
+    if kind == "outside":
+        return 8 * towards(chunk, 0.9 * SIZE * PIXEL, 0.3 * SIZE * PIXEL)
+    if kind == "flare":
+        return 20 * towards(chunk, 70 * PIXEL, -110 * PIXEL) * (chunk["dump"] == 0)
+    if kind == "interference":
+        places = np.arange(chunk.size).reshape(chunk.shape)
+        return 12 * np.exp(1j * chunk["metres"][..., 0] ** 2) * (places % 101 == 7)
+    return 0.0
+
+
 @lru_cache(16)
 def night(seed: int) -> list[Samples]:
     """[row, channel] for each chunk. Chunk 0 is off the grid, and chunk 1 flagged."""
     random, edge, chunks = np.random.default_rng(seed), 0.5 / PIXEL, []
     gains = np.exp(random.normal(size=(len(DUMPS), ANTENNAS, 2)) @ [0.05, 0.25j])
+    has_sky = trouble(seed) != "interference"  # without one, self-calibration keeps no gains
     for index in range(CHUNKS):
         window, rows = index % 2, random.integers(80, 160)
         chunk = np.zeros((rows, len(WINDOWS[window])), SAMPLE)
@@ -63,7 +83,8 @@ def night(seed: int) -> list[Samples]:
         chunk["weight"] = random.integers(0, 33, chunk.shape) / 8 * (index != 1)
         errors = gains[chunk["dump"], chunk["p"]] * gains[chunk["dump"], chunk["q"]].conj()
         noise = random.normal(size=(*chunk.shape, 2)) @ [0.5, 0.5j]
-        chunk["value"] = (errors * predicted(chunk, sources(seed), SIZE) + noise).astype("c8")
+        true = has_sky * predicted(chunk, sources(seed), SIZE) + _troubling(chunk, trouble(seed))
+        chunk["value"] = (errors * true + noise).astype("c8")
         chunks.append(chunk)
     return chunks
 
@@ -124,6 +145,12 @@ def solving_factors(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
 def fringes(samples: Samples, size: int, y: np.ndarray, x: np.ndarray) -> np.ndarray:
     """[sample, pixel], the visibilities of 1 Jy in each pixel."""
     return np.exp(1j * sky.phases(_wavelengths(samples), size, PIXEL, y, x))
+
+
+def towards(samples: Samples, l: float, m: float) -> np.ndarray:
+    """The visibilities of 1 Jy anywhere in the sky."""
+    path = samples["metres"] @ [l, m, np.sqrt(1 - l * l - m * m) - 1]
+    return np.exp(2j * np.pi * path * samples["frequency"] / sky.LIGHT)
 
 
 def predicted(

@@ -69,6 +69,9 @@ class Team(Load):
             manifest = self.insist("GET", f"{path}/manifest?product={product}")["answer"]
             for index in np.flatnonzero(manifest["image"]["tiles"]):
                 self.insist("GET", f"{path}/tiles/{index}?product={product}")
+        for step in status["steps"]:
+            if step["kind"] == "survey" and step["progress"] >= 1:
+                self.insist("GET", f"{path}/manifest?product={step['name']}")
         for table in status["gain_tables"]:
             for index in range(
                 self.insist("GET", f"{path}/gains?product={table}")["answer"]["tiles"]

@@ -19,6 +19,9 @@ SIGNIFICANT, DOMINANT_SHARE, SETTLED_FLUX = 2, 0.7, 0.02
 CLEAR, CLEAR_DEGREES, CLEAR_AMPLITUDES = 10, 10, 5
 """The thresholds of "Safeguards" in docs/selfcal.md."""
 
+FRESH_STARTS = "residual-uncalibrated-0", "residual-final-0", "residual-flagged-0"
+"""The passes from which a clean begins with no model."""
+
 TWIN_TOLERANCE = 1e-4
 """A refinement's sums are in single precision, and its fit magnifies their rounding."""
 
@@ -133,16 +136,28 @@ class TeamJudge(Judge):
     def _results_are_right(self, path: str, request: Line, last: Line) -> None:
         thinned = self._reads(f"{path}/manifest", "thin-psf")
         data = Data(request, thinned[0]["answer"] if thinned else None)
+        wished_outliers = data.outliers
         uploaded = request.get("subtract") or request.get("model")
         model: Model | None = self._uploaded(uploaded, data.seed) if uploaded else NO_MODEL
         # The tables that the last pass may have applied, and those that the next one may.
         applied = due = [self._table(f"/runs/{request['gains']}") if "gains" in request else None]
-        finished = made(last) + last["gain_tables"]
+        finished = made(last) + last["gain_tables"] + _measured(last)
+        is_named = last["chief_gains"] in last["gain_tables"]
+        chief = self._table(path, last["chief_gains"]).gains if is_named else None
+        surveyed: Line | None = None  # while its lines and flares are subtracted
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
+            varies = bool(surveyed and surveyed["transients"])
+            if name in (*FRESH_STARTS, "residual-unrejected") and not step["discarded"]:
+                model = NO_MODEL if name in FRESH_STARTS else model
+                surveyed = surveyed if "uncalibrated" in name else None
             if step["discarded"]:
-                due = applied
+                due = due if "uncalibrated" in name else applied  # a rival clean changes nothing
                 self.evidence["steps discarded"] += 1
+                if name == "survey-gains":  # unless another survey follows, it found only speckle
+                    surveyed = None
+            elif name.startswith("survey"):
+                applied = due = self._survey_is_right(path, step, data, due, surveyed)
             elif kind == "model":
                 model = None if step["expired"] else self._components(path, name)
                 if model is not None:
@@ -150,17 +165,24 @@ class TeamJudge(Judge):
                     label = "thinned " * step["thin"] + "cleans on several facets"
                     self.evidence[label] += len(tiles) > 1
             elif kind == "restored":
-                self._restored_is_right(path, last, data.size)
+                self._restored_is_right(path, step, last["steps"], data.size)
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind not in ("solve", "outliers"):
-                if name == "residual-unrejected":  # as are all that follow it
-                    data.outliers = 0
+                if name == "residual-unrejected" or (name == "residual-final-0" and varies):
+                    data.outliers = 0  # for all the passes that follow too
+                elif name == "residual-flagged-0":
+                    data.outliers = wished_outliers
                 if model is not None:
-                    table = self._pass_is_right(path, step, data, model, due)
+                    whole = model._replace(surveyed=surveyed)
+                    # Tables that differ by less than the tolerance fit alike: try the named first.
+                    due = sorted(due, key=lambda each: not _same(chief, each and each.gains))
+                    table = self._pass_is_right(path, step, data, whole, due)
                     self.evidence["passes with a choice of gains"] += len(due) > 1
                     due = due if kind == "psf" else [table]
                 applied = due
-            if name in last["gain_tables"] and not step["discarded"]:
+            if "transients" in step["statistics"] and not data.parent:
+                surveyed = self._reads(f"{path}/manifest", name)[0]["answer"]["surveyed"]
+            if name in last["gain_tables"] and not (step["discarded"] or name.startswith("survey")):
                 found = self._table(path, name)
                 if np.isnan(found.gains).all() and found.solving["calibration"]["min_snr"] >= 1e9:
                     continue
@@ -176,8 +198,8 @@ class TeamJudge(Judge):
         if request.get("refinements") and path.endswith("-1") and last["state"] == "complete":
             self._twins_agree(path, path[:-1] + "0", data)
         if request["kind"] == "selfcal" and last["state"] == "complete":
-            chief = self._table(path, last["chief_gains"]).gains if last["chief_gains"] else None
             same = any(chief is each or _same(chief, each and each.gains) for each in applied)
+            same &= is_named or not last["chief_gains"]
             self._hold(same, "a run names the gains that made its image", path)
             if data.long:  # their gain errors are twenty times the noise of one sample
                 self._hold(chief is not None, "self-calibration corrects clear errors", path)
@@ -185,6 +207,27 @@ class TeamJudge(Judge):
             done = sum(step["statistics"].get("iterations", 0) for step in last["steps"])
             kept = len(model.sources[0]) <= done <= request["cleaning"]["niter"]
             self._hold(kept, "cleaning keeps to its iterations", (path, done))
+
+    def _survey_is_right(
+        self, path: str, step: Line, data: Data, due: list[Table | None], surveyed: Line
+    ) -> list[Table | None]:
+        """Judge a step of the survey. Returns the gains that are due after it."""
+        name, figures = step["name"], step["statistics"]
+        self.evidence["steps of the survey"] += 1
+        if step["kind"] == "solve":
+            found, points = self._table(path, name), NO_MODEL._replace(surveyed=surveyed)
+            self._gains_are_right(path, step, data, points._replace(steady=True), found)
+            clear = figures["phase_significance"] >= CLEAR and figures["flagged_fraction"] <= 0.5
+            return [found] if clear else due
+        if "transients" in figures:
+            read = data.samples[data.is_read(data.samples, step)]
+            self._counts_are_of(path, name, data.everything, [read])
+            return due
+        found, [before] = self._table(path, name), due
+        kept = _same(found.gains, before.gains if before else np.ones(found.gains.shape))
+        kept &= found.chain.directions == surveyed["outside"]
+        self._hold(kept, "the survey adds its sources and changes no gains", (path, name))
+        return [found]
 
     def _uploaded(self, id: str, seed: int) -> Model:
         y, x, fluxes = nights.sources(seed)
@@ -302,17 +345,21 @@ class TeamJudge(Judge):
         self.evidence["models with spectra"] += bool(terms)
         return Model((y, x, pixels[:, y, x]), form["reference"])
 
-    def _restored_is_right(self, path: str, last: Line, size: int) -> None:
-        sound = {step["kind"]: step["name"] for step in last["steps"] if not step["discarded"]}
+    def _restored_is_right(self, path: str, step: Line, steps: list[Line], size: int) -> None:
+        name, earlier = step["name"], steps[: steps.index(step)]
+        sound = {each["kind"]: each["name"] for each in earlier if not each["discarded"]}
+        expired = {each["name"] for each in steps if each["expired"]}
+        if name != "image" and expired & {name, sound.get("model"), sound["image"]}:
+            return
         pixels = self._image(path, sound["model"]) if "model" in sound else np.zeros((size, size))
-        model, beam = (*pixels.nonzero(), pixels[pixels != 0]), self._stored(path, "image")["beam"]
+        model, beam = (*pixels.nonzero(), pixels[pixels != 0]), self._stored(path, name)["beam"]
         places = [each[:: 1 + len(each) // 500] for each in model[:2]]
         y, x = (np.clip([*places[k], *places[k] + 1 + k, 7], 0, size - 1) for k in (0, 1))
         residual, pixels = self._image(path, sound["image"])[:size, :size], pixels[:size, :size]
         least, most = (each[y, x] for each in without_ripples(pixels, residual, beam))
         right = residual[y, x] + nights.beam_sums(model, beam, y, x) + (least + most) / 2
         expected = Pixels(right, right, abs(most - least) / 2)
-        self._close("restored image", path, *expected.beside(self._image(path, "image")[y, x]))
+        self._close("restored image", path, *expected.beside(self._image(path, name)[y, x]))
 
     def _table(self, path: str, name: str | None = None) -> Table:
         info = self._reads(f"{path}/gains", name)[-1]["answer"]
@@ -333,8 +380,9 @@ def _same(gains: np.ndarray | None, others: np.ndarray | None) -> bool:
 
 
 def _measured(status: Line) -> list[str]:
-    """The finished passes over outliers. Their result is a figure and a manifest, with no image."""
-    return [step["name"] for step in status["steps"] if "outliers_peak" in step["statistics"]]
+    """The finished surveys and passes over outliers, which give a manifest with no image."""
+    steps = (step for step in status["steps"] if step["kind"] in ("outliers", "survey"))
+    return [s["name"] for s in steps if s["statistics"].keys() & {"outliers_peak", "transients"}]
 
 
 def _stages(status: Line) -> dict[str, str]:

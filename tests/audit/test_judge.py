@@ -9,6 +9,7 @@ import pytest
 
 from tests.audit.outsider import Outsider
 from tests.audit.specialists import Specialist
+from tests.audit.surveyors import Surveyor
 from tests.audit.team import Astronomer, Team
 from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Line, Record
@@ -18,6 +19,8 @@ SOLVING = 2
 """A seed whose work is a solve, and then an invert with its gains."""
 SHIFTING, REFINING = 24, 10
 """A specialist's seeds, for a model with spectra in another direction, and for chains of gains."""
+OUTSIDE, FLARE, INTERFERENCE = 300_000, 300_001, 300_020
+"""A surveyor's seeds, whose runs it does not cancel."""
 
 
 def other_weights(line: Line) -> None:
@@ -83,6 +86,21 @@ SPECIAL_TAMPERINGS = {
 }
 
 
+def a_brighter_source_outside(line: Line) -> None:
+    if "/manifest" in line["path"] and line["status"] == 200 and line["answer"]["surveyed"]:
+        line["answer"]["surveyed"]["outside"][0]["points"][0]["spectrum"][0] *= 1.01
+
+
+def a_flare_elsewhere(line: Line) -> None:
+    if line["path"].endswith("/manifest?product=survey-2") and line["status"] == 200:
+        line["answer"]["surveyed"]["transients"][0]["l"] += 1e-7
+
+
+def no_wish_to_reject(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{INTERFERENCE}-0":
+        line["sent"]["strategy"] = {"outliers": 0}
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -117,8 +135,14 @@ def submissions_win(monkeypatch) -> None:
 @pytest.mark.usefixtures("submissions_win")
 @pytest.mark.parametrize(
     ("user", "seeds", "tamperings"),
-    [(Astronomer, [SOLVING], TAMPERINGS), (Specialist, [SHIFTING, REFINING], SPECIAL_TAMPERINGS)],
-    ids=["astronomer", "specialist"],
+    [
+        (Astronomer, [SOLVING], TAMPERINGS),
+        (Specialist, [SHIFTING, REFINING], SPECIAL_TAMPERINGS),
+        (Surveyor, [OUTSIDE], {a_brighter_source_outside: "the survey adds its sources"}),
+        (Surveyor, [FLARE], {a_flare_elsewhere: "residuals are within 1e-6"}),
+        (Surveyor, [INTERFERENCE], {no_wish_to_reject: "residual-flagged-"}),
+    ],
+    ids=["astronomer", "specialist", "outside", "flare", "interference"],
 )
 def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:
     record, outsider = Record(tmp_path), Outsider(tmp_path / "home")

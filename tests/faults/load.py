@@ -21,6 +21,7 @@ from tests.audit.operators import start_operators
 from tests.audit.push_judge import PushJudge
 from tests.audit.pushers import start_pushers
 from tests.audit.specialists import start_specialists
+from tests.audit.surveyors import start_surveyors
 from tests.audit.team import Team
 from tests.audit.users import Record
 from tests.faults.checker import Verdict, check
@@ -86,6 +87,7 @@ class Load:
             start_calibrators(self.team, self._seed, audit.calibrators)
             start_pushers(self.team, self._seed, audit.pushers)
             start_specialists(self.team, self._seed, audit.specialists)
+            start_surveyors(self.team, self._seed, audit.specialists // 2)
             if audit.operators:
                 start_operators(self.team, self._seed, self._store, self._backends)
         self.workload.start()
