@@ -239,7 +239,7 @@ def test_a_killed_cluster_resumes_on_fewer_nodes_from_what_is_sound(tmp_path: Pa
 def test_a_run_planned_for_larger_gridders_waits_aside_and_the_next_cluster_gets_them(
     tmp_path: Path,
 ) -> None:
-    greedy = replace(plan_of(TINY), gridder_bytes=2500 * 2**20)  # above any derived cap
+    greedy = replace(plan_of(TINY), gridder_bytes=12_500 * 2**20)  # above any derived cap
     with local_cluster(tmp_path, nodes=1) as cluster:
         service = Service(cluster)
         waiting = service.submit("invert", TINY, greedy)
