@@ -38,6 +38,7 @@ SAMPLED_UNITS = 4
 MOST_VISIBILITIES = 1e8
 """Of a larger unit, only a stretch of its chunks with about so many visibilities is run."""
 
+_PACKED_BYTES = 3  # as for a real model. The stand-in's has seams, and takes twice as many.
 _SLOWER_WITH_MODEL = 4  # so such a pass gets a shorter stretch
 
 
@@ -208,11 +209,10 @@ class _Sampler:
         unit.in_transform.seconds += time.thread_time() - began
         produced = operation.produce(unit.predictions(transform))
         for sampling, values in zip(unit.samplings, produced, strict=True):
-            cycles = packing.bandwidth(job.layout.image, sampling)
-            packed = (
-                packing.pack(values, cycles, operation.accuracy) if self._store.remote else None
-            )
-            written += (values if packed is None else packed).nbytes
+            if self._store.remote:
+                cycles = packing.bandwidth(job.layout.image, sampling)
+                packing.pack(values, cycles, operation.accuracy)
+            written += _PACKED_BYTES * values.size if self._store.remote else values.nbytes
         return written
 
     def _footprint(self, chunk: int) -> np.void:
