@@ -106,7 +106,7 @@ def test_uploads_that_a_full_link_makes_slow_are_sent_only_once():
     sent, body = [], [bytes(24 * 2**20)]
 
     def slowly(request):
-        if int(request.headers["Content-Length"]) > 1:
+        if int(request.headers.get("Content-Length", 0)) > 1:
             sent.append(request.extensions["timeout"]["read"])
             time.sleep(2.5)
         return httpx.Response(204)
@@ -135,6 +135,38 @@ def test_a_late_first_upload_is_repeated_only_if_its_node_is_silent(service, is_
     with Client(f"{service.url},{other}", TOKEN, transport=Wire(delay_the_first)) as client:
         client.connection.request("PUT", "/large", connection.BULK, body=[bytes(2**19)])
     assert len(sent) == 2 - is_alive
+
+
+def test_a_silent_node_is_noticed_however_large_the_first_upload(monkeypatch):
+    monkeypatch.setattr("skyfacet.client.pace._UNIT_BYTES", 1)  # so it might take days
+    sent, repeated = [], threading.Event()
+
+    def freeze_the_first(request):
+        if request.method != "PUT":
+            raise httpx.ReadTimeout("silent")
+        sent.append(request.url.host)
+        repeated.wait(20) if len(sent) == 1 else repeated.set()
+        return httpx.Response(204)
+
+    transport = httpx.MockTransport(freeze_the_first)
+    with Client("http://a:1,http://b:1", TOKEN, transport=transport) as client:
+        client.connection.request("PUT", "/large", connection.BULK, body=[bytes(2**19)])
+    assert sorted(sent) == ["a", "b"]
+
+
+def test_a_connection_that_only_asks_for_a_sign_of_life_is_checked_for_strangers(tmp_path):
+    """It stays in the pool, so the next request would send the token over it."""
+    checks, asked = {}, threading.Event()
+
+    def note(request):
+        checks[request.method] = request.extensions.get("trace")
+        asked.wait(20) if request.method == "PUT" else asked.set()
+        return httpx.Response(204)
+
+    (tmp_path / "cluster.json").write_text(json.dumps({"urls": ["http://a:1"]}))
+    with Client(token=TOKEN, home=tmp_path, transport=httpx.MockTransport(note)) as client:
+        client.connection.request("PUT", "/large", connection.BULK, body=[bytes(2**19)])
+    assert checks == dict.fromkeys(["PUT", "GET"], connection._refuse_strangers)
 
 
 def test_a_lost_answer_to_a_submit_makes_one_run(service):

@@ -94,6 +94,11 @@ class _Route(NamedTuple):
     address: Address
     url: str
 
+    @property
+    def extensions(self) -> dict[str, Any]:
+        """Every request needs these, since its connection may later carry the token."""
+        return {"trace": _refuse_strangers} if self.address.ours else {}
+
 
 class NoAnswerError(UnavailableError):
     """The node that was asked did not answer, but another node may."""
@@ -192,7 +197,7 @@ class Connection:
                     headers=headers | {"Authorization": f"Bearer {address.token}"},
                     timeout=httpx.Timeout(timeout, connect=CONNECT_SECONDS, pool=None),
                     **content,
-                    extensions={"trace": _refuse_strangers} if address.ours else None,
+                    extensions=route.extensions,
                 )
                 return _checked_response(
                     _without_control_characters(response), trusted=url in address.urls
@@ -291,19 +296,21 @@ class Connection:
     ) -> httpx.Response:
         """Make a transfer, and repeat it at another node if it takes far longer than is usual.
 
-        The slow node is then avoided, unless it answers first after all.
+        Until the usual time is known, it is repeated if its node gives no sign of life. The slow
+        node is then avoided, unless it answers first after all.
         """
         first, began = self._choose(spread=True), time.monotonic()
         race = HedgedRequest[_Route, tuple[str, httpx.Response]](lambda to: (to.url, send(to)))
         race.start(first)
         suspected = None
-        look_at, heard = began + MIN_HEDGE_SECONDS, began
-        while not (suspected or race.wait(look_at)):
-            look_at = time.monotonic() + _LOOK_SECONDS  # by when others may have shown the pace
-            if time.monotonic() - heard < HEDGE_FACTOR * pace.usual_seconds(size):
-                continue
-            if pace.is_guess(size) and self._is_alive(first.url):
-                heard = time.monotonic()
+        pause = _LOOK_SECONDS
+        while not (suspected or race.wait(time.monotonic() + pause)):
+            if pace.is_guess(size):
+                is_late, pause = not self._is_alive(first), MIN_HEDGE_SECONDS
+            else:
+                allowed = max(MIN_HEDGE_SECONDS, HEDGE_FACTOR * pace.usual_seconds(size))
+                is_late, pause = time.monotonic() - began >= allowed, _LOOK_SECONDS
+            if not is_late or race.wait(0):
                 continue
             suspected = self._failed[first.url] = time.monotonic()
             if (second := self._choose(spread=True)).url not in (first.url, *self._shunned()):
@@ -317,10 +324,12 @@ class Connection:
                 del self._failed[winner]
         return response
 
-    def _is_alive(self, url: str) -> bool:
+    def _is_alive(self, route: _Route) -> bool:
         """Return whether a node answers at all. It is sent no token, so a refusal will do."""
         with suppress(httpx.RequestError):
-            self._client(url).get(f"{url}/health", timeout=QUICK.timeout)
+            self._client(route.url).get(
+                f"{route.url}/health", timeout=CONNECT_SECONDS, extensions=route.extensions
+            )
             return True
         return False
 
