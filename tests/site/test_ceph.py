@@ -185,7 +185,6 @@ def test_a_full_pool_refuses_writes_still_reads_and_reuses_deleted_space(tmp_pat
         assert store.health().servers_down == 0
 
 
-@pytest.mark.usefixtures("hasty_writer")  # which needs no monitor to choose a name
 def test_a_store_whose_monitors_are_away_cannot_be_overfilled(tmp_path, monkeypatch):
     with Ceph(tmp_path) as ceph:
         keyring, monitors = ceph_keys.node_keyring(ceph.keys), ceph.site.monitor_addresses
@@ -197,6 +196,9 @@ def test_a_store_whose_monitors_are_away_cannot_be_overfilled(tmp_path, monkeypa
         trusting, cautious = client(3), client(4)  # the second has not yet asked about room
         wait_until(lambda: trusting.put("kept", bytes(10_000)) is None)
         wait_until(lambda: cautious.get("kept"))
+        with trusting._session() as session:  # it knows every group, as after a while of writing
+            known = session.maps.current()
+            assert all(known.is_whole("skyfacet", str(number)) for number in range(10_000))
         limits = ceph.admin.osd(0, "config get", var="osd_failsafe_full_ratio")
         assert (1 - float(limits["osd_failsafe_full_ratio"])) * ceph.site.disk_gb >= 1
         with ceph.monitors[0].paused():
