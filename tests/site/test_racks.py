@@ -97,6 +97,7 @@ def test_a_machine_that_is_being_removed_stays_in_its_rack(tmp_path):
         ({"osds": [f"m{number}" for number in range(18)]}, "over 20 machines"),
         ({"racks": FOUR_RACKS, "members": "aeb"}, "half of the members in the rack r1"),
         ({"racks": FOUR_RACKS, "monitors": "abfc"}, "half of the monitors in the rack r2"),
+        ({"racks": {"r1": list("abc"), "r2": list("def")}}, "list every machine in one rack"),
         ({"racks": FOUR_RACKS, "osds": "abcdeg"}, "List g once"),
         ({"racks": FOUR_RACKS | {"r5": ["a"]}}, "List a once"),
         ({"racks": FOUR_RACKS | {"r5": []}}, "machines of the rack r5"),

@@ -33,6 +33,11 @@ def checked(site: "Site") -> "Site":
             f"A site of over {MAX_MACHINES_WITHOUT_RACKS} machines must list each rack's machines "
             "under [racks]. If it has only one rack, list them all in that"
         )
+    if len(site.racks) == 2:
+        raise ValueError(
+            "One of two racks always has half of the members: use more racks, or list every "
+            "machine in one rack, whose loss the site will not survive"
+        )
     racks = site.racks if len(site.racks) > 1 else {}
     if len(machines) > 1:
         _check_voters("members", site.members, racks)
