@@ -76,7 +76,7 @@ def test_a_restore_tells_the_runs_whatever_has_become_of_the_store(tmp_path):
         assert "restored from a backup" in warning
 
 
-def test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token(tmp_path):
+def test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token(tmp_path, capfd):
     with EtcdCluster(tmp_path, 1) as cluster:
         users, [server] = Users(open_catalog(cluster.url)), cluster.servers
         before = [users.add(User("ann")), users.add(User("eve", admin=True))]
@@ -86,6 +86,7 @@ def test_a_restore_names_the_admins_that_it_brings_back_and_ends_every_token(tmp
         users.remove("eve")
         server.kill()
         assert cluster.restore(file, 0).admins == ["eve"]
+        assert not capfd.readouterr().err
         server.start()
         cluster.wait_until_whole()
         assert Users(open_catalog(cluster.url)).all() == before

@@ -6,12 +6,15 @@ import time
 from pathlib import Path
 from unittest import mock
 
+import psutil
 import pytest
 
+from skyfacet.cli import site as site_commands
 from skyfacet.errors import BadInputError
 from skyfacet.site import etcd_backup, generations
 from skyfacet.site.description import Site
 from skyfacet.site.disks import Disk
+from skyfacet.site.etcd import Member
 from skyfacet.state.backends import open_catalog
 from tests.site.test_backup import receipts
 from tests.support.servers import EtcdCluster, wait_until
@@ -84,6 +87,30 @@ def test_a_restore_replaces_the_generation_in_the_sites_file_and_nothing_else(tm
         Site.read(link)
 
 
+def test_a_file_with_a_byte_order_mark_and_a_rack_called_generation_survives_a_restore(tmp_path):
+    file = tmp_path / "site.toml"
+    file.write_text('members = ["a"]\r\n[racks]\r\ngeneration = ["a"]\r\n', "utf-8-sig")
+    generations.write_into(file, "1-a")
+    site = Site.read(file)
+    assert (site.generation, site.racks) == ("1-a", {"generation": ["a"]})
+
+
+@pytest.mark.parametrize("generation", ["", "1-a"])
+def test_status_fails_and_says_so_if_the_members_have_another_generation(
+    tmp_path, capsys, monkeypatch, generation
+):
+    monkeypatch.setattr(os, "umask", mock.Mock())
+    (file := tmp_path / "site.toml").write_text('members = ["a"]')
+    site_commands.keys(file)
+    said = mock.Mock(return_value=mock.Mock(generation=generation))
+    with (
+        mock.patch.multiple(Member, has_quorum=mock.Mock(), counts_on=mock.Mock(), testimony=said),
+        pytest.raises(SystemExit) as end,
+    ):
+        site_commands.status(file)
+    assert end.value.code == ('generation "1-a"' in capsys.readouterr().out) == bool(generation)
+
+
 def test_a_second_restore_on_an_empty_disk_and_a_slow_clock_wins_and_the_first_is_kept(stopped):
     cluster, file = stopped
     cluster.restore(file, 1)
@@ -125,6 +152,25 @@ def test_an_abandoned_restore_never_serves_and_waits_for_the_operator_who(stoppe
     else:
         abandoned.wipe()
         assert_serves(cluster, "since")
+
+
+def test_of_two_restores_that_cannot_hear_each_other_only_the_third_members_serves(stopped):
+    """Even if the operator has vouched for the other, which stops as soon as it hears of this."""
+    cluster, file = stopped
+    rival = cluster.servers[0]
+    cluster.restore(file, 0, 0)
+    cluster.restore(file, 1, 2)
+    rival.start("--trust-disk")
+    wait_until(cluster.members[0].has_quorum)
+    (launcher := psutil.Process(rival.process.pid)).suspend()  # its etcd serves on
+    for server in cluster.servers[1:]:
+        server.start()
+    wait_until(cluster.members[2].has_quorum)
+    assert cluster.members[2].counts_on(cluster.members[1:])
+    launcher.resume()
+    wait_until(lambda: rival.has_logged("has another generation"))
+    assert not cluster.members[0].has_quorum()
+    wait_until(lambda: all(member.has_quorum() for member in cluster.members[1:]))
 
 
 def test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock(stopped):

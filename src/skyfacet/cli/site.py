@@ -89,13 +89,20 @@ def status(site: Path) -> None:
     found = _open(site)
     members = found.etcd
     voting = [member for member in members if member.has_quorum()]
-    agreeing = [member for member in voting if member.counts_on(members)]
+    heard = {member: said.generation for member in members if (said := member.testimony())}
+    differing = [member for member in heard if heard[member] != found.generation]
+    agreeing = [each for each in voting if each not in differing and each.counts_on(members)]
     for member in members:
-        if member in agreeing:
+        if member in differing:
+            print(
+                f'{member.host}: has generation "{heard[member]}", but {site} has '
+                f'"{found.generation}"; copy the file of the last restore everywhere'
+            )
+        elif member in agreeing:
             print(f"{member.host}: votes")
         elif member in voting:
             print(f"{member.host}: votes, but its cluster's members are not those in {site}")
-        elif member.testimony():
+        elif member in heard:
             print(f"{member.host}: is starting, catching up or without a quorum; see its log")
         else:
             print(f"{member.host}: does not answer")

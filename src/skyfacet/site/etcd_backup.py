@@ -9,11 +9,12 @@ import secrets
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from tempfile import TemporaryDirectory
+from tempfile import TemporaryDirectory, TemporaryFile
 from typing import NamedTuple
 
 from skyfacet.catalog import delete_all
@@ -122,11 +123,17 @@ def _alone(directory: Path, keys: Keys, *options: str) -> Iterator[Member]:
     """Run etcd on a folder, at ports that no node knows."""
     with socket.create_server(("127.0.0.1", 0)) as a, socket.create_server(("127.0.0.1", 0)) as b:
         member = Member("127.0.0.1", a.getsockname()[1], b.getsockname()[1], 0, keys)
-    with member.start(directory, [member.peer_url], "--log-level=error", *options) as server:
+    options = "--log-level=error", *options
+    with (
+        TemporaryFile() as words,  # which include a warning even when all goes well
+        member.start(directory, [member.peer_url], *options, stderr=words) as server,
+    ):
         try:
             deadline = time.monotonic() + _START_SECONDS
             while not member.has_quorum():
                 if server.poll() is not None or time.monotonic() > deadline:
+                    words.seek(0)
+                    print(words.read().decode(errors="replace"), file=sys.stderr)
                     raise DamagedError("etcd cannot start from these data: see its words above.")
                 time.sleep(0.1)
             yield member

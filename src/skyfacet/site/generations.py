@@ -26,7 +26,7 @@ from skyfacet.network.certificates import sync
 
 Generation = Annotated[str, msgspec.Meta(pattern=r"^([1-9][0-9]*-[0-9a-f]+)?$")]
 
-_LINE = re.compile(r"""^[ \t]*["']?generation["']?[ \t]*=.*\n?""", re.MULTILINE)
+_LINE = re.compile(r"""^[ \t]*["']?generation["']?[ \t]*=[ \t]*["'].*\n?""", re.MULTILINE)
 
 
 def number_of(generation: str) -> int:
@@ -42,8 +42,8 @@ def write_into(site_file: Path, generation: str) -> None:
     """Give a site's file this generation, atomically. Its other lines and its owner stay."""
     file = site_file.resolve()
     line = f'generation = "{generation}"  # from `skyfacet site restore`: every machine needs it\n'
-    with NamedTemporaryFile("w", dir=file.parent, delete=False) as draft:
-        draft.write(line + _LINE.sub("", file.read_text()))
+    with NamedTemporaryFile("w", encoding="utf-8", dir=file.parent, delete=False) as draft:
+        draft.write(line + _LINE.sub("", file.read_text("utf-8-sig")))
     shutil.copymode(file, draft.name)
     if os.geteuid() == 0:
         os.chown(draft.name, file.stat().st_uid, file.stat().st_gid)
