@@ -9,7 +9,7 @@ import shutil
 import subprocess
 import sys
 
-from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.system.tether import command_that_dies_with_parent
 
 _INSIDE = "SKYFACET_FAULTS_SANDBOX"
 _PATH = f"{os.environ['PATH']}:/usr/sbin:/sbin"

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from skyfacet.node.tether import command_that_dies_with_parent
+from skyfacet.system.tether import command_that_dies_with_parent
 from tests.faults.network import CLIENTS, Host
 from tests.support.clusters import await_end, signal_all, tree
 from tests.support.servers import REPOSITORY, wait_until

@@ -1,7 +1,12 @@
 """A run that an earlier version planned begins again. `test_earlier_homes.py` has real ones."""
 
+import signal
+import socket
+import subprocess
+import sys
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from skyfacet.science.deconvolution import Cleaning
@@ -16,18 +21,28 @@ from skyfacet.state.runs import Runs, catalog_changes_for
 from skyfacet.state.users import User
 from skyfacet.store import write
 from skyfacet.workflows import complete_step
+from tests.support.clusters import has_ended, signal_all, wait_for
 from tests.support.plans import new_epoch
 from tests.support.selfcal import STEP_FIGURES
 from tests.support.service import SIMULATION, Service, running_service
+from tests.workflows.test_refining import REFINED
+
+NO_ERRORS = STEP_FIGURES | REFINED | {"phase_rms": 1, "phase_significance": 1, "threshold": 1}
+NO_ERRORS |= {"outliers_noise": 0}
+LEADER = """
+import asyncio, sys
+from skyfacet.coordinator.replanner import Replanner
+asyncio.run(Replanner(*sys.argv[1:], 1).begin_again("run"))
+"""
 
 
 class Driven:
-    """A run that cleans, whose steps each store one tile."""
+    """A clean, or a self-calibration that needs no gains, whose steps each store one tile."""
 
-    def __init__(self, service: Service) -> None:
+    def __init__(self, service: Service, kind: str) -> None:
         self.service, self.runs = service, Runs(service.catalog, service.store)
         cleaning = Cleaning(niter=10**6, nmiter=4)
-        self.id = service.client.invert("obs", SIMULATION.image, cleaning=cleaning).id
+        self.id = getattr(service.client, kind)("obs", SIMULATION.image, cleaning=cleaning).id
         self.tiles = []
 
     @property
@@ -43,7 +58,7 @@ class Driven:
         self.tiles.append(write(fenced.store, f"runs/{self.id}/tiles/{len(self.tiles)}", b"tile"))
         image = StoredImage(SIMULATION.image, sky.pointing, 128, "float32", (self.tiles[-1],))
         manifest = fenced.write_manifest(Manifest(sky.accepted, (sky.accepted,), image))
-        fenced.delete(complete_step(fenced, manifest, STEP_FIGURES))
+        fenced.delete(complete_step(fenced, manifest, NO_ERRORS))
 
     def rewrite(self, **changes) -> None:
         self.runs.catalog.commit({}, *catalog_changes_for(replace(self.run, **changes)))
@@ -54,13 +69,13 @@ class Driven:
 
 
 @pytest.fixture
-def old(tmp_path):
+def old(request, tmp_path):
     """A run of format 3 that has finished three steps."""
     with running_service(tmp_path) as service:
         service.add_node()
         service.simulate()
         new_epoch(service.catalog)
-        driven = Driven(service)
+        driven = Driven(service, getattr(request, "param", "invert"))
         for _ in range(3):
             driven.end_step()
         assert not driven.run.must_begin_again
@@ -68,8 +83,9 @@ def old(tmp_path):
         yield driven
 
 
+@pytest.mark.parametrize("old", ["invert", "selfcal"], indirect=True)
 def test_it_ends_with_the_steps_of_a_new_run_and_never_overstates_its_progress(old):
-    new, before = Driven(old.service), old.run
+    new, before = Driven(old.service, old.run.kind), old.run
     records, queue = old.runs.catalog.scan("steps/"), old.runs.waiting()
     assert before.progress > 0 and before.reported_progress is None
     assert old.begin_again() and old.runs.waiting() == queue
@@ -98,6 +114,7 @@ def test_a_late_commit_of_the_earlier_version_changes_nothing(old):
         late.warn("It is late.")
 
 
+@pytest.mark.parametrize("old", ["invert", "selfcal"], indirect=True)
 def test_the_abandoned_results_last_as_long_as_the_run(old):
     old.begin_again()
     runs, tiles, folder = old.runs, {each.key for each in old.tiles}, f"runs/{old.id}/"
@@ -141,3 +158,17 @@ def test_a_request_that_this_version_refuses_fails_and_keeps_its_products(old, c
     assert old.begin_again()
     assert (old.run.state, old.run.products) == ("failed", before.products)
     assert "was upgraded" in old.run.error
+
+
+def test_the_process_that_plans_again_dies_with_its_coordinator(tmp_path):
+    with socket.create_server(f"{tmp_path}/s", family=socket.AF_UNIX) as catalog:
+        catalog.settimeout(120)
+        leader = subprocess.Popen([sys.executable, "-c", LEADER, f"unix://{tmp_path}/s", tmp_path])
+        with leader, catalog.accept()[0]:
+            [planner] = psutil.Process(leader.pid).children()
+            planner.suspend()  # as if it had minutes of work left
+            leader.kill()
+    try:
+        wait_for(lambda: has_ended(planner), "the planner to end", 20)
+    finally:
+        signal_all([planner], signal.SIGKILL)

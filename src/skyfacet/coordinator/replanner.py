@@ -8,6 +8,7 @@ import sys
 from contextlib import suppress
 
 from skyfacet.errors import UnavailableError
+from skyfacet.system.tether import command_that_dies_with_parent
 
 _AT_ONCE = 4
 
@@ -23,7 +24,8 @@ class Replanner:
     async def begin_again(self, run: str) -> None:
         """Return once the run has begun again or has ended, or else raise `UnavailableError`."""
         async with self._turns:
-            process = await asyncio.create_subprocess_exec(*self._command, f"--run={run}")
+            command = command_that_dies_with_parent([*self._command, f"--run={run}"])
+            process = await asyncio.create_subprocess_exec(*command)
             try:
                 if await process.wait():
                     raise UnavailableError("It cannot be planned again yet.")

@@ -31,10 +31,10 @@ from skyfacet.node.settings import (
     ray_auth_token,
     redis_password,
 )
-from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.runtime import NODE_LABEL
 from skyfacet.system.allocator import ONE_ARENA
 from skyfacet.system.machine import LOOPBACK
+from skyfacet.system.tether import command_that_dies_with_parent
 
 _SESSION = "skyfacet"
 _NODE_ID_BYTES = 28

@@ -56,7 +56,6 @@ from skyfacet.node.settings import (
     reserve_port,
     reserve_private_port,
 )
-from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.node.tls import Tls
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import SLACK
@@ -75,6 +74,7 @@ from skyfacet.system.machine import (
     usable_cores,
     usable_memory,
 )
+from skyfacet.system.tether import command_that_dies_with_parent
 from skyfacet.workflows import workflow_of
 
 _START_SECONDS = 180.0

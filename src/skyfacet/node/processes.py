@@ -23,8 +23,8 @@ import psutil
 
 from skyfacet.errors import ConflictError
 from skyfacet.node.health_checks import HealthCheck
-from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.system.machine import make_private_folder
+from skyfacet.system.tether import command_that_dies_with_parent
 
 log = logging.getLogger(__name__)
 

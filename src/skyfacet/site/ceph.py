@@ -28,7 +28,6 @@ import msgspec
 import typer
 
 from skyfacet.network.certificates import Keys, write_private
-from skyfacet.node.tether import command_that_dies_with_parent, signal_when_parent_dies
 from skyfacet.site import ceph_keys, ceph_rekeying, ceph_rotation, ceph_watch, positions
 from skyfacet.site.ceph_admission import Admission, give_up
 from skyfacet.site.ceph_site import CephSite, bucket_name
@@ -36,6 +35,7 @@ from skyfacet.site.disks import UNCOUNTED, Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import COUNT_SECONDS, RETRY_SECONDS, Witness
 from skyfacet.store.ceph import CLIENT_SETTINGS, mon_host
 from skyfacet.store.rados import Connection
+from skyfacet.system.tether import command_that_dies_with_parent, signal_when_parent_dies
 
 KeysFolder = Annotated[Path, typer.Option(help="Made by `skyfacet site keys`.")]
 # `serve` passes this on. cli/site.py says what it gains, why it is off and when to give it. See

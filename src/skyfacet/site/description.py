@@ -21,11 +21,11 @@ import msgspec
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.network.certificates import Authority, Keys
 from skyfacet.node.processes import python_module
-from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import ceph_keys, layout, secrets_file
 from skyfacet.site.ceph_site import CephSite
 from skyfacet.site.etcd import STOP_SECONDS, Member
 from skyfacet.site.generations import Generation
+from skyfacet.system.tether import command_that_dies_with_parent
 
 RESTART_SECONDS = 1.0
 

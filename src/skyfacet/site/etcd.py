@@ -29,10 +29,10 @@ import httpx
 import typer
 
 from skyfacet.network.certificates import Keys
-from skyfacet.node.tether import command_that_dies_with_parent
 from skyfacet.site import positions
 from skyfacet.site.disks import Disk, DiskReplacedError, Verdict
 from skyfacet.site.witness import RETRY_SECONDS, Testimony, Witness, ask
+from skyfacet.system.tether import command_that_dies_with_parent
 
 log = logging.getLogger("etcd launcher")
 
