@@ -33,7 +33,7 @@ Under the users of the other campaigns, a rack's links go down, its processes ar
 a new observation must be stored and imaged, and Ceph must rebuild the data. Then the rack comes back empty, and the next goes once `site status` succeeds.
 
 In the first two runs, 111f88ec made the site without racks, and its node stored and imaged an observation. The machines were upgraded one at a time, and the site gained its racks under load, in under 20 s.
-That first observation gave the same image at the end. All runs had five cores, shared with other tests, and `--no-audit`. The data were small, so the times say nothing about rebuilding terabytes.
+That first observation gave the same image at the end. These runs had five cores, shared with other tests, and `--no-audit`. The data were small, so the times say nothing about rebuilding terabytes.
 Ceph waits 30 s before it rebuilds.
 
 | seed | site | racks lost | seconds until five more puts and commits | until a new image | until rebuilt | chunks acknowledged | runs complete | direct commits, and objects | lost, or wrong |
@@ -45,3 +45,7 @@ Ceph waits 30 s before it rebuilds.
 With `--another`, a machine of a second rack also loses its power for 20 s. We guessed wrong about that case: the first form of the check demanded that work went on as soon as that machine was back.
 With seed 4503 it and the rack each had a member, and a member that restarts waits for all its peers to vouch for its disk. So the catalog waited for the rack's replacement, as the runbook says, and the run was stopped.
 Ceph had rebuilt everything meanwhile. The check now demands progress only if the machine and the rack have no voters of one kind, and always demands that nothing is lost. It was run again with the same seed, and two of its three faults were of that kind.
+
+**One run failed its deadline.** Seed 4504 had four racks, `--another` and the audit's users too, on the same five cores, beside another campaign, while the whole machine had six times as many runnable processes as cores.
+Nothing was lost, and the worst error was 1.7e-7. But four self-calibrations had not ended 300 s after the last fault. The two older ones had reached 58% and 65%, and all four had advanced steadily.
+That looks like a lack of processors, which only a run on a quiet machine can confirm. It was not repeated, and the deadline is unchanged.
