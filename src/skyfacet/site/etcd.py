@@ -168,7 +168,6 @@ class Launcher:
     ) -> None:
         self._me = members[index]
         self._members, self._generation = members, generation
-        self._others = [member for member in members if member != self._me]
         self._directory, self._disk = directory, Disk.of_etcd(directory)
         addresses = [(member.host, member.witness_port) for member in members]
         folder = self._disk.folder
