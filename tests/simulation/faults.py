@@ -2,6 +2,21 @@
 
 Every episode uses its own random subset of the kinds, because some bugs show only when other
 faults leave the cluster alone for long enough.
+
+- Crashes of any process, of a node, and of every node together with the store.
+- Pauses of any process or node, for up to 45 s.
+- Partitions between nodes, and from the store or the catalog.
+- Slow links, for long enough that a node is examined and retired, and transfers of chunks that
+  stall.
+- Slow and lost messages. A lost call may or may not have been carried out, and its caller may never
+  hear.
+- Writes with an unknown outcome, which have taken effect, take effect up to 30 s later or just
+  ahead of their own repeat, or never do. A put may also be left readable but not synced.
+- Power cuts of the store, which lose every write that is not yet synced.
+- Slow, full and damaging disks under the gridders' logs and the nodes' caches of chunks, all the
+  time.
+- Jumps of a machine's wall clock, either way, and of its monotonic clock, forwards.
+- A kill, a pause or an unknown outcome just before or after a chosen step of a commit.
 """
 
 import re

@@ -1,6 +1,12 @@
 """The judge sees every write as it takes effect, and so checks the promises at every moment.
 
 It reads only what is synced, which is what a power cut would leave. Users check the answers.
+
+- Everything that a record names must be synced, and must not be deleted while it is named.
+- Progress may never exceed what the synced ledgers and receipts hold.
+- Only the present coordinator may change a run, and it must resume from its predecessor's
+  checkpoints.
+- Once the faults stop, every run must end, and what was deleted must be collected.
 """
 
 from collections import Counter

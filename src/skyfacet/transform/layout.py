@@ -9,6 +9,9 @@ With X and Y in pixels from the middle of the facets, a sample at (a, b, t), in 
 and layers of w, adds to the image in proportion to
 
     exp(2 pi i ((a X + b Y) / cells + t z(X, Y)))
+
+A contribution has 6 j bins. Each subgrid takes the smallest order that holds its own samples, with
+a margin on each side for half the window's main lobe, half the kernel, and the smear of its tower.
 """
 
 import math

@@ -1,4 +1,9 @@
-"""Choose how each row of a unit is gridded: channel by channel, or along its ray."""
+"""Choose how each row of a unit is gridded: channel by channel, or along its ray.
+
+A row goes channel by channel if it has more than 3 steps for each channel, or points nearly along
+w. Any other goes through a lattice if it lies among enough rows and their lattice fits in memory,
+and otherwise along its own ray.
+"""
 
 import math
 from collections.abc import Sequence

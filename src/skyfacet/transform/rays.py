@@ -1,4 +1,4 @@
-"""Rows that are gridded along their rays. docs/transform.md has the mathematics.
+"""Rows that are gridded along their rays. docs/transform.md has a diagram.
 
 A row's channels lie on a straight line through the origin, its ray. At any pixel the phase is
 linear along that line, at a rate that the field bounds. So the channels can be replaced by values
@@ -9,6 +9,14 @@ g[j] at evenly spaced steps j of the ray, for which
 at every rate x that the field allows. The steps of all rays lie on the same planes of constant u,
 so a step needs a kernel only along v and w. Rays that run more nearly along v than along u go to
 towers in which the two axes are exchanged.
+
+The steps are at u = j / K, with positions in cells and slabs. K is at least three times the
+greatest rate along u, which is
+
+    (1 + |dv/du|) / (2 oversampling) + |dw/du| / (w oversampling).
+
+Each channel is spread over 8 half steps, and a filter undoes that kernel's taper. Together they err
+by 1e-8. The sky is real, so rows are mirrored to one side of the plane.
 """
 
 from functools import cache

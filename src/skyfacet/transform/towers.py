@@ -5,6 +5,11 @@ Samples are gridded onto layers of w. The subgrid's image is the sum over its la
     exp(2 pi i height(k) z(X, Y)) * (the 2-D transform of layer k),
 
 at `order` points in each quantum of the padded facets, with heights measured from its w-plane.
+
+Layers are 1 / (s max|n - 1|) apart. At the default accuracy, s is 1.875 for a kernel of 8 taps
+along w, and 1.5625 for one of 9, which suits data that are very sparse or deep in w. Along u and v
+the kernel has 8 taps on a grid oversampled about twice, or 10 at 1.5 times, which suits sparse
+data.
 """
 
 import math

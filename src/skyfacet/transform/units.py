@@ -6,6 +6,8 @@
 All of a unit's coordinates are known before any visibility is read. They fix each row's method,
 the lattices and the towers. Chunks then stream past, and their samples wait in one array, the
 store, until a batch of them is merged into lattices or gridded by the towers.
+
+The plan sets the store's size, so a wrong estimate costs time, and never memory or accuracy.
 """
 
 import math
