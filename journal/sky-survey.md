@@ -51,3 +51,10 @@ Six skies of the guide kept their errors to 0.01 and their fluxes to 0.1%.
 - Seed 50251, an east-west array with a flare, now keeps its true gains. Its fluxes are 20% off where they were 34%, but its error is 39.1 sigmas where cleaning alone has 32.1 and the true gains 39.0. It is now held against the true gains, and its fluxes against cleaning alone. That is weaker in the rms, and stricter in the fluxes.
 - Two tests of branches needed parents whose search had found aliases. One now gives a parent such figures. The other checks what the judge is told, beside a new test of that rule.
 - The stepped workflows' default image of outliers is now a tenth of the noise, since one as loud as the noise is interference, which a run without gains now leaves out.
+
+## A jet passed for a flare
+
+An independent review put a bright, straight jet before 12 antennas in an east-west line. They see it only while they look along it, and in one dump a fan beam cannot tell it from a point.
+The survey took it for a flare, and the error was 7.1 sigmas where `111f88ec` had 2.4. But steady sky within the image changes little in half a uv cell, so samples of other times beside the run's see it too (`transients._flux_beside`).
+Two jets had 2.1 and 2.2 times the point's flux there, and the lines and flares of nine seeds at most 0.02. The error is now 3.0. This came after the trial of seeds from 800000.
+The test is `test_a_jet_that_an_east_west_array_sees_only_briefly_is_no_flare`.

@@ -42,6 +42,13 @@ def test_nothing_is_found_in_a_steady_sky_within_the_image(changes):
     assert not sky.outside and not sky.transients
 
 
+def test_a_jet_that_an_east_west_array_sees_only_briefly_is_no_flare():
+    jet = (Source(5 + t * np.cos(1), -8 + t * np.sin(1), 20 / 41) for t in np.linspace(-40, 40, 41))
+    array = {"layout": "east-west", "antennas": 12, "dumps": 48, "hours": 12, "channels": 4}
+    assert not surveyed(Case(3, (*BRIGHT, *jet), degrees=15, **array)).transients
+    assert surveyed(Case(3, (*BRIGHT, Source(5, -8, 0.5, dump=9)), degrees=15, **array)).transients
+
+
 def test_the_speckles_of_random_phases_are_no_sources():
     assert not surveyed(Case(13, (*BRIGHT, Source(300, 170, 40)), antennas=24, degrees=150)).outside
 

@@ -23,6 +23,7 @@ _LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's 
 _MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
 _PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
 _MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
+_STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 _LONE = 0.1  # of the samples of one time and channel
 _ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
 
@@ -108,8 +109,22 @@ def _fit(sky: Pursuit, axis: Axis, edges: tuple[float, ...], least: float) -> Tr
     least = max(least, _ABOVE_STEADY * float(np.median(seen[others])))
     if not (is_explained and min(part.flux_of(point), np.median(seen[~others])) > least):
         return None
+    if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
+        return None
     subtract(sky, found)
     return found
+
+
+def _flux_beside(sky: Pursuit, run: NDArray[np.bool_], towards: Transient) -> float:
+    """Return the flux in Jy that is left in the samples next to a run's in the uv plane, or 0.
+
+    An east-west array sees a jet only while it looks along it, as if a point had flared. But steady
+    sky within the image changes little in half a uv cell, whenever that is sampled.
+    """
+    cells = sky.samples["uvw"][:, :2] * sky.image.size * sky.image.pixel
+    distances, _ = scipy.spatial.KDTree(cells[run]).query(cells, distance_upper_bound=0.5)
+    beside = np.isfinite(distances) & ~run
+    return float(np.median(sky.seen_at(towards.l, towards.m)[beside])) if beside.any() else 0.0
 
 
 def _within(sky: Pursuit, axis: Axis, edges: tuple[float, ...]) -> NDArray[np.bool_]:
