@@ -50,9 +50,6 @@ STEADY += (Source(25, 44, 0.05),)
 UNSEARCHED = 900, 510  # pixels from the middle, where no search reaches
 FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size": 256}
 THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
-TOO_FEW_READS = pytest.mark.xfail(
-    raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
-)
 
 
 def beside_cleaning(case: Case):
@@ -484,9 +481,7 @@ def test_slow_errors_on_few_antennas_leave_no_halo_in_the_model():
     assert case.service.selfcal(**case.request).model.sum() == pytest.approx(3.5, rel=0.05)
 
 
-@pytest.mark.parametrize(
-    "max_reads", [None, pytest.param(4.3, marks=TOO_FEW_READS)], ids=["default", "firm limit"]
-)
+@pytest.mark.parametrize("max_reads", [None, 4.3], ids=["default", "firm limit"])
 def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
     options = {"size": 512, "sources": 60, "dynamic_range": 20_000}
     simulation = Simulation("dishes", 405, antennas=40, dumps=8, channels=2048, **options)
@@ -496,6 +491,9 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
         image=simulation.image, weighting=briggs, strategy=Strategy(max_reads=max_reads)
     )
     assert "diffuse_flux" not in TrueSky(simulation, briggs).judge(run.image, run.beam).misses
+    if max_reads:  # the thinned passes have left room for three of all the data
+        assert max_reads - 1 < run.reads <= max_reads
+        assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
 
 
 @pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])

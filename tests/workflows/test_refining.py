@@ -103,6 +103,13 @@ def test_whatever_is_found_a_firm_limit_on_reads_holds_and_the_image_is_of_all_t
     assert not state.run.step.thin and "psf" in state.run.products
 
 
+@pytest.mark.parametrize("converged", [0, 1])
+def test_a_run_at_the_noise_says_when_a_limit_on_reads_has_cut_its_cleaning_short(converged):
+    state = Stepped(workflow(thinned=THIN, max_reads=4.3))
+    warnings = finished(state, thermal_noise=1, converged=converged).run.warnings
+    assert any("diffuse sources may lack" in each for each in warnings) == (not converged)
+
+
 @pytest.mark.parametrize("limit", [4.3, None])
 def test_a_noisy_run_says_when_a_limit_on_reads_has_ended_it(limit):
     state = finished(Stepped(workflow(thinned=THIN, max_reads=limit)), thermal_noise=0.1)

@@ -31,6 +31,11 @@ from skyfacet.workflows.selfcal.storage import expire_old_images, reserved_bytes
 
 __all__ = ["SelfCalibrate", "SelfcalStage"]
 
+_CUT_SHORT = (
+    "The limit on reads ended cleaning before it had converged, so faint diffuse sources may lack "
+    "a part of their flux. If those matter, raise --max-reads."
+)
+
 
 @dataclass(frozen=True, kw_only=True)
 class SelfCalibrate(SelfcalSettings):
@@ -105,4 +110,7 @@ def _with_thermal_warning(imager: Imager, restored: Attempt) -> Attempt:
     figures |= restored.residual.statistics | {"thermal_noise": imager.thermal_noise(restored) or 0}
     out_of_reads = restored.verdict is Verdict.SETTLED and not imager.may_read(1)
     warning = thermal_warning(restored.last.statistics, figures, out_of_reads)
+    rounds = restored.rounds
+    if out_of_reads and rounds and not rounds[-1].statistics["converged"]:
+        warning = warning or _CUT_SHORT  # diffuse flux hardly shows in the residual's rms
     return restored.warn(warning) if warning else restored

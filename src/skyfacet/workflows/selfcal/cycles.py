@@ -133,8 +133,9 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
         return True
     if _has_no_sky(attempt, round):
         return False
-    # After this pass, the next must leave room for those of the later cycles.
+    # After this pass, the next must leave room for later cycles and the image of the outliers.
     later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
+    later += share(data) * bool(attempt.outliers and not attempt.screened)
     if not imager.may_read(2 * share(data) + (FULL_READS + later if data.thin else 1)):
         return True
     is_own = round is attempt.last and round.data.thin == data.thin
