@@ -13,7 +13,8 @@ The wing of a source beyond the edge is left out of the error, since a run may r
 
 Giving up every gain would never do harm. So each case is also cleaned without its errors, as the true gains would correct it, and there are three rates:
 
-- **Harm beyond the true gains':** a measure is worse, by those margins, than both cleaning alone's and the true gains'.
+- **Harm beyond the true gains':** any harm, unless the true gains do it too and the run is within those margins of them.
+  At first it was enough to be within the margins. An independent review saw that this gave them twice, and excused seeds 800213 and 33033.
 - **Good gains given up:** no gains are kept, among the cases in which cleaning alone has over 1.5 times the true gains' error.
 - **Near the ideal:** the error is within 1.5 times the true gains'.
 
@@ -23,10 +24,11 @@ Giving up every gain would never do harm. So each case is also cleaned without i
 
 | seeds | code | harm | beyond the true gains' (aim: none) | given up (aim: under 2%) | near (aim: over 90%) |
 |---|---|---|---|---|---|
-| the 15 known misses, and 700000 to 700239 | before the survey | 14 of 255 | 11 | 2 of 45 | 236 |
+| the 15 known misses, and 700000 to 700239 | before the survey | 14 of 255 | at least 12 | 2 of 45 | 236 |
 | 730000 to 730159 | part of the changes | 0 of 160 | 0 | 2 of 29 | 146 |
-| **800000 to 800299** | all of them | **1 of 300** | **0** | **1 of 55, or 1.8%** | **282, or 94.0%** |
+| **800000 to 800299** | all of them | **1 of 300** | **1, which misses the aim** | **1 of 55, or 1.8%** | **282, or 94.0%** |
 
+The true gains' clean keeps any interference, so the trial cannot see a run that wrongly keeps it too.
 One case in 55 cannot show that the true rate is under 2%. The old code was not run on the last row's seeds, and the share that is near the ideal has hardly changed.
 Most cases have small errors or none, so that cleaning alone is near too: of the 55 that needed gains, 37 are near.
 
@@ -66,7 +68,7 @@ That does not explain the fluxes of seeds 800053 and 800055.
 | 310076 | within the margin, but only just: an error of 37.0, where cleaning alone has 35.7 |
 | 301557 | an error of 14.1, where cleaning alone has 11.2 and the true gains 14.0. The errors had dimmed a flare's artefacts |
 | 50251 | likewise, with 39.1, 32.1 and 39.0. It had been mended by giving up true gains, which it now keeps |
-| 33033 | still misses in position, as the true gains do |
+| 33033 | **still misses**: its position is 0.13 beams off, where cleaning alone has 0.01 and the true gains 0.06 |
 
 **A near miss remains.** Thirty seeds that had once been mended were run with a tenth of their rows removed. Three came to harm, and one beyond the true gains:
 seed 60005 had an error of 4.82, where cleaning alone had 4.31 and the true gains 3.96. The survey missed its faint flare.

@@ -16,7 +16,7 @@ Found by: the project's trials of self-calibration.
 **What is left.** A run that must keep a tight limit still loses the flux. That is one with `--max-reads`, or with over 1e11 visibilities, where the only run that was measured, of 2,000 antennas, was 3.8% too high.
 One more solve against a model of all the data gave 14.6%. Leaving the shortest baselines out of the solves gave 9.6%, but with 2,048 channels only went from 8.4% to 7.4%, and to 10.2% with half that limit. Reading all the data from cycle 3 on gave 10.3% where it was 13.7%.
 
-**Test.** `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux[default]` and `test_by_default_only_a_large_observation_has_a_limit_on_reads`. The first one's case `[firm limit]` is the old expected failure, unchanged.
+**Test.** `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux[default]` and `test_by_default_only_a_large_observation_has_a_limit_on_reads`. The first one's case `[firm limit]` was an expected failure, and passes since the second fix.
 
 **Cost.** The guide's row 405 takes 7 reads, one of them for [its dirty image](thinned-run-dirty-image.md), where it took 3.73.
 By default, the run of `tests/test_thinning.py` takes 7.67 reads, one of them for that image, and 1.33 of the weights. It used to stay within 6 and 1.3, and needs `--max-reads` for that now.
@@ -35,3 +35,16 @@ By default, the run of `tests/test_thinning.py` takes 7.67 reads, one of them fo
 
 The error rose in every case, and the loss stayed in two of three. Averaging the short baselines was not tried. So small an array cannot be thinned far, so every byte in its sample costs it rounds: seed 417 has three thinned rounds and two of all the data.
 Such a run ends above the noise, and says that its reads have run out. Seed 405's even sample gave +5.0% after a small change to cleaning, so its figure is largely chance. The remedy is more rounds for each read, or a higher limit.
+
+**Second fix.** That table shows a third cause: runs with a limit of 4.3 ended after 3.3 reads. The thinned cycles left room for three reads of all the data, but not for the image of the outliers, which then took the third away.
+They now leave room for both. A run whose limit ends cleaning before it has converged also warns that diffuse flux may be missing, even at the noise, since the residual's rms did not show the loss.
+The tests are `[firm limit]`, which also counts the three reads, and `test_a_run_at_the_noise_says_when_a_limit_on_reads_has_cut_its_cleaning_short`.
+
+| seed, antennas and dumps | reads, before and now | error, in sigmas | diffuse |
+|---|---|---|---|
+| 405, 40, 8 | 3.33, 4.16 | 1.14, 1.06 | -12.3%, +1.0% |
+| 406, 40, 16 | 3.38, 4.25 | 1.70, 1.37 | -35.8%, -23.0% |
+| 417, 32, 12, which still has two reads of all the data | 3.57, 3.37 | 3.14, 3.16 | -44.2%, -44.4% |
+
+**Still open.** Eight new seeds, 900 to 907, were run with that limit. The four with 56 antennas and 6 dumps lost 2 to 9.9%. Those with 40 and 8 lost 17.5, 0.9, 12.2 and 11.9%.
+With no limit, seeds 900, 904 and 906 lost 17.6, 10.5 and 6.0%. So the limit is not the cause in the first two, and no warning of its own tells of that loss.

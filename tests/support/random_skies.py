@@ -63,8 +63,9 @@ class Trial(NamedTuple):
 
     @property
     def own_harms(self) -> list[str]:
-        """The ways in which it is worse than both cleaning alone and the true gains."""
-        return [each for each in self.harms if each in harms(self.calibrated, self.ideal)]
+        """Its harms, but for those that the true gains do too, and about as much."""
+        excused = set(harms(self.ideal, self.cleaned)) - set(harms(self.calibrated, self.ideal))
+        return [each for each in self.harms if each not in excused]
 
     @property
     def needs_gains(self) -> bool:
