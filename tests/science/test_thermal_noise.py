@@ -131,5 +131,24 @@ def test_nor_does_it_in_a_few_channels(channels, leakage):
     assert 0.85 < estimate_over_truth(channels, 10, smoothed=True, leakage=leakage) < 1.1
 
 
+@pytest.mark.parametrize("fluxes", [[2], [30], [2, 1, 0.7, 0.5], [6, 6, 6, 6]], ids=str)
+@pytest.mark.parametrize(("channels", "faraday"), [(8, 0), (16, 0.8), (64, 1.1)])
+def test_the_fringes_of_a_polarised_sky_are_not_taken_for_smoothing(channels, faraday, fluxes):
+    """Its fluxes are in sigmas of one sample, and it turns by `faraday` radians a channel."""
+    simulation = Simulation("standin", 3, antennas=20, channels=channels, dumps=4, size=128)
+    random, runs, sums, count = np.random.default_rng(0), [], NoiseSums(), 0
+    for chunk in map(simulation.chunk, range(simulation.chunk_count)):
+        where, weights = chunk.sampling, np.ones(chunk.sampling.shape, np.float32)
+        turns = np.outer(where.uvw[:, 0], where.frequencies) / 3e8 * simulation.image.pixel
+        sky = np.exp(2j * np.pi * turns[..., None] * [38, -23, 12, -42][: len(fluxes)]) @ fluxes
+        sky *= np.exp(1j * faraday * np.arange(where.shape[1]))
+        left, quiet = random.normal(size=(2, *where.shape, 2)) @ [1, 1j]
+        runs.append(run_sums((200 + left, weights), (sky + quiet, weights)))
+        chunk = replace(chunk, visibilities=left.astype(np.complex64), weights=weights)
+        sums, count = sums + noise_sums(chunk, weights, simulation.image), count + weights.size
+    found = image_noise(sums, count, noise_bounds(np.concatenate(runs)))
+    assert found == pytest.approx(count**-0.5, rel=0.1)
+
+
 def test_one_channel_of_one_dump_gives_no_estimate():
     assert estimate_over_truth(1, 1) is None

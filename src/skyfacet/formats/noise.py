@@ -4,7 +4,8 @@ It is the scale s in variance = s / w, for the real part of a sample of weight w
 it. Leakage is a multiple of Stokes I, so that is fitted and taken out of each run of channels. The
 rest gives the variogram g(k), half the mean square of the differences between channels k apart.
 Independent channels have s = g(1). Hanning smoothing joins those that are under three apart, and
-the sum of their covariances is then s = 5 g(3) - 2 g(2) - 2 g(1).
+the sum of their covariances is then s = 5 g(3) - 2 g(2) - 2 g(1). The fringes of a polarised
+source can give the same variogram. But its amplitude is steady, and that of smoothed noise wanders.
 """
 
 import math
@@ -21,7 +22,8 @@ from skyfacet.formats.correlations import Samples, SpectralSetup
 
 _SAMPLES = 2**14  # of each spectral setup
 _RUN = 16  # channels, over which the leakage is taken to be constant
-_LAGS = 1, 2, 3, 5
+_LAGS, _AMPLITUDE_LAGS = (1, 2, 3, 5), (1, 3)
+_QUANTITIES = 2 + len(_LAGS) + len(_AMPLITUDE_LAGS)
 _MIN_RUNS = 100
 _TOO_LOUD = 10.0  # times the median run's power: interference
 _ROUNDING = 1e-10  # of the power in Stokes I: with less, the hands are copies of each other
@@ -36,7 +38,7 @@ class NoiseProbe:
 
     def __init__(self, archive: VisibilityReader) -> None:
         self._archive = archive
-        self._sums = {setup: [np.empty((0, 2 + len(_LAGS), 2))] for setup in archive.setups}
+        self._sums = {setup: [np.empty((0, _QUANTITIES, 2))] for setup in archive.setups}
 
     def add(self, setup: int, rows: Rows, block_rows: int) -> None:
         """Measure some of these rows, which stand for a block of `block_rows`."""
@@ -70,7 +72,8 @@ def run_sums(total: Samples, quiet: Samples) -> Floats:
         quiet: Stokes V or Q.
 
     Returns:
-        [run, quantity, (sum, count)], for I, for V without its leakage, and for each of `_LAGS`.
+        [run, quantity, (sum, count)], for I, for V without its leakage, for each of `_LAGS`, and
+        for its amplitudes at each of `_AMPLITUDE_LAGS`.
     """
     channels = total[0].shape[1]
     width = min(channels, _RUN)
@@ -86,7 +89,9 @@ def run_sums(total: Samples, quiet: Samples) -> Floats:
     values = (values - leakage[:, None] * sky) / np.sqrt(1 - fitted / used.sum(axis=1))[:, None]
     pairs = [(sky, used), (values, used)]
     pairs += [
-        ((values[:, k:] - values[:, :-k]) / 2**0.5, used[:, k:] & used[:, :-k]) for k in _LAGS
+        ((each[:, k:] - each[:, :-k]) / 2**0.5, used[:, k:] & used[:, :-k])
+        for each, lags in ((values, _LAGS), (np.abs(values), _AMPLITUDE_LAGS))
+        for k in lags
     ]
     sums = [[(np.abs(each) ** 2 * both).sum(axis=1) / 2, both.sum(axis=1)] for each, both in pairs]
     return np.transpose(sums, (2, 0, 1))
@@ -100,8 +105,10 @@ def noise_bounds(sums: Floats) -> NoiseBounds | None:
     if not np.median(powers) > _ROUNDING * np.median(totals):
         return None
     squares, counts = sums[powers < _TOO_LOUD * np.median(powers)].sum(axis=0).T
-    _, power, one, two, three, five = (squares / counts.clip(1)).tolist()
+    _, power, one, two, three, five, near, far = (squares / counts.clip(1)).tolist()
     # Smoothing gives 0.33, 0.83, 1 and 1 of the variance. A polarised sky's variogram goes on up.
     is_smoothed = five and one < 0.7 * three < two and five < 1.15 * three
+    # Its amplitudes give 0.12 and 0.21 of the variance.
+    is_smoothed = is_smoothed and near < 0.7 * far and far > 0.19 * three
     least = max(5 * three - 2 * two - 2 * one, 0) if is_smoothed else 0  # V may still hold some sky
     return float(f"{least:.2e}"), float(f"{_MARGIN * max(least, power):.2e}")

@@ -42,6 +42,7 @@ _FRINGES = 4  # so many can be cancelled, given twice as many channels
 _APART, _MIN_APART = 3, 24  # channels that share no noise after Hanning smoothing, in so long a row
 _FAR_LESS = 30  # times: a row's differences give way to a prediction that leaves so much less
 _LESS, _MANY_ROWS = 6, 16  # all rows' do, if it leaves so much less in most, and in so many
+_MOST_HIDDEN = 25  # times: Hanning smoothing lowers the variance of second differences 15 times
 _RUN_DUMPS = 64
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
@@ -65,7 +66,8 @@ def image_noise(
     if (count := _effective_count(sums.closest)) >= MIN_DIFFERENCES:
         scale = min(scale, _clipped_mean(sums.closest) * (1 + _MARGIN / math.sqrt(count)))
     if bounds:
-        scale = min(max(scale, bounds[0]), bounds[1])
+        least, most = bounds  # V has shown sky, and no smoothing, if the residuals are far quieter
+        scale = min(least if scale < least < _MOST_HIDDEN * scale else scale, most)
     variance = scale * sums.variances / sums.weights / weight_sum
     return math.sqrt(variance) if 0 < variance < math.inf else None
 
