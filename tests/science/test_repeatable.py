@@ -5,9 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workers.facet import WorkerFacet
-from tests.support.random_skies import Case, Source
+from tests.science.test_no_harm import BRIGHT
+from tests.support.random_skies import NOISE, Case, Source
 
 
 def test_the_last_digits_of_a_few_pixels_do_not_change_a_self_calibration(monkeypatch):
@@ -33,6 +35,22 @@ def test_a_clean_that_its_iterations_cut_short_says_so(terms):
     cleaning = replace(FINAL_CLEANING, niter=30, spectral_terms=terms)
     run = case.service.clean(**case.request | {"cleaning": cleaning})
     assert [each.split()[-1] for each in run.history.warnings] == ["--niter."]
+
+
+def test_so_does_one_whose_automatic_threshold_was_still_set_by_sidelobes():
+    case = Case(3, BRIGHT, antennas=12, dumps=8)
+    run = case.service.clean(**case.request, cleaning=Cleaning(auto_threshold=5, nmiter=2))
+    assert [each.split()[-1] for each in run.history.warnings] == ["--nmiter."]
+
+
+def test_a_cycle_that_ran_out_of_iterations_has_not_reached_the_noise():
+    places = np.random.default_rng(1).uniform(-50, 50, (20, 2))
+    case = Case(3, (*BRIGHT, *(Source(*each, 0.012) for each in places)), degrees=20)
+    cycles = [
+        replace(each, cleaning=replace(each.cleaning, niter=150)) for each in default_cycles()
+    ]
+    run = case.service.selfcal(**case.request, cycles=cycles)
+    assert run.history.outcomes[-1].statistics["peak"] < 6 * NOISE and not run.history.warnings
 
 
 @pytest.mark.parametrize("size", [256, 8192, 65536])

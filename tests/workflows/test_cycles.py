@@ -47,6 +47,8 @@ def test_what_follows_a_round_of_minor_cycles(rounds, to_come, model, residual):
         (Cleaning(niter=5), {"out_of_iterations": 1, "iterations": 0}, []),
         (Cleaning(nmiter=1, threshold=0.01), {"threshold": 0.2}, ["--nmiter."]),
         (Cleaning(nmiter=1, threshold=0.01), {"threshold": 0.01, "converged": 1}, []),
+        (Cleaning(nmiter=1, threshold=0.01), {"threshold": 0.01}, ["--nmiter."]),
+        (Cleaning(nmiter=1, auto_threshold=1, auto_mask=5), {"threshold": 1.2}, []),
     ],
 )
 def test_a_limit_that_ends_a_clean_above_its_threshold_is_reported(cleaning, found, advice):

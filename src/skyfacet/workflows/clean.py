@@ -6,7 +6,7 @@ from typing import Any, Generic, TypeVar
 from skyfacet.operations import Density, Invert, MinorCycle, Psf, Residual, Restore
 from skyfacet.operations.base import Dataset, Input, Operation
 from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
-from skyfacet.science.deconvolution.finishing import NoiseFloor
+from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
@@ -16,6 +16,10 @@ from skyfacet.workflows.image import invert_or_residual
 
 DIVERGED = 2.0
 """A major cycle has diverged if it leaves a peak this many times the one that it began with."""
+
+NEARLY = 2.0
+"""Within this factor, a round has reached its automatic threshold. Among many pixels, the peaks of
+the noise keep it from ever doing so exactly."""
 
 C = TypeVar("C", bound=Candidate)
 
@@ -284,7 +288,13 @@ def _with_any_shortfall(finished: C) -> C:
         return finished
     if found.get("out_of_iterations"):
         return finished.warn("The iterations ran out above the threshold: raise --niter.")
-    is_above = found.get("threshold", 0) > cleaning.final_threshold(found["noise"])
+    left, sigmas = (
+        finished.last.statistics,
+        max(cleaning.auto_threshold or 0, cleaning.auto_mask or 0),
+    )
+    # An automatic threshold has fallen with the noise since that round began.
+    automatic = sigmas and max(NEARLY * sigmas, chance_peak(1, last.data.pixels)) * left["noise"]
+    is_above = not found["converged"] and left["peak"] > max(cleaning.threshold, automatic)
     if is_above and len(finished.rounds_like(last)) >= cleaning.nmiter:
         return finished.warn("The major cycles ran out above the threshold: raise --nmiter.")
     return finished

@@ -98,10 +98,6 @@ class Cleaning:
     def has_threshold(self) -> bool:
         return bool(self.threshold or self.auto_threshold)
 
-    def final_threshold(self, noise: float) -> float:
-        """Return the level at which cleaning ends, in a residual with this noise in Jy/beam."""
-        return max(self.threshold, (self.auto_threshold or 0) * noise)
-
     def iteration_limit(self, pixels: int) -> int:
         """Return the most minor iterations for an image that has so many pixels in all."""
         each = ITERATIONS_PER_PIXEL if self.has_threshold else BLIND_ITERATIONS_PER_PIXEL

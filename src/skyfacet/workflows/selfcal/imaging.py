@@ -11,7 +11,7 @@ from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
-from skyfacet.workflows.clean import DIVERGED, Cleaner
+from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
 from skyfacet.workflows.selfcal.attempt import Attempt
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 from skyfacet.workflows.selfcal.storage import expire_old_images
@@ -100,12 +100,12 @@ class Imager(Cleaner[Attempt]):
         as_deep = earlier == replace(cleaning, nmiter=earlier.nmiter, mgain=earlier.mgain)
         if before.data.thin or not as_deep or not applied.issuperset(wanted):
             return None
-        # Among many pixels, the peaks of the noise keep a round from ever reaching its threshold.
         found, sigmas = before.statistics, earlier.auto_threshold
-        nearly = sigmas and found["threshold"] <= 2 * sigmas * found["noise"]
+        nearly = sigmas and found["threshold"] <= NEARLY * sigmas * found["noise"]
         deep = bool(found["converged"] or found.get("nothing_to_gain") or nearly)
-        if len(candidate.rounds_like(before)) >= earlier.nmiter and found["iterations"]:
-            deep = False  # the limit ended that cycle, and not the noise
+        was_last = len(candidate.rounds_like(before)) >= earlier.nmiter and found["iterations"]
+        if was_last or found.get("out_of_iterations"):
+            deep = False  # a limit ended that cycle, and not the noise
         # With few channels, the estimate is too high until the model is complete.
         thermal = self.thermal_noise(candidate) if self.settings.thinned else None
         return NoiseFloor(found["noise"], found["peak"], deep, thermal or 0)
