@@ -41,10 +41,10 @@ def second_pass(chunk, sky, image, later_sky=None, **rule):
     return subtraction.residuals(chunk, model).outliers.all(axis=1)
 
 
-def rejected_in_track(extra, model=0.0, weights=1.0, noise=1.0):
+def rejected_in_track(extra, model=0.0, weights=1.0, noise=1.0, east_west=False):
     """`extra(uv)` is added to the noise of a track of 100 dumps, in sigmas."""
     random = np.random.default_rng(1)
-    places = random.normal(0, 500, (12, 2)) @ [1, 1j]
+    places = 144.0 * np.arange(12) if east_west else random.normal(0, 500, (12, 2)) @ [1, 1j]
     uv = np.tile(np.diff(places[PAIRS])[:, 0], 100) * np.exp(1j * np.pi * DUMP / 100)
     values = (random.normal(size=(16, len(uv), 2)) @ [1, 1j] * noise + extra(uv) + model).T
     uvw, labels = np.column_stack([uv.real, uv.imag, 0 * DUMP]), np.tile(PAIRS, (100, 1))
@@ -58,8 +58,9 @@ def rejected_in_track(extra, model=0.0, weights=1.0, noise=1.0):
     [(abs(DUMP - 50) < 5, 30), (np.exp(-(((DUMP - 50) / 10) ** 2)), 0), (abs(DUMP - 50) < 25, 30)],
     ids=["no brighter than a wrong gain", "with no sudden edge", "half of the track"],
 )
-def test_any_long_burst_is_rejected(burst, model):
-    rows = rejected_in_track(lambda uv: 50 * burst, model)
+@pytest.mark.parametrize("east_west", [False, True])
+def test_any_long_burst_is_rejected(burst, model, east_west):
+    rows = rejected_in_track(lambda uv: 50 * burst, model, east_west=east_west)
     assert rows[burst > 0.75].mean() > 0.97
     assert not rows[burst < 0.02].any()
 
@@ -71,6 +72,11 @@ def test_a_ridge_of_sky_makes_no_antenna_loud(monkeypatch):
     found = rejected_in_track(ridge)
     monkeypatch.setattr(ChainTable, "expected", lambda *_: None)
     assert (found & ~rejected_in_track(ridge)).mean() < 0.005
+
+
+def test_nor_is_it_rejected_while_it_fills_the_fan_beam_of_an_east_west_array():
+    rows = rejected_in_track(lambda uv: 40 * np.exp(-((uv.real / 120) ** 2)), 30, east_west=True)
+    assert rows[abs(DUMP - 50) < 2].mean() < 0.1
 
 
 @pytest.mark.parametrize(("weights", "noise"), [(1e4, 1), (1e-4, 100)])

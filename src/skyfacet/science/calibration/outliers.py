@@ -27,6 +27,7 @@ _LONG_BURST = 4  # dumps, which are most of the nearest rows
 _NO_GAP = 1.5  # dumps: the sky may change freely during a longer pause
 
 _SAME_BASELINE = 1.0  # metres, which is less than any antenna's width
+_ROWS_FOR_LINE = 4  # fewer may lie on one by chance
 
 _TOO_LARGE_FOR_GAINS = 2.5
 """A wrong gain can leave a row's residual at twice the model. Gains must be solved from such a row,
@@ -105,9 +106,7 @@ def find_outliers(
         lasting[weighted] = _long_bursts(medians[weighted], *tracks, threshold)
     either = np.maximum(rows, lasting)
     suspects = np.flatnonzero(either > _KEPT)
-    squares = np.abs(model[suspects]).astype(float) ** 2  # since the weights may be huge
-    powers = (squares * weights[suspects]).sum(axis=1) / (weights[suspects] > 0).sum(axis=1)
-    too_large = _ratio(medians[suspects], _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
+    too_large = _above_model(medians[suspects], model[suspects], weights[suspects])
     # A lesser burst may be a jump in a gain, which images must show until it has been solved for.
     everywhere = np.minimum(either[suspects], too_large)
     samples[suspects] = np.minimum(samples[suspects], _share(everywhere)[:, None])
@@ -115,6 +114,12 @@ def find_outliers(
     if expected:
         raised = (levels_of(medians, weights) / expected.levels).min(axis=1) / threshold
         still = np.minimum(raised, expected.loudness / threshold) * expected.inflation
+        if times is not None and (still > _KEPT).any():
+            # A jet makes every antenna loud while a fan beam lies along it, but smoothly.
+            fan = np.flatnonzero((still > _KEPT) & _have_fan_beam(places, times))
+            too_large = _above_model(medians[fan], model[fan], weights[fan])
+            rough = still[fan] * _ratio(_roughness(residuals[fan], weights[fan]), medians[fan])
+            still[fan] = np.minimum(still[fan], np.max([lasting[fan], too_large, rough], axis=0))
         rows = np.maximum(rows, np.maximum(still, raised * (levels_hold and are_few)))
         # In a solve such rows count by the inverse of their variance, so they still get gains.
         suspects = np.flatnonzero(still > _KEPT)
@@ -129,6 +134,34 @@ def _share(excess: NDArray[np.floating]) -> NDArray[np.float32]:
 def _ratio(top: NDArray[np.floating], bottom: NDArray[np.floating]) -> NDArray[np.float64]:
     """Divide sizes, taking 0 over 0 to be 0, and any other over 0 to be vast."""
     return top / np.maximum(bottom, 1e-100, dtype=float)
+
+
+def _above_model(
+    medians: NDArray[np.float32], model: NDArray[np.complex64], weights: NDArray[np.float32]
+) -> NDArray[np.float64]:
+    """Return the excess of some rows over what a wrong gain could leave of their model."""
+    squares = np.abs(model).astype(float) ** 2  # since the weights may be huge
+    powers = (squares * weights).sum(axis=1) / (weights > 0).sum(axis=1)
+    return _ratio(medians, _TOO_LARGE_FOR_GAINS * np.sqrt(powers))
+
+
+def _roughness(
+    residuals: NDArray[np.complex64], weights: NDArray[np.float32]
+) -> NDArray[np.float32]:
+    """Return the `median_sizes` of the noise that would give rows their second differences."""
+    if residuals.shape[1] < 3:
+        return np.zeros(len(residuals), np.float32)
+    least = sliding_window_view(weights, 3, axis=1).min(axis=2)
+    return median_sizes(np.diff(residuals, 2) / np.float32(6**0.5), least)
+
+
+def _have_fan_beam(places: NDArray[np.float64], times: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Return which rows lie on one line with all of their dump's, as on an east-west array."""
+    _, dumps, counts = np.unique(times, return_inverse=True, return_counts=True)
+    u, v = (each - (np.bincount(dumps, each) / counts)[dumps] for each in places.T)
+    uu, vv, uv = (np.bincount(dumps, each) / counts for each in (u * u, v * v, u * v))
+    across = (uu + vv - np.hypot(uu - vv, 2 * uv)) / 2  # the least variance in any direction
+    return np.asarray((counts >= _ROWS_FOR_LINE) & (across < _SAME_BASELINE**2))[dumps]
 
 
 def _loud_in_chunk(
