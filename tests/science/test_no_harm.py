@@ -129,7 +129,14 @@ def test_true_gains_are_kept_though_they_brighten_the_artefacts_of_a_flare():
     case = Case.random(50251)
     trial = case.trial(case.service.selfcal(**case.request))
     assert not harms(trial.calibrated, trial.ideal)
-    assert trial.calibrated.flux < trial.cleaned.flux - 0.1
+    assert trial.calibrated.flux < trial.cleaned.flux - 0.1 and "position" not in trial.harms
+
+
+@pytest.mark.parametrize(("seed", "when"), [(31, {"channel": 3}), (34, {"dump": 3})])
+def test_far_louder_interference_does_not_hide_a_source_among_the_outliers(seed, when):
+    case = Case(seed, (*BRIGHT, Source(20, -20, 0.1, **when)), antennas=14, interference=200)
+    cleaned, run = beside_cleaning(case)
+    assert run.image[44, 84] == pytest.approx(cleaned.image[44, 84], rel=0.2)
 
 
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
@@ -210,6 +217,12 @@ def test_a_starting_model_does_not_draw_a_far_source_into_the_image(
     assert degrees or not harms(case.errors(run), case.errors(cleaned))  # or it shows only noise
 
 
+@pytest.mark.parametrize(("flux", "known"), [(40, 4), (15, 1)])
+def test_nor_does_it_draw_one_that_the_survey_reaches(monkeypatch, flux, known):
+    case = Case(13, (*BRIGHT, Source(300, 170, flux)), antennas=24)
+    assert case.errors(from_model(monkeypatch, case, BRIGHT[:known])).image < 1.3
+
+
 @pytest.mark.parametrize(("scale", "known"), [(0.1, 4), (10, 4), (1, 1), (10, 1)])
 def test_a_starting_model_corrects_random_phases_where_no_delays_vouch_for_them(
     monkeypatch, scale, known
@@ -259,10 +272,18 @@ def test_a_branch_knows_that_its_parent_found_no_clear_errors_at_first(
     assert objection.call_args.args[0].doubted == doubted
 
 
+@pytest.mark.parametrize("seed", [12089, 20175])
+def test_a_branch_beside_aliases_is_no_worse_than_cleaning_alone(monkeypatch, seed):
+    case = Case.random(seed)
+    parent = case.service.unfinished("model-final-1", **case.request)
+    assert not case.trial(branch_of(monkeypatch, case, parent, count=0, cycle=3)).harms
+
+
 @pytest.mark.parametrize("count", [0, 1])
 @pytest.mark.parametrize("model", ["stored", "deleted"])
-def test_a_branch_does_not_trust_gains_that_drew_a_far_source(monkeypatch, model, count):
-    case = Case(13, (*BRIGHT, Source(*UNSEARCHED, 40)), antennas=24)
+@pytest.mark.parametrize("place", [(300, 170), UNSEARCHED])
+def test_a_branch_does_not_trust_gains_that_drew_a_far_source(monkeypatch, model, count, place):
+    case = Case(13, (*BRIGHT, Source(*place, 40)), antennas=24)
     with monkeypatch.context() as for_parent:
         give_model(monkeypatch if model == "stored" else for_parent, case, BRIGHT)
         parent = case.service.unfinished("model-3-1", **case.request, model="model")
@@ -270,7 +291,8 @@ def test_a_branch_does_not_trust_gains_that_drew_a_far_source(monkeypatch, model
         monkeypatch.setattr(WorkflowBuilder, "find_image", Mock(side_effect=NotFoundError("")))
     run = branch_of(monkeypatch, case, parent, count)
     cleaned = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
-    assert not run.has_gains and not harms(case.errors(run), case.errors(cleaned))
+    assert not harms(case.errors(run), case.errors(cleaned))
+    assert not run.has_gains if place == UNSEARCHED else case.errors(run).image < 1.3
 
 
 @pytest.mark.parametrize("count", [0, 1])

@@ -26,11 +26,15 @@ class MeasureOutliers(Residual):
     MAKES = ()
     CACHED_AS = None
 
+    only_phases: bool = False
+    """Whether every outlier counts alike, so that far louder interference cannot hide a source."""
+
     def result_bytes(self, data: Dataset) -> int:
         return 0
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
-        return replace(super().subtraction(job, store), only_outliers=True)
+        subtraction = super().subtraction(job, store)
+        return replace(subtraction, only_outliers=True, only_phases=self.only_phases)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return _MeasuredSums(facet, sums, self)

@@ -276,6 +276,11 @@ def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
     return peak > max(_VISIBLE_SIGMAS * noise, chance_peak(outliers["outliers_noise"], pixels))
 
 
+def outliers_could_hide_sky(outliers: Figures, noise: float) -> bool:
+    """Return whether their image is so high that such a source could be lost in it."""
+    return outliers["outliers_peak"] > _VISIBLE_SIGMAS * noise
+
+
 def outliers_matter(outliers: Figures, noise: float) -> bool:
     """Return whether a residual's `noise` would be clearly lower without its outliers."""
     return outliers["outliers_noise"] > math.sqrt(1 - AT_THE_NOISE**-2) * noise

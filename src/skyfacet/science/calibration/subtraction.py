@@ -52,6 +52,7 @@ class Subtraction:
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
+    only_phases: bool = False  # and each of those is given an amplitude of 1
     min_uv: float = 0.0
     """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
     levels_hold: bool = False  # as for `find_outliers`
@@ -109,6 +110,7 @@ class Subtraction:
                 observe(ResidualRows(number, block.sampling, *own))
             if self.outliers:
                 lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
+                residuals = np.sign(residuals) if self.only_phases else residuals
                 residuals *= lost if self.only_outliers else 1 - lost
                 outliers[rows, channels] = lost > 0.5
                 rejected += float(lost.sum(axis=1, dtype=float) @ corrected.good.all(axis=1))

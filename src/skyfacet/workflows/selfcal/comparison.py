@@ -22,6 +22,7 @@ from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.cycles import DEEP_GAIN, SHALLOW_GAIN
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
+from skyfacet.workflows.selfcal.settings import FULL_READS
 
 _FIRST_IMAGE = "first-image"
 _SKY_AMONG_OUTLIERS = (
@@ -101,7 +102,7 @@ def keeping_sky_among_outliers(imager: Imager, attempt: Attempt, series: str = "
     data = sample or attempt.residual.data
     measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
     attempt = imager.run(attempt, "outliers", measure, data, series or imager.latest_series)
-    holds_sky = _outliers_are_sky(imager, attempt, noise)
+    attempt, holds_sky = _look_for_sky(imager, attempt, noise)
     return replace(attempt, outliers=0.0).warn(_SKY_AMONG_OUTLIERS) if holds_sky else attempt
 
 
@@ -158,8 +159,10 @@ def without_interference(imager: Imager, alone: Attempt) -> Attempt:
     attempt, data = replace(alone, outliers=settings.outliers), settings.data
     measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
     attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, FLAGGED)
-    is_loud = safeguards.outliers_matter(attempt.last.statistics, found["noise"])
-    if not is_loud or _outliers_are_sky(imager, attempt, found["noise"]):
+    if not safeguards.outliers_matter(attempt.last.statistics, found["noise"]):
+        return replace(attempt, outliers=0.0)
+    attempt, holds_sky = _look_for_sky(imager, attempt, found["noise"])
+    if holds_sky:
         return replace(attempt, outliers=0.0)
     attempt = attempt if is_empty(rounds[-1]) else replace(attempt, model=None)
     attempt = imager.make_residual(attempt, f"residual-{FLAGGED}-0", data, FLAGGED)
@@ -250,15 +253,24 @@ def _alone_had_stalled(imager: Imager, attempt: Attempt) -> bool:
     return left > DEEP_GAIN * alone[-1] and now < DEEP_GAIN**2 * left
 
 
-def _outliers_are_sky(imager: Imager, attempt: Attempt, noise: float) -> bool:
-    """Return whether the last step's image of them has a source that could be real.
+def _look_for_sky(imager: Imager, attempt: Attempt, noise: float) -> tuple[Attempt, bool]:
+    """Find out whether the last step's image of the outliers has a source that could be real.
 
     If the sky is blank without them, then the survey has seen the same ones among the data.
+    Interference may be loud enough to hide a source, and then their phases alone are imaged too.
     """
     first, step = imager.first_model, attempt.last
     if attempt.dirty_image.statistics.get("lone_outliers") and first and is_empty(first):
-        return False
-    return safeguards.outliers_hold_sky(step.statistics, noise, step.data.pixels)
+        return attempt, False
+    holds_sky = safeguards.outliers_hold_sky(step.statistics, noise, step.data.pixels)
+    has_reads = imager.may_read(imager.settings.share(step.data) + FULL_READS)
+    floor = min(noise, imager.thermal_noise(attempt) or noise)
+    if holds_sky or not (has_reads and safeguards.outliers_could_hide_sky(step.statistics, floor)):
+        return attempt, holds_sky
+    assert isinstance(step.operation, MeasureOutliers)
+    phases = replace(step.operation, only_phases=True)
+    attempt = imager.run(attempt, f"{step.name}-phases", phases, step.data, step.series)
+    return attempt, safeguards.outliers_hold_sky(attempt.last.statistics, 0, step.data.pixels)
 
 
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:
