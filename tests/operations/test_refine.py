@@ -679,4 +679,5 @@ def test_refining_takes_back_the_flags_of_antennas_whose_delays_wrap(
         values_of(cluster, solved(cluster, pixels, Calibration(), *[refinement] * passes)) == 0
         for passes in (0, 12)
     )
-    assert before.mean() > 0.4 and after.mean() < (0.06 if refinement.model_moves else 0.03)
+    is_hardest = refinement.model_moves and (antennas, noise) == (7, 5)
+    assert before.mean() > 0.4 and after.mean() < (0.06 if is_hardest else 0.03)
