@@ -86,3 +86,5 @@ With those bounds, `m87` stayed at 0.929 and `uvceti` went from 382 to 381. `lwa
 - `test_the_rounding_of_the_model_changes_no_outlier` compared flags, which no rule can keep. It now compares the residuals and the solve's weights.
 - `test_any_long_burst_is_rejected` and the test of a lone row that only a model can tell moved to `tests/science/test_loudness.py`, and make two passes. One pass cannot do it: another test wants the same burst kept while a wrong gain could explain it. They now also want the sound rows kept. The bursts are on a two-dimensional array, where they were on an east-west one.
 - The audit applies the shares, and has lost its allowance for samples on the threshold. It cannot see `levels_hold`, so an image must match one of its two values.
+
+**Review.** With the survey, seed 7517 has an error of 5.54 sigmas, where 111f88ec has 5.68 and the true gains 5.50. Its line and flare are now in the model while gains are solved. The cause of the 7.9 was not looked for.

@@ -2,7 +2,7 @@
 
 **Problem.** In a few channels, differences of Stokes I cannot tell sky or smoothing from noise. The estimate was 0.26 to 111 times the truth in four simulated cases.
 
-**Choice.** Ingest reads Stokes V, or else Q, in about 16,000 samples of each window, and stores bounds on variance times weight. A pass clips its own estimate to them. The upper bound is 1.25 times what V shows. There is a lower one only if V's variogram has the shape of smoothing.
+**Choice.** Ingest reads Stokes V, or else Q, in about 16,000 samples of each window, and stores bounds on variance times weight. A pass clips its own estimate to them. The upper bound is 1.25 times what V shows. There is a lower one only if V's variogram has the shape of smoothing, [in its amplitudes too](bugs/interference-counted-as-thermal.md).
 Bounds join without a rule for disagreement: several windows or files take the widest.
 
 | other option | why not |

@@ -72,6 +72,36 @@ An independent review read the changes that six commits made to existing tests. 
 | The `cluster` fixture in `tests/store/test_seaweed_repair.py` (3d23b99) | As strict. The earlier tests still get three volume servers. |
 | The same file (4c73210) | As strict. A test was added, and none was changed. |
 
+## Gradual outliers, the survey of the sky, and the limits of cleaning
+
+An independent review read the changes that these made to existing tests. Four had lost something, and have it back.
+
+| Change | Verdict |
+|---|---|
+| `test_any_long_burst_is_rejected` moved from an east-west array to a two-dimensional one | **Looser, and restored.** It has both. Its two passes are sound, since another test wants one pass to keep the same burst. |
+| Two tests of drawing a far source moved it from (300, 170) to (900, 510) | **Looser, and restored.** The old place is tested too, and its image must be within 1.3 sigmas. Its case of random phases is in `test_sky_survey.py`. |
+| Two tests of branches took injected figures in place of seeds 12089, 20175 and 11090 | **Looser, and restored** for the first two, whose branches must do no harm. The third's parent now keeps no cycle to branch from. |
+| Wrapping delays with a moving model may keep 6% of their flags | **Too loose, and tightened** to 3% for all but one case. [New seeds](bugs/refining-keeps-flags-of-delayed-antennas.md) show that its 5.4% is chance. |
+| The audit accepts either value of `levels_hold` | Accepted. A whole image and its sub-bands must match one value, at the same tolerance, so a lost or repeated unit still fails. The audit cannot see a wrong choice, which `test_loudness.py` tests. It is stricter in excusing no sample on the threshold, and in skipping no solve. |
+| Seed 50251 is held against the true gains | Accepted: see below. Its position is again held against cleaning alone. |
+| The rounding of a model is judged by residuals, and not by flags | Accepted. It failed before, and no rule can keep a flag on a threshold. |
+| Noise in few channels is given a Stokes V | Accepted, with limits on both sides. The old cases, with no V, still miss. That is a stated limit, which no test now marks. |
+| The bandpass tests of one bin give its misfit | As strict, with one more case. |
+| `test_a_run_that_keeps_no_gains_flags_nothing` has clean data | It follows a changed promise. The old data have a test of their own, and lines and flares have theirs. |
+| The tests of `is_strict`, `renews_density` and a limit on reads that gave way | Gone or rewritten with those switches. Earlier versions' runs are now planned afresh. |
+| Other weights for a PSF after a diverged restore, a parent's step in place of a switch, and a quieter default image of outliers | As strict. No assertion changed. |
+| Minor cycles return an `Ending`, and an idle round has at least its limit of iterations | As strict. The first also checks why they ended. |
+
+A known miss is closed only if the true gains miss too, and the run has found them. So the review measured each image's rms distance from the one that the true gains give, in sigmas.
+
+| Seed | Cleaning alone | Self-calibration | Verdict |
+|---|---|---|---|
+| 50251 | 13.0 | 2.0 | Closed. The errors had dimmed a flare's artefacts. |
+| 301557 | 5.3 | 2.4 | Closed, likewise. |
+| 61495 | 54 | 12 | Closed, likewise. |
+| 33033 | 81 | 28 | Open. It lies 0.13 beams off, against 0.01 for cleaning alone. The true gains give 0.06, which is no miss. |
+| 800213 | 1.3 | 14.6 | Open. Its error is 6% above that of cleaning alone, and the true gains' is 2% above. |
+
 ## A planted bug that four episodes missed
 
 `test_a_planted_bug_is_caught[no-fence]` played four episodes, and after unrelated fixes none of them had a deposed coordinator commit. Seven of that seed's first sixteen do, so any change could fail the test about one time in ten.

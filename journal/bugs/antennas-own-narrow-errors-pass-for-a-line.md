@@ -32,3 +32,5 @@ These skies were used in the design. The largest errors are rejected as outliers
 What earlier passes removed counts too, or a solved bin was given up again. [The trial](../gradual-outliers.md#whole-runs) covers skies with lines.
 
 `test_nor_are_their_own_amplitudes` is new. The tests of one bin now also give its misfit, which for a line is the least that it could be.
+
+**Review of the misfit.** An independent review read this rule, and found its changed tests as strict. It ran no new skies with narrow errors.

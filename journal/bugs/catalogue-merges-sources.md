@@ -46,3 +46,6 @@ half widths, which makes one fit of the whole island sparse. On 16 drawn islands
 **The limit.** An image holds only the sum of its sources. Where two overlap, moving light from one to the other changes no pixel, so only an assumed shape can share it. Sources that have no such shape are still cut apart along circles and valleys. `test_overlapping_sources_of_no_regular_shape_have_their_own_fluxes` is expected to fail.
 
 **Review.** An independent review drew 180 groups of three points or Gaussians under beams up to four times as long as they were wide. None had a spurious row and one had a flux over 10% wrong, where 45 and 42 had before. A box of 768 pixels with 600 resolved sources took 3.3 s in place of 0.4 s, and one with 1,500 points took 0.5 s. The test of two overlapping sources is stricter than it was, since it checks both fluxes.
+
+**Review of large islands.** An independent review drew square lattices of equal Gaussians, 8 to 13 pixels apart. With 4 or 9, each had its row, and none was over 1.1% too bright. With 121, every row was marked as blended and had its island's flux to 0.1%.
+But such an island had as few as 20 rows, and one held up to 113 sources' flux. `island_flux` is summed within one cleaning box and its margin, as the guide now says.

@@ -12,3 +12,7 @@ Images under a megapixel keep the limits that they had. Each round reports wheth
 go by the dynamic range, and not by the size. The numbers of directions and of bandpass bins go by the sky and the band. The cap on gains refuses a run, and never cuts one short.
 
 **Test.** `tests/science/test_repeatable.py` and `tests/workflows/test_cycles.py`.
+
+**Review.** An independent review found two silences. With `--auto-threshold 5 --nmiter 2`, the last round reached a threshold that sidelobes had set, and left a source of 100 times the thermal noise with no warning.
+The warning now goes by the peak and the noise that are left. And a cycle with no iterations left counted as converged, so the final clean was skipped, with its own iterations unspent and a peak of 14 sigmas. It now runs, and warns if it runs out too.
+`test_so_does_one_whose_automatic_threshold_was_still_set_by_sidelobes` and `test_a_cycle_that_ran_out_of_iterations_has_not_reached_the_noise` failed before. None of 41 self-calibrations of 128 pixels with default settings gave either warning.

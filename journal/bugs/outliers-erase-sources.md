@@ -27,3 +27,13 @@ Of 70 random cases with a flare, on which these were worked out, none is worse t
 **Review.** An independent review tried interference of 30 to 1,000 sigma on 12 skies. Six were calibrated with their outliers rejected, and in the others it hid every source, as it did before the fix. By reading, it found a path that [gave up good gains](slight-errors-stay-in-the-model.md). The replaced test is as strict: it compares every flag, and still compares the residual with WSClean's. The audit's expected values follow the new rules at the same tolerances.
 
 A second review found that a true glitch was taken for a flare if it also raised the amplitudes by 15% or more. With 70 degrees and 20% in one dump of 16, the error was 11 sigma where `079fca2` gave 2.2. A glitch's phases restore the steady sky and a flare's scatter it, so the rule now asks for that misfit too. Ten such cases are again as good as with `079fca2` (`test_a_glitch_that_brightens_its_dump_is_not_taken_for_a_flare`). It also found that [more rounds of cleaning could halve the residual](more-rounds-pass-for-gains.md).
+
+**Review: louder interference hid them.** An independent review put a line or a flare of 60 to 200 sigmas beside interference of 100 or 200 times a sample's noise. The image of the outliers was then too noisy to show it.
+Five of seven such sources lost 74 to 100% of their flux, as did the one of them that was run at 111f88ec.
+Where that image could hide a source, the step `outliers-phases` now images the outliers with amplitudes of 1. All five are kept (`test_far_louder_interference_does_not_hide_a_source_among_the_outliers`).
+Of the first 24 unthinned cases with interference from seed 880000, it found the flare of 880068 and the line of 880236, at 18.5 and 8.5 sigmas where the plain image had 3.6 and 3.5. It raised no false alarm.
+
+It costs a run with loud interference one more read, of any thinned data. A run that finds a source keeps the interference too, and says so. Those five images then have errors of 17 to 48 sigmas, as cleaning alone does, where they had 2 to 10 without their source.
+
+**What is left.** Nothing rejects the interference and keeps the source. The plain image also took interference alone for sky in 3 of the 18 cases that had no line or flare: seeds 880045, 880078 and 880136, at 5.4 to 7.0 sigmas, all with Briggs weights. The first has an error of 55 sigmas.
+The trial counts neither fault, since the images that it compares with keep the interference.

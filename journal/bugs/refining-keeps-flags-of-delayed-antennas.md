@@ -50,3 +50,6 @@ With `min_snr=0` the plain solve sets no such flags, and none was left in four o
 Self-calibration now does the same. With a model that moves, the three noisy rows fall from 35, 29 and 54% to 4, 1 and 5%. None of 69 random skies changed its error by 5%, and the tests of seeds 11090 and 12089 pass.
 
 **What is left.** Those few per cent of the flags stay. In the noisiest cases the unflagged phases are still off by 0.4 radians rms over all seeds, against 0.1 to 0.2 in the best.
+
+**Review of the second fix.** An independent review ran the three noisy settings with seeds 21 to 23. From 29 to 68% of flags, eight fell to 1% or less, with a fixed model or a moving one. The ninth kept 3 of its 56 solutions flagged, or 5.4%, with both.
+So that figure comes from the draw, and a moving model is no worse. The test's limit of 6% now holds only for the one case that gives it, and the others have 3%.

@@ -51,3 +51,5 @@ Three other forms did worse: judging by the mean of the unweighted rows, allowin
 
 **A measured variance.** That left a `solve` taking back a tenth of the flags of loud dead antennas, and self-calibration most. The signal that is asked for now [rises with each antenna's measured variance](../gradual-outliers.md#flags), in both.
 All four cases of `test_refining_keeps_the_flags_of_dead_antennas_that_are_louder_than_their_weights_say` pass. A refinement still adds no flag to a dead solution that the plain solve passed by chance, unless it is clearly weak.
+
+**Review of the variance.** An independent review found that those four cases keep their data and limits, and lost only their marks of expected failure. It ran no new outages.

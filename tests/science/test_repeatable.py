@@ -9,7 +9,7 @@ from skyfacet.science.calibration.selfcal import FINAL_CLEANING, default_cycles
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.workers.facet import WorkerFacet
 from tests.science.test_no_harm import BRIGHT
-from tests.support.random_skies import NOISE, Case, Source
+from tests.support.random_skies import Case, Source
 
 
 def test_the_last_digits_of_a_few_pixels_do_not_change_a_self_calibration(monkeypatch):
@@ -49,8 +49,12 @@ def test_a_cycle_that_ran_out_of_iterations_has_not_reached_the_noise():
     cycles = [
         replace(each, cleaning=replace(each.cleaning, niter=150)) for each in default_cycles()
     ]
-    run = case.service.selfcal(**case.request, cycles=cycles)
-    assert run.history.outcomes[-1].statistics["peak"] < 6 * NOISE and not run.history.warnings
+    run = case.service.selfcal(**case.request, cycles=cycles, cleaning=cycles[-1].cleaning)
+    final = (
+        each for each in run.history.outcomes if (each.series, each.kind) == ("final", "model")
+    )
+    assert sum(each.statistics["iterations"] for each in final) == 150
+    assert run.history.warnings[-1].endswith("raise --niter.")
 
 
 @pytest.mark.parametrize("size", [256, 8192, 65536])
