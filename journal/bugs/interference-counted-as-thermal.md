@@ -50,7 +50,7 @@ Data with only Stokes I have no such bounds unless their sender declares `noise`
 
 **Review of the second fix.** An independent review found two faults, and mended them.
 
-- A polarised source's fringes, or its Faraday rotation, can have the variogram of Hanning smoothing. The lower bound then raised a right estimate by 2.4 to 62 times, in 56 of 216 simulated cases.
+- A polarised source's fringes, or its Faraday rotation, can have the variogram of Hanning smoothing. The lower bound then raised a right estimate by 2.4 to 62 times, in 53 of 216 simulated cases.
   Smoothing must now show in the amplitudes too, and a bound of over 25 times a pass's own variance is ignored. All 216, on which that was designed, are within 5% (`test_the_fringes_of_a_polarised_sky_are_not_taken_for_smoothing`). A polarised sky can still make the upper bound too high to help.
 - On an east-west array, a jet raises all the baselines of a few dumps, so the levels rejected it and it never entered the model. Three of ten such skies had errors of 19.0, 7.9 and 14.8 sigmas, and the first two gave up their gains.
   Where a dump's rows lie on a line, a loud row must now also be abrupt, rough across its channels, or 2.5 times the model. They have 13.0, 1.1 and 6.8 (`test_nor_is_it_rejected_while_it_fills_the_fan_beam_of_an_east_west_array`).

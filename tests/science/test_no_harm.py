@@ -339,7 +339,7 @@ def test_a_branch_with_no_cycles_keeps_a_flare(monkeypatch, state):
 def test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers(monkeypatch, has_looked):
     case = Case(3, BRIGHT, degrees=20, interference=30)
     parent = replace(case.service.unfinished("image", **case.request), state="complete")
-    agenda = replace(parent.agenda, discarded=() if has_looked else ("outliers",))
+    agenda = replace(parent.agenda, discarded=() if has_looked else ("outliers", "outliers-phases"))
     monkeypatch.setattr(Runs, "get", lambda *_: replace(parent, agenda=agenda))
     origin = Parent(run=parent.id, cycle=1)
     assert case.service.workflow(**case.request, parent=origin, cycles=[]).screened == has_looked
