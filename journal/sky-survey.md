@@ -43,6 +43,9 @@ Single cases, in sigmas:
 | Random phases gave three false sources, and gains gathered a real one on them | speckles are far from Gaussian | findings are dropped if their phases are over 67 degrees, or 34 with a `--model` |
 | Steady errors pushed corner sources over the edge, and the sky then stayed 0.013 radians out of place, against 0.0016 | the survey's solve centres it only roughly | if the second survey finds nothing, all its steps are discarded |
 
+An independent review found one more. In a solve, the rings that a wrong spectrum leaves around a corner source gave three false sources outside, and a true one's flux was then 5% off.
+The test for a remnant took their flux at the band's two edges, where it is highest. It now takes the mean.
+
 **Cost.** Over the first 200 or so cases of a trial, while the survey still had a pass of its own, runs took 5% more processor time and 2% more reads than before.
 Six skies of the guide kept their errors to 0.01 and their fluxes to 0.1%.
 

@@ -506,6 +506,7 @@ def test_sources_outside_follow_gains_that_take_or_give_back_a_spectrum(old, new
     given, right = (solved(cluster, pixels, each, *passes) for each in (old, new))
     found = fluxes_of(cluster, refined_again(cluster, pixels, new, given))
     np.testing.assert_allclose(found[:2], fluxes_of(cluster, right)[:2], rtol=0.05)
+    assert len(found) == 3
 
 
 def misfit_of(cluster, gains) -> float:

@@ -485,7 +485,8 @@ class _FacetSums:
         beside = outside.apparent_flux(self._reservoir.kept(), image, points, source.l, source.m)
         most = _MAX_REMNANT * beside * self._refinement.settings.model_moves
         most = max(most, outside.MAX_ARTEFACT * pixels.sum())
-        return bool(flux_of(source, band, np.array(band)).mean() < most)
+        # The artefact of a wrong spectrum is far brighter at the band's edges than in its mean.
+        return bool(flux_of(source, band, np.linspace(*band)).mean() < most)
 
     def _patches(self) -> tuple[list[Patch], list[Patch], Candidates]:
         """Fit this facet's patches of the known directions again, and offer some for new ones."""
