@@ -1,6 +1,6 @@
 # The beam was centred on the phase centre, and not where the antennas pointed
 
-Scripts: `science/beam-at-phase-centre`. State: a limit, stated in [the guide](../../docs/imaging.md#pointings).
+Scripts: `science/beam-at-phase-centre`. State: a limit, stated in [the guide](../../docs/beams.md#where-the-beam-is-centred).
 
 Found by: the independent review of commit 30df955.
 
