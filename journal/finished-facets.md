@@ -18,6 +18,6 @@ that knows only arrays, fractions and Skyfacet's plain values. So renaming a res
 **Test.** `tests/simulation/test_pausing.py` loses one facet of four at the end of every pass of seven kinds of run, and pauses. It demands 75% of that pass saved, and the right result.
 
 **What the audit found.** A paused run with no resident facet was shown at rest while these checkpoints were still being written, and in a soak its progress then rose. Stopping the cluster on that word would have lost the work.
-Being at rest had been guessed from an empty placement. A pass now says that it is under way, and the test above demands that. The test in `test_runs.py` gives that mark beside its placement.
+Being at rest had been guessed from an empty placement. A pass now says that it is under way, and the test above demands that. The test in `test_runs.py` gives that mark in place of a placement.
 
 A plain invert keeps its checkpoints through an upgrade, so `tests/workers/test_resident.py` holds the bytes of one from format 4, and fails if its classes change.

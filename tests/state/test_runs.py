@@ -95,7 +95,7 @@ def test_a_run_is_said_to_wait_for_its_owner_only_while_it_is_paused_and_at_rest
     assert not fenced.start() and fenced.run.state == "queued" and runs.live("run")
     runs.amend("run", paused=False)
     assert fenced.start() and runs.live("run") is None
-    fenced.publish(working := replace(LIVE, placement={"node": [0]}, is_under_way=True))
+    fenced.publish(working := replace(LIVE, is_under_way=True))
     assert fenced.start()
     assert runs.live("run").of(runs.amend("run", paused=True)) == working
 

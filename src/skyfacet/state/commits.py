@@ -125,7 +125,7 @@ class FencedRun:
             return run if run.paused else started
 
         live = self._runs.live(self.run.id)
-        self._commit(change, ends_wait=bool(live and not live.placement))
+        self._commit(change, ends_wait=bool(live and not live.is_under_way))
         return not self.run.paused
 
     def name_checkpoints(self, saved: Mapping[int, Checkpoint], facet_count: int) -> list[Ref]:
