@@ -19,4 +19,4 @@ On cores so crowded, single requests still time out and are repeated, as at 30df
 
 **Review.** A second review found that the rest had no bound, so a process that froze during a batch would accept nothing for twice as long after it woke. It now has one, which the test's third case shows.
 The other two cases demand what they did. The benchmark was not run again.
-[The audit](../promises-audit.md) confirmed that by reading: their bound of 2,000 s is just the rest that they had before. Every case sets its own bound, so none checks the product's one second.
+[The audit](../earlier-audits.md) confirmed that by reading: their bound of 2,000 s is just the rest that they had before. Every case sets its own bound, so none checks the product's one second.

@@ -73,6 +73,6 @@ The export of an earlier run flagged by the new rule, so it could flag what the 
 
 The test that replaced the expected failure is as strict, and the change to `tests/simulation/chains.py` only cuts parts as a gridder does. The audit's judge shares `neighbourhoods` and `row_levels` with the product, as it already shared `find_outliers`, and its tolerances are unchanged.
 Another review confirmed that by reading. The test of a bad row in a large image lost only its mark of expected failure.
-[The audit](../promises-audit.md) found the judge as strict, by reading. It works out the levels from its own whole chunks, so it would see a part that carried the wrong ones. It cannot see an error in `row_levels` itself, which only the tests above can.
+[The audit](../earlier-audits.md) found the judge as strict, by reading. It works out the levels from its own whole chunks, so it would see a part that carried the wrong ones. It cannot see an error in `row_levels` itself, which only the tests above can.
 
 **Review of the shares.** An independent review self-calibrated a sky with a line, a far source and interference on one facet, and on four with a sixth of the gridders' memory. In each pass the rejected shares of the samples, which reached 15%, agreed to 2e-6. Those chunks were too small to be cut.

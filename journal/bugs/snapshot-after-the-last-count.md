@@ -63,7 +63,7 @@ could also have failed that test by chance. The replaced test is as strict: it m
 A second review attacked the comparison, and mended four faults. Two OSDs that were rolled back together excused each other, and all 20 of the last objects were lost. OSDs that were all catching up could outvote a sound one, which was
 shown only with made-up logs. A machine without `ceph-kvstore-tool` could not start a held OSD. And a replacement that lost its power in its first second took a lone monitor for rolled back. The test of the rule keeps all its clauses.
 Another review confirmed that by reading, and that the first case of the test of a power cut is the old test.
-So did [the audit](../promises-audit.md): the test of the rule has a new name and three more assertions, and is stricter.
+So did [the audit](../earlier-audits.md): the test of the rule has a new name and three more assertions, and is stricter.
 Three power cuts in the middle of writes, two of them with an OSD still to be filled, then blamed nobody. With three of five OSDs of a 2+2 code rolled back, all three waited, no disk was set aside, and
 `--trust-disk` brought back every object from before the snapshots. A blamed disk is renamed only once the others have every placement group, and is deleted only once every group is clean. With copies, no log is read.
 Merging placement groups, which Skyfacet never does, was not tried.

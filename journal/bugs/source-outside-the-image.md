@@ -75,6 +75,6 @@ out of the steps that cannot use it, since a run of 256 sub-bands had come withi
 **A check that the fix blinded.** The campaigns' witness took a run's only stored plan for its own, and recorded nothing if there were several. An invert now stores its finer plans too,
 so its progress was no longer compared with its checkpoints. `test_a_seeded_bug_is_caught[progress-from-memory]` failed for that reason. The witness now asks the catalog which plan is in use.
 An independent review read that change, and found it stricter, since the witness no longer passes over such runs. Giving the rows of `tests/coordinator/test_cancelling.py` several antennas changed no value or limit.
-[The audit](../promises-audit.md) agrees that the witness's change is sound. It notes that the witness keeps one plan for each run, so it could not judge an image that was repeated, which its data of pure noise do not call for.
+[The audit](../earlier-audits.md) agrees that the witness's change is sound. It notes that the witness keeps one plan for each run, so it could not judge an image that was repeated, which its data of pure noise do not call for.
 
 **Review of the bound.** An independent review hid a source of 1 Jy in 3 to 8 Jy of noise, 1.05 to 2.6 widths away along the other axis, with 1 to 128 channels, and with either first kernel. The worst of those ten images was off by 2.1e-7, and none warned.

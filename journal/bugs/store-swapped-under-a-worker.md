@@ -28,4 +28,4 @@ That test is stricter than those that it replaces: its copy has every mark, its 
 **A planted bug that the fix defeated.** The coordinator now refused the late tiles of `test_a_seeded_bug_is_caught[publish-before-durable]`, so the run never completed.
 That planted bug now also keeps the coordinator from looking for tiles. The finding that the checker must make is unchanged.
 An independent review found that as strict: the checker must still notice a complete run without its tiles, and the simulation still catches the bug.
-[The audit](../promises-audit.md) agrees, by reading: only keys of tiles are spared, and only while that bug is planted, and the test's seed, workload and demand are unchanged.
+[The audit](../earlier-audits.md) agrees, by reading: only keys of tiles are spared, and only while that bug is planted, and the test's seed, workload and demand are unchanged.

@@ -1,7 +1,9 @@
-# The promises, checked again
+# The audits of the promises up to 111f88ec
 
-The brief and the documents made 102 promises at 30df955, of which 68 were broken. This page has the latest check of the same list, and the history of the others.
-Of the 102, 29 are broken at full strength and 73 were kept. The check was partly repeated at 4f0b0ce, after every fix but [one to the rests of suspected runs](bugs/long-trial-long-rest.md). [Each verdict](#verdicts) names its commits. A [known issue](../README.md#known-issues) still breaks its promise, and "kept" means only that no breach was found.
+[The latest audit](promises-audit.md) has today's verdicts. This page keeps the earlier ones, with their methods and false alarms.
+
+The brief and the documents made 102 promises at 30df955, of which 68 were broken. This page has the last check of that list, and the history of the others.
+Of the 102, 29 are broken at full strength and 73 were kept. The check was partly repeated at 4f0b0ce, after every fix but [one to the rests of suspected runs](bugs/long-trial-long-rest.md). [Each verdict](#verdicts) names its commits. A known issue still breaks its promise, and "kept" means only that no breach was found.
 No soak of this check lost acknowledged data, failed a run or served a wrong image.
 The independent audit of the promises found one further breach: [a node that misreads, and can reach no other](bugs/misreading-api-calls-sound-data-damaged.md), still answers 500.
 
