@@ -136,4 +136,14 @@ An independent review read three changes. None altered a limit, a timing or an e
 | `tests/audit/users.py`: it takes fences, and repeats after a 412 | **Looser, and restored.** A revoked token was refused its fence, and that 401 was recorded for a command that had never been sent. The command is now sent all the same. Its recorded start had also moved to before its fence, which gave the judge fewer orderings to check; it is the first sending again. A 412 is now repeated and not recorded, as the documents tell users to, and an endless series still fails the audit. Not counting an unsent try as in doubt is right, but changes no verdict, since only uploads' counts are used. |
 | `test_spoilt_writes_lose_no_sample_of_a_regrouping` plays up to four episodes (50a6c2c3) | **As strict about the promises.** The old and new command lines give the same digest for the first episode. Any violation in any episode fails the test at once, and another is played only if every run was cancelled. It does pass that one case, which the old test failed for having checked nothing. At 661dfef7 the first episode checks three copies, so no other is played. |
 
-The reviewer wrote the two repairs, which have had no review of their own.
+## The reviewers' own repairs
+
+The audit of the promises read these, and ran none of them.
+
+| Change | Verdict |
+|---|---|
+| `tests/audit/users.py` sends a revoked user's command (d28e347f) | As strict as at 111f88ec. The judge demands 401, and a token that still counted would get 428, which fails. The later start gives the judge more orderings, and no false one, since the command is first sent then. |
+| `tests/simulation/commands.py` plants the smaller bug (96cc3cd8) | Stricter. The planted bug is that of 111f88ec, and the thresholds are the same. The new delay does change the timing, and so a seed's draws, but it only adds a fault, at the moment that matters most. |
+| More kills in `test_ms_corrected.py` (7dc413ad) | Stricter. Every earlier case and assertion remains. The check for leftover files is skipped only where there are no spare files to reuse yet, as before. |
+| The stand-ins in `test_ms_tiles.py` and `test_gain_coverage.py` | As strict. Each answers a call as the real class does, and no assertion changed. |
+| The test of windows in turn, in `test_inputs.py`, and the archive of sets that 111f88ec exported to | Stricter. The old case has the same 20 rows, and the archive has its five sets and one more. |

@@ -1,0 +1,98 @@
+# The promises, checked again
+
+An independent review listed what the brief and the guides promise, recorded what clients sent and got back while nodes failed under load, and held the record against the list.
+No soak lost acknowledged data or failed a run. The audit found three bugs, which are fixed, and one promise that is weaker than at 111f88ec.
+"Kept" means only that no breach was found. [The earlier audits](earlier-audits.md) cover much that this one did not try again.
+
+## What it found
+
+| finding | promise | state |
+|---|---|---|
+| [A fence that was taken for a URL voided nothing](bugs/fence-for-a-url-voids-nothing.md), so an abandon that had been given up discarded an acknowledged chunk | P17, P108 | fixed by 42876962 |
+| [A direct sum filled samples that were off the grid](bugs/direct-sum-fills-samples-off-the-grid.md) | P6, P48, P116 | fixed by 63bdb935 |
+| [A paused run was shown at rest while it was still saving](finished-facets.md) | P63, P112 | fixed by 14bc90ed |
+| A killed client's deletion can follow a read where 111f88ec stopped it | P15, P17 | [a stated limit](#the-promise-that-became-weaker) |
+| A request that freezes for over an hour between its intent and its writes is rightly refused, but leaves its plans or contents in the store | P109 | open. It left 12 kB, and harms no data |
+
+## The soaks
+
+A soak's users speak plain HTTP to nodes chosen at random. The judge imports nothing of Skyfacet, and its oracle is ducc0, checked by a direct sum. Each node, each of three etcd members and each of four Ceph machines has its own network namespace.
+Two faults run at once: kills, pauses, partitions, wrong clocks, old and empty disks, and crashes at the steps of commits.
+
+This time the users were no admins, took fences, and also predicted and subtracted listed sources. Three more played a tunnel that delivers voided deletions, a killed client, and revoked tokens.
+There were four new faults: a deletion that freezes just before its commit, an API that misreads, a crash after an intent, and a pause of every run as a facet worker dies among finished facets. No check was loosened, and each seed ran once.
+
+| seed | commit | store and nodes | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 8101 | 544b43d9 | a folder with caches, 4 | 24 | 9,040 | 14 | 1.4e-7, apart from direct sums | It showed the bugs of the direct sum and of the pause, and the limit of P10. |
+| 8102 | 544b43d9 | Ceph, 3 | 18 | 3,844 | 15 | 1.5e-7, likewise | It showed the bug of the direct sum. |
+| 8103 | 16f4e60c with 14bc90ed's fix | a folder with caches, 4 | 38 | 10,757 | 30 | 3.1e-7 | There was no breach. |
+| 8104 | afba8ab8 with one more line | Ceph, 3 | 21 | 3,562 | 9 | 3.0e-7 | There was no breach. |
+| 8105 | the same | a folder with caches, 4 | 18 | 6,558 | 15 | 2.0e-7 | It met the limit of P10. |
+| 8106 | 1e22b121 | a folder with caches, 4 | 33 | 8,785 | 20 | 2.8e-7 | There was no breach. |
+| all six | | | 152 | 42,546 | 103 | | |
+
+The soaks shared four cores of a machine whose load average was 70 to 250, so they say little about how long a recovery takes. The store was in memory, so they do not test syncing.
+
+## The new promises
+
+A *trial* stages one sequence of faults on two real nodes.
+
+| promise | verdict | evidence |
+|---|---|---|
+| P108 A command that changes an existing thing needs a fence. A new fence voids it, and so does expiry | kept, after one fix | In the soaks, 412 met 615 voided deletions, 9 that had frozen before their commits, and 4 that had expired. Another 327 had no fence, and got 428. None took effect. |
+| P109 What a request stored and never committed is swept, and nothing that was committed is | **broken** only by the leftover above | A trial swept intents after 4 s. It froze a submission and an opening before their writes and their commits, and the sweeper before it voided and before it deleted. Each request was refused or whole. After a catalog was restored to an opening's intent, the sweeper spared all 46 newer objects. |
+| P110 A user cannot take the room of accepted runs or of other users | kept | A user with no quota was stopped with 6.8 of 50 MB free. Two accepted runs completed, and another user ingested. With no byte free and every node restarted, reading and deleting worked, and all 1,192 acknowledged chunks were there. A full Ceph was not tried. |
+| P111 Damage gets 503 until another node confirms it | kept | A damaged chunk got 503 while the other API was cut off, and then 500. No misreading API of the soaks gave 500. |
+| P112 A pause saves finished facets | kept, after one fix | The soaks' pauses saved 59, on Ray. Every run that then completed was right. |
+| P113 No token that a restored catalog holds counts | kept | In a trial with SQLite, a removed user asked continually from the restart on, and got no answer but 401. Two ingests that the backup had cut were repeated, and imaged rightly. |
+| P114 What 111f88ec stored opens as format 4, and its unfinished runs complete | kept | A trial killed 111f88ec during a clean and an invert. It then killed the new version's replanner, and later every node. Both runs completed, progress never fell, and 14 earlier planes kept their bytes. |
+| P115 Only the restore that the site's file names can serve | not tried | Its design was read. `tests/site/test_generations.py` is its authors' own evidence. |
+| P116 A short source list is summed to 1e-6, anywhere in the sky | kept, after one fix | After the fix, 13 predictions of points up to 25 degrees away were within 3.1e-7 under faults, and the residual images were right. Gaussians were not tried. |
+| P117 Ceph acknowledges only what every copy holds | kept | The Ceph soaks killed, paused and cut off storage machines, and emptied four disks. They rolled none back, and used no code. |
+| P103 Losing a rack loses nothing, and work goes on | kept | `tests.faults.racks`, which its authors wrote, destroyed one of four racks of one machine, with the new seed 8107 at 1e22b121. Writes went on after 6 s, and 300 chunks, 445 objects and 647 commits were kept. Larger racks and a second loss were not tried. |
+
+### The promise that became weaker
+
+A client sends a fenced deletion to a frozen node, and is killed. Its owner then reads at another node, and finds the observation. The first node wakes. The same trial ran on both versions:
+
+| | 111f88ec | now |
+|---|---|---|
+| the connection's close arrives | the observation stays | it stays |
+| a partition loses the close | it stays | **it is deleted** |
+| the same, and the owner takes a new fence | it stays | it stays |
+| the same, and 125 s pass | not tried | it stays |
+
+So data can now be deleted that 111f88ec kept, because it probed the sender. It takes all four of a deletion that the owner really sent, a killed client, a frozen node and a lost close.
+In exchange, a script behind a tunnel is now safe, and a killed client's command expires, where behind a proxy it never did. Each new coordinator begins the minute afresh, so under the soaks' faults fences lasted from 104 s to over 345 s.
+
+### Is a pickle sound in a stored format?
+
+It is tolerable for a finished facet's checkpoint, and would not be for anything that lasts. A checkpoint can be computed again, and lives only while its step does. A new format discards those of runs that clean or solve.
+A plain invert's are kept, though, and name three classes. Nothing would have noticed if one were renamed, and the run could not then have resumed. A test now holds the bytes of such a checkpoint.
+The other classes rely on whoever changes them raising the format's number, as `state/versions.py` now says.
+
+The reader would import any module of NumPy, and now takes two. It should still not be trusted as a sandbox: the guard is that only the service can write to the store. This was judged by reading.
+
+## The earlier promises
+
+| promises | verdict | evidence |
+|---|---|---|
+| P10 Progress never overstates | **broken** by a stated limit | When [both copies of a checkpoint were damaged](bugs/progress-overstates.md), progress counted them until that was found. Otherwise the store always covered it. |
+| P15 Faults cost only time; P17 Saved data are never lost; P57 Requests are safe to repeat | **broken** by a stated limit | See the weaker promise above. The soaks had no breach. |
+| P9 Progress never goes back; P19 Nor do states; P90 Revoking | **broken** by stated limits | [A restore takes progress back](bugs/restore-takes-progress-back.md), and [restoring SQLite with its store revives tokens](bugs/restore-brings-back-admins.md). The soaks had no breach. |
+| P1 Images; P6 Predictions; P39 Residuals, all within 1e-6 | **broken** by a stated limit | [A result under 1e-5 of its input](bugs/source-outside-the-image.md) can miss. After the fix, every result that the soaks compared was right. |
+| P37 Finished steps never change; P84 Upgrades | kept in a narrower form | After an upgrade, an unfinished clean's products keep their bytes under new names. |
+| P107 Versions never make a wrong result together | **not enforced** | Nothing stops a node of 111f88ec that is left running. That was not tried. |
+| P32 Damaged chunks; P47 Flags; P70 `MODEL_DATA`; P87 No user stops the others | **broken** by stated limits, and not tried | They are [a suspect object on S3](bugs/bad-sector-hangs-run.md), [a missing chunk of an MSv4](bugs/msv4-missing-chunk.md), [a joined set](bugs/part-of-a-joined-set.md), and [an admin or several users together](bugs/user-without-a-quota-fills-the-store.md). |
+| P2 Chunks count once; P3 Complete means durable; P4 Nothing is served early; P20 Predicted chunks never change; P21 Statuses are not cached | kept | The judge held every manifest, tile, predicted chunk and status against all that had been answered before. |
+| P5 Runs resume; P18 They complete; P22 Zombies change nothing; P23 Nor do clocks; P24 No node's disk is needed; P25 to P28 Restarts, takeovers and outages; P30 Only a guilty run fails; P31 Damaged checkpoints; P79 Caches | kept | Every run completed unless its user cancelled it, and every node had all its workers at the end. Takeovers were not timed. |
+| P8 Accepted data stay; P16 Old disks catch up; P56 204 means durable; P75 Reads are checked; P76 A wrong store; P77 A full store; P81 The catalog never forgets | kept | Every chunk that was read back was as it was sent, after old and empty disks of nodes and of etcd, and a full and an unmounted store. |
+| P38 Weights; P40 Restored images; P42 Gains; P43 Self-calibration leaves the data alone; P48 Samples off the grid; P49 Any chunks; P50 Spectra; P54 Regrouped copies | kept, P48 after one fix | They matched the oracle. A default self-calibration is judged only by its counts, its first PSF and its products' staying the same. |
+| P7 Refusals have `Retry-After`; P11 No worker passes its cap; P58 Sealing; P59 Abandoning; P63 Pausing; P64 Cancelling; P66 Deleting; P67 Sweeping; P96 Refusals are documented | kept, P63 after one fix | The soaks' users did all these, and used names again. There was no overload, and the images were small. |
+| P12 to P14, P29, P33 to P36, P41, P44 to P46, P51 to P53, P55, P60 to P62, P65, P68, P69, P71 to P74, P78, P80, P82, P83, P85, P86, P88, P89, P91 to P95, P97 to P102 | not tried again | They concern lasting faults, files, the command line, sharing and security. [The earlier audits](earlier-audits.md#verdicts) name each. |
+| P104 to P106 Following an ingest, cubes and shards | not built | |
+
+## False alarms
+
+Three were mistakes in the new trials, and none in the product. Two trials used one name, a trial's namespace had no loopback, and a check asked for the contents of an unsealed observation, which rightly got 409.
