@@ -399,3 +399,5 @@ Of 359 bugs, 333 are fixed, 11 went with their feature, 11 leave a stated limit,
 | [The true run's self-calibration was refused](true-selfcal-is-refused.md) | fixed |
 | [Two listed sources could need a terabyte](two-listed-sources-need-a-huge-image.md) | fixed |
 | [UVFITS had its lower sideband reversed, or was called damaged](uvfits-lower-sideband.md) | fixed |
+| [A fence that was taken for a URL voided nothing](fence-for-a-url-voids-nothing.md) | fixed |
+| [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |

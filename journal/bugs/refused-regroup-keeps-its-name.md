@@ -21,3 +21,5 @@ It found the changed test weaker, since that no longer showed that a reservation
 **The last case.** An object is stored before the commit that names it, and a commit that got no answer may yet happen, so its sender cannot delete the object. A sweep of the folders that the catalog does not know would find it. But after a restore of the catalog those folders are the only trace of newer data, and deleting them would lose those. The object is at most 8 MiB.
 Such a request now [commits an intent first](../room-and-intents.md), by which the leader finds and voids it. That also replaces the deletion by an `open` that loses a race.
 `test_an_open_that_fails_to_commit_leaves_no_object` and `tests/service/test_intents.py` test it.
+
+**What is left.** A request that freezes for over an hour between its intent and its writes is refused, but those writes stay: [the audit](../promises-audit.md) saw 12 kB.
