@@ -47,7 +47,7 @@ A *trial* stages one sequence of faults on two real nodes.
 | P112 A pause saves finished facets | kept, after one fix | The soaks' pauses saved 59, on Ray. Every run that then completed was right. |
 | P113 No token that a restored catalog holds counts | kept | In a trial with SQLite, a removed user asked continually from the restart on, and got no answer but 401. Two ingests that the backup had cut were repeated, and imaged rightly. |
 | P114 What 111f88ec stored opens as format 4, and its unfinished runs complete | kept | A trial killed 111f88ec during a clean and an invert. It then killed the new version's replanner, and later every node. Both runs completed, progress never fell, and 14 earlier planes kept their bytes. |
-| P115 Only the restore that the site's file names can serve | not tried | Its design was read. `tests/site/test_generations.py` is its authors' own evidence. |
+| P115 Only the restore that the site's file names can serve | not tried independently | Its design was read, and its authors' `tests/site/test_generations.py` passed at 8f227ef0. |
 | P116 A short source list is summed to 1e-6, anywhere in the sky | kept, after one fix | After the fix, 13 predictions of points up to 25 degrees away were within 3.1e-7 under faults, and the residual images were right. Gaussians were not tried. |
 | P117 Ceph acknowledges only what every copy holds | kept | The Ceph soaks killed, paused and cut off storage machines, and emptied four disks. They rolled none back, and used no code. |
 | P103 Losing a rack loses nothing, and work goes on | kept | `tests.faults.racks`, which its authors wrote, destroyed one of four racks of one machine, with the new seed 8107 at 1e22b121. Writes went on after 6 s, and 300 chunks, 445 objects and 647 commits were kept. Larger racks and a second loss were not tried. |
