@@ -32,6 +32,8 @@ Found by: the independent review of commit 30df955.
 Interference of one phase adds up to a source at the centre. Where the sky is blank without it, the survey tells it from a line or a flare, since under a tenth of the baselines see it at any time and channel.
 `test_interference_is_flagged_although_the_run_found_nothing_to_clean` is back.
 
+Going on in a thinned cycle too took the run of `tests/test_thinning.py` from 7.67 reads to 8.01, over its budget. There the next cycle does it.
+
 **Tried and dropped.** In seed 730120 the delays move the sky to and fro. Allowing one move gave it 2.83 sigmas, but made 7 of 20 other such cases over 20% worse, and allowing two gave it 6.98.
 Seed 700205 has 8 Jy of diffuse emission, and its first, shallow model gives phases of 41 degrees where the truth is 15. Cleaning alone first takes it from 37 to 6.7 sigmas, but only a higher bar for clear errors would send it there, and that took another run from 19 reads to 31.
 

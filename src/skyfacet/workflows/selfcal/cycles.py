@@ -186,8 +186,8 @@ def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow:
     changes = [0, *(each.statistics.get("change_significance", 0) for each in attempt.solves)]
     if solving.has_found_outside_source(attempt) or changes[-1] > safeguards.STILL_CHANGING:
         return False
-    if _has_moved_sky(attempt.solves[-2:]):
-        return False
+    if _has_moved_sky(attempt.solves[-2:]) and not rounds[-1].data.thin:
+        return False  # after thinned data, the cycle on all of them lets the model follow
     gaining = last["rms"] < (SHALLOW_GAIN if is_shallow else DEEP_GAIN) * before["rms"]
     # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.
     bared = last["peak"] > 2 * before["peak"] and last["noise"] < SHALLOW_GAIN * before["noise"]
