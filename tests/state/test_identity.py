@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from skyfacet.catalog.memory import MemoryCatalog
+from skyfacet.client import Client
 from skyfacet.errors import MissingObjectError, NotFoundError, UnavailableError
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
@@ -387,6 +388,24 @@ def test_a_revived_token_is_never_honoured_though_the_api_starts_first(tmp_path,
         assert answer(token) == 401
         root.rename(away)
         assert answer(users.issue("eve", "")[1]) == 200
+
+
+@pytest.mark.parametrize("removes_user", [True, False])
+def test_a_backup_from_the_moment_before_a_revocation_revives_no_token(
+    tmp_path, catalog, removes_user
+):
+    """The machine crashes at once, so no leader marks the store in between."""
+    users, root = Users(catalog), str(tmp_path / "store")
+    users.add(User("eve"))
+    token, text = users.issue("eve", "")
+    open_cluster_store(root, catalog).mark(lasting=True)
+    backup = catalog.get_many(["store/mark", user_key("eve")])
+    app = create_app(catalog, open_cluster_store(root, catalog), "clusters")
+    with serving(app) as url, Client(url, "clusters") as client:
+        client.users.remove("eve") if removes_user else client.users.revoke("eve", token.id)
+    catalog.commit({}, {key: entry.value for key, entry in backup.items()})
+    open_cluster_store(root, catalog).mark(lasting=True)
+    assert not users.get("eve").holds(text)
 
 
 def test_a_catalog_that_the_store_shows_to_be_restored_loses_its_tokens_once(tmp_path, catalog):

@@ -33,7 +33,7 @@ from contextlib import suppress
 from functools import cache, partial
 
 from skyfacet.catalog import ABSENT, Catalog, Entry
-from skyfacet.errors import BadInputError, NotFoundError, UnavailableError
+from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.state.backends import open_store
 from skyfacet.state.nodes import is_led
 from skyfacet.state.runs import Runs
@@ -51,6 +51,7 @@ MARK_SECONDS = 5.0
 ALONE_SECONDS = 4 * MARK_SECONDS
 """If no mark is named for this long, no node is taken to be using a folder."""
 
+_OUTDATING_SECONDS = 1.0
 _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
 _LASTING = "_lasting"  # ends the token of a mark that is never deleted
 _BRIEF = "_brief"  # ends that of a mark which follows a write, and is deleted after two more
@@ -239,6 +240,21 @@ class IdentifiedStore:
         has_all = all(exists(self._store, key) for key in keys)
         self._require_current(needs_catalog=True)
         return has_all
+
+    def outdate_catalog_backups(self) -> None:
+        """Put a folder two marks ahead of every backup of the catalog, so that a restore shows.
+
+        It never fails, and waits only briefly, since the folder may be full or may hang.
+        """
+
+        def mark_twice() -> None:
+            with suppress(SkyfacetError):
+                self.confirm(())
+                self.confirm(())
+
+        marking = threading.Thread(target=mark_twice, daemon=True)
+        marking.start()
+        marking.join(_OUTDATING_SECONDS)
 
     def _outdate_copies(self, catalog: Catalog) -> None:
         """Return once a mark has been named that was written after this call began.

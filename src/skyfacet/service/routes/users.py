@@ -9,6 +9,7 @@ from skyfacet.api.schemas import Identifier
 from skyfacet.api.user_schemas import IssuedToken, NewToken, TokenInfo, UserInfo, UserSettings
 from skyfacet.service.callers import Caller
 from skyfacet.service.context import Context, Shared
+from skyfacet.state.identity import IdentifiedStore
 from skyfacet.state.users import User
 
 router = APIRouter(tags=["users"])
@@ -62,6 +63,7 @@ def remove_user(context: Shared, caller: Caller, name: str) -> None:
     """Remove a user and their tokens. Their runs and observations stay."""
     caller.require_admin("remove a user")
     context.users.remove(name)
+    _outlast_restores(context)
 
 
 @router.get("/users/{name}/tokens")
@@ -86,3 +88,10 @@ def revoke_token(context: Shared, caller: Caller, name: str, id: Identifier) -> 
     """
     caller.require(name, "That token")
     context.users.revoke(name, id)
+    _outlast_restores(context)
+
+
+def _outlast_restores(context: Context) -> None:
+    """Keep a revocation in force even if SQLite's file of a moment ago is put back."""
+    if isinstance(context.store, IdentifiedStore):
+        context.store.outdate_catalog_backups()
