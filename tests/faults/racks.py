@@ -90,8 +90,11 @@ def lose_rack(cluster: RackedCluster, writers: Writers, rack: str, other: Server
         time.sleep(AWAY_SECONDS)
         other.start()
         note(f"{other.name} has its power again")
-    voters = cluster.site.members, cluster.site.ceph.monitors
-    if other and any(other.host.address in each and lost & {*each} for each in voters):
+    catalog_waits, store_waits = (
+        other and other.host.address in voters and lost & {*voters}
+        for voters in (cluster.site.members, cluster.site.ceph.monitors)
+    )
+    if catalog_waits or store_waits:
         time.sleep(AWAY_SECONDS)  # its voter waits for the rack's to vouch for its disk
     else:
         writers.advance()
@@ -100,6 +103,7 @@ def lose_rack(cluster: RackedCluster, writers: Writers, rack: str, other: Server
         assert_as_at_first(cluster, f"without-{rack}")
         note("a new observation is stored and imaged")
         writers.check(member for member in cluster.site.etcd if member.host not in lost)
+    if not store_waits:
         cluster.await_rebuilding(rack)
         note("the data are rebuilt")
     cluster.replace(rack)
