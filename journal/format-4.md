@@ -37,7 +37,7 @@ Nothing that has finished is rewritten. `state/migration.py` adapts it as it is 
 
 - Such a run repeats all its work, and its earlier products count against its owner's quota.
 - It is planned for the nodes that are active at that moment. The runbook therefore undrains only after all have started.
-- A branch of an unfinished parent waits until the parent has repeated that cycle, and fails if the parent no longer makes it.
+- A branch that is planned before its unfinished parent takes the earlier version's cycle. Otherwise it waits until the parent has repeated that cycle, and fails if the parent never does.
 - A node of 111f88ec that is left running is not stopped by the new number. All nodes must still be upgraded together.
 
 ## Tests
@@ -46,7 +46,7 @@ Nothing that has finished is rewritten. `state/migration.py` adapts it as it is 
 The first two archives were 21 MB, of which most was one checkpoint of a solver. Fewer dumps did not help, because it holds a sample of the data. Fewer antennas did.
 `tests/site/earlier/` has the members' disks of restored sites of 30df955 and 111f88ec. No Ceph disk is archived.
 
-In one run by hand, the thinned self-calibration of 30df955 ended with just the steps of a new submission. The suite leaves that comparison to a smaller clean.
+In one run by hand, the thinned self-calibration of 30df955 ended with just the steps of a new submission. The suite makes that comparison with a smaller clean, and with made-up steps of a self-calibration.
 
 | replaced in `test_beginning_again.py` | by |
 |---|---|

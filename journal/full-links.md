@@ -42,7 +42,7 @@ S3 needs no queue, since its deadline is for a lack of progress.
 
 ## What it costs, and what is left
 
-- By calculation, if a process's very first large upload goes to a frozen node, it is repeated after 27 s in place of 2, unless another upload finishes meanwhile. An API's first large put is repeated after 14 s in place of 6.
+- A first large upload to a frozen node was repeated after 27 s in place of 2, until [a review](bugs/full-link-stalls-ingest.md) mended that. By calculation, an API's first large put is repeated after 14 s in place of 6.
 - A put of several stripes makes one more read of the index.
 - At 80 Mbit/s the links still carried 1.8 times what they had to.
 - The effect on fast links was not measured, nor were links below 80 Mbit/s. One stripe must still reach its copies within 20 s.

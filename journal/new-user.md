@@ -49,3 +49,16 @@ a pause between two of its looks left no reason at all.
 Users take "its owner" to mean that all is saved. So the commit that starts a pass now refuses a paused
 run, and deletes the note that it holds nothing. In 29 pauses of one `selfcal`, a third of them just
 after a resume, the reason always came, and progress then stood still.
+
+## From a wheel to a restored site
+
+An independent review built a wheel, installed it in an empty environment, and ran every line of the tutorial. From the operator's guides it then made a site of five storage machines in four racks, on loopback.
+A user stored and imaged an observation. After a backup of the catalog and the store, every disk was emptied, and the runbook's steps brought the site back. The image was then the same in every pixel.
+The recipes for systemd and Slurm were read, and not run.
+
+| what tripped it | what was done |
+|---|---|
+| The tutorial told a user who had a wheel to run `make install`, and its last lines failed for want of xarray and zarr. The tests' environment has both | It says what to install |
+| A sound restore printed etcd's warning of a refused connection | etcd's words are shown only if it fails |
+| With one member's `site.toml` out of date, `site status` said only that all three were "starting, catching up or without a quorum" | It names the member and both generations |
+| A site of two racks was asked for an impossible spread of members | The refusal gives the two ways out |

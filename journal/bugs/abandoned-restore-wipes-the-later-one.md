@@ -48,3 +48,6 @@ If an operator gives up a restore for the very catalog that it was to replace, b
 Every disk is then as after a restore on a member that had been away. The runbook says to remove that folder, and the replaced catalog is kept.
 
 **The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. A restore that was given up cannot take effect unless most members are given its file: see `tests/site/test_generations.py::test_an_abandoned_restore_never_serves_and_waits_for_the_operator_who`.
+
+**Review.** An independent review found that no test was left of two restores that cannot hear each other. It wrote one, in which the abandoned restore is started with `--trust-disk` and its launcher is frozen.
+The third member joined the restore that its file named, and the other stopped once it heard of that: `test_of_two_restores_that_cannot_hear_each_other_only_the_third_members_serves`.

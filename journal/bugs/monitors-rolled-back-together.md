@@ -23,3 +23,5 @@ The count now has three keys, and the middle value decides, so one request can n
 `test_a_count_that_is_sent_again_cannot_hide_the_monitors_rollback` tries each request, with one monitor and with three.
 
 **The limit.** An OSD that has been stopped since the snapshot starts, because its disk and the monitors' are just as they were then. The OSDs that remember more refuse to start and keep their data, and `site status` fails.
+
+**Review.** An independent review read the rule of three keys and its tests, which keep all their earlier cases. It found no fault, and rolled back no real monitors.

@@ -24,3 +24,5 @@ They differ only in the order of the two, which the restore cannot ask about, si
 `test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock` is the expected failure. A disk that is known to be a copy could answer as an empty one does. That was not tried, since it would help to prove disks that a restore may have replaced.
 
 **The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. Both waits are gone: see `test_a_second_restore_on_an_empty_disk_and_a_slow_clock_wins_and_the_first_is_kept` and `test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock` in `tests/site/test_generations.py`.
+
+**Review.** An independent review read the rules of generations and found no history in which an old disk wins against the site's file. It checked [the replaced tests](../replaced-tests.md), and did not run this page's scripts again.

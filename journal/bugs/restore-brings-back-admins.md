@@ -28,3 +28,7 @@ Each process also looks for later marks before its own first one, which could ot
 
 The cost is that an API which starts while the store is away serves only the cluster's token until the store is back. One that has seen the store is not affected.
 Putting back both SQLite and the store remains a limit, which [the runbook](../../docs/runbook.md#restoring-etcd) states.
+
+**Review.** An independent review found a user's token refused after a real restore of etcd and Ceph, and after one of SQLite. But when `up` was killed just after a backup and a removal, the removed user's token worked after the restore, since the store was not yet two marks ahead.
+A removal or a revocation now marks a folder twice, and its answer waits up to a second for that: `test_a_backup_from_the_moment_before_a_revocation_revives_no_token`.
+SQLite with a store on S3 or Ceph keeps that gap of ten seconds, which the runbook states.

@@ -27,3 +27,7 @@ they can form a quorum with the old catalog before it falls silent. `site status
 **Review.** An independent tester of the fixes found that this fix [could let an abandoned restore win](abandoned-restore-wipes-the-later-one.md), which is mended. Since then a restored member is silent until it has judged its own disk. The tester also found that a test had lost its demand that no quorum forms, which is back.
 
 **The last fix.** The site's file now [names the restore that is meant](../generations.md). That replaces the rules and the tests above. No clock is read, and the old disks form no quorum even if the file is not copied: see `tests/site/test_generations.py::test_the_replaced_catalog_is_not_served_if_the_sites_file`.
+
+**Review.** An independent review of the generations restored a real site and left one member its old file. Nothing served until that file was replaced, and then the backup did.
+`site status` did not give the reason, and it called the restored site healthy when it was given the old file. It now names each member of another generation, and fails.
+A restore also made a site's file unreadable if it began with a byte order mark. Both have tests in `test_generations.py`.

@@ -103,3 +103,9 @@ just before a commit arrived, and another that acknowledged it, lost its power a
 acknowledged, and that is what a second member is. A mark in the store is one more sample. The same holds for the last two seconds of a lone monitor.
 So a site of several machines is refused unless it has three members and three monitors: `tests/site/test_racks.py::test_a_site_that_one_disk_or_rack_could_harm_is_refused`.
 A site of one machine keeps [the limit](../../docs/ceph.md#limits).
+
+**Review.** An independent review ran this writer and 111f88ec's together, on five OSDs in four racks. Ceph's map kept changing, two OSDs were marked down in turn, and then a rack was killed and not rebuilt.
+After 30 s more it killed everything, and counted each acknowledged stripe on the stopped disks with `ceph-objectstore-tool`. All 1,023 of this writer's were on three disks. Of the old writer's 1,183, 677 were on two.
+The slowest puts took 5.5 and 5.4 s. A code was not tried in this way.
+
+On the healthy site, on three busy cores, the two writers took turns at twelve puts of 24 MiB from six threads. The old one gave 193, 308 and 214 MB/s, and this one 236, 203 and 258.

@@ -30,3 +30,7 @@ A run begins again only once, so that no fault of a workflow can make it loop. A
 
 **The second fix.** Such a run is now [planned again from its request](../format-4.md), which replaces all of the above. A thinned run goes on, any number of upgrades may come, and its finished products stay readable.
 The test is `tests/state/test_earlier_homes.py::test_a_thinned_self_calibration_begins_again_and_keeps_its_products`.
+
+**Review.** An independent review upgraded a home of 111f88ec with a self-calibration in its second cycle and a branch of it, and killed the leader while the parent was being planned again.
+Both runs completed and verified, whichever was planned first, and all 29 earlier images were unchanged. The parent's residual had just the rms of a new submission's, and so had that of the branch which waited for it.
+The planning process could outlive a killed coordinator. It now dies with it: `test_the_process_that_plans_again_dies_with_its_coordinator`.
