@@ -147,3 +147,25 @@ The audit of the promises read these, and ran none of them.
 | More kills in `test_ms_corrected.py` (7dc413ad) | Stricter. Every earlier case and assertion remains. The check for leftover files is skipped only where there are no spare files to reuse yet, as before. |
 | The stand-ins in `test_ms_tiles.py` and `test_gain_coverage.py` | As strict. Each answers a call as the real class does, and no assertion changed. |
 | The test of windows in turn, in `test_inputs.py`, and the archive of sets that 111f88ec exported to | Stricter. The old case has the same 20 rows, and the archive has its five sets and one more. |
+
+## Generations, format 4, whole writes and racks
+
+An independent review read the changes behind the tables in [generations](generations.md), [format 4](format-4.md) and [whole writes](whole-writes.md). Four had lost something.
+
+| Change | Verdict |
+|---|---|
+| `test_a_member_copies_the_later_of_two_restores_that_cannot_hear_each_other` was deleted | **Looser, and restored** as `test_of_two_restores_that_cannot_hear_each_other_only_the_third_members_serves`. No other test had two rivals serving at once. |
+| `test_beginning_again.py` drove a clean in place of a self-calibration | **Looser, and restored.** The tests of steps, progress and kept results now drive both. |
+| `test_a_store_whose_monitors_are_away_cannot_be_overfilled` took `hasty_writer` | **Looser, and restored.** It has the real writer again, which learns its groups before the monitors go. |
+| `tests.faults.racks --another` demands no progress while two voters of one kind are away | The first demand was wrong, since a restarted disk must wait for its witnesses. But the check of Ceph's rebuilding went too, even if only the catalog waits. **That is restored.** |
+| The other tests of rival restores | As strict about data, and stricter about waiting. Those of clocks' counts and of `follows` went with their rules. `restore_and_start` no longer waits for the restored member alone, which is now forbidden to serve so. |
+| A late commit is refused by the fence, and not by its step's number | Accepted. The new first step has the old unfinished one's number, but under the present fence only the patrol can hold the old step, and it changes only a checkpoint that is still named. |
+| The split in `test_earlier_homes.py`; 18 stripes in place of 36; more cases of the monitors' counts | Stricter. |
+| Four tests of `test_ceph_disks.py` took `hasty_writer` | As strict. Nothing else changed, and they still need the rules for letting an OSD in. |
+| `tests.faults.disks` has a spare OSD | Accepted, since no write could go on without it. The draws, times and checks are the same. Its writes now have three copies, so those four tests are what exercises the rules for two. |
+| The two expected failures of an OSD's last snapshot | Stricter, since real OSDs must now pass. The coded one checks the stripe, and not the index's entry. |
+| The expected failure of a lone member's snapshot was deleted | Accepted. A site of one machine keeps that limit, which its guide states. |
+| `is_whole_without` accepts a group at rest on every OSD that is left | As strict. At least three are left, and no state of recovery passes. |
+| The tests of SeaweedFS's launcher were deleted | Accepted by their names, since they went with the launcher. |
+
+The review itself changed the stand-in server of `test_uploads_that_a_full_link_makes_slow_are_sent_only_once`, which must now answer a request with no body. Its assertions are the same.
