@@ -73,6 +73,33 @@ That does not explain the fluxes of seeds 800053 and 800055.
 **A near miss remains.** Thirty seeds that had once been mended were run with a tenth of their rows removed. Three came to harm, and one beyond the true gains:
 seed 60005 had an error of 4.82, where cleaning alone had 4.31 and the true gains 3.96. The survey missed its faint flare.
 
+## A second trial, after the review
+
+Seeds 810000 to 810299 were run once at `ece38b63`, which has the review's first repairs. Nothing was tuned on them.
+**One came to harm** that the true gains do not do, **1 of 45 gave up good gains**, which is 2.2%, and **285, or 95.0%, are near the ideal**. So the first two aims are missed.
+Both trials together have 2 of 600, 2 of 100, and 567 of 600.
+
+In seed 810006 the survey found the flare, but the image of the outliers did not show it. So the final clean went on rejecting them, although its warning says that the image has the flare's mean.
+
+| seed | antennas × dumps × channels | errors | weights and sky | error, in sigmas | fluxes | position, in beams |
+|---|---|---|---|---|---|---|
+| 810006 | compact, 7 × 153 × 8 | 0°, 0% | briggs, max-uv, flare | 18.99, 2.92, 18.99 | 4.7%, 10.7%, 4.7% | 0.03, 0.00, 0.03 |
+| 810017 | Y, 12 × 29 × 4 | 4°, 0% | briggs, max-uv | 4.81, 2.43, 1.40 | 0.8%, 0.3%, 0.2% | 0.02, 0.02, 0.00 |
+| 810062 | east-west, 14 × 38 × 128 | 30°, 10% | natural, thinned | 49.00, 5.09, 0.98 | 23.8%, 0.9%, 0.1% | 0.01, 0.01, 0.00 |
+| 810079 | east-west, 12 × 38 × 16 | 15°, 10% | natural | 4.10, 3.12, 0.98 | 3.2%, 1.4%, 0.2% | 0.03, 0.03, 0.00 |
+| 810113 | compact, 11 × 29 × 8 | 4°, 0% | natural, max-uv | 8.78, 3.17, 1.29 | 1.2%, 0.2%, 0.5% | 0.03, 0.02, 0.00 |
+| 810127 | Y, 5 × 344 × 128 | 30°, 0% | natural, thinned | 3.72, 1.85, 0.96 | 14.5%, 2.6%, 0.5% | 0.05, 0.06, 0.00 |
+| 810145 | compact, 6 × 252 × 8 | 30°, 10% | natural, min-uv, max-uv | 16.28, 8.91, 2.10 | 19.2%, 16.1%, 2.4% | 0.03, 0.03, 0.00 |
+| 810163 | Y, 25 × 8 × 4 | 30°, 0% | briggs, min-uv | 38.67, 6.15, 1.63 | 22.6%, 2.4%, 1.4% | 0.02, 0.06, 0.00 |
+| 810174 | compact, 7 × 174 × 8 | 30°, 10% | natural, taper | 15.47, 15.47, 1.48 | 25.0%, 25.0%, 1.2% | 0.03, 0.03, 0.00 |
+| 810179 | east-west, 49 × 8 × 4 | 30°, 0% | natural | 34.89, 5.91, 0.99 | 26.7%, 0.5%, 0.2% | 0.02, 0.03, 0.00 |
+| 810200 | Y, 6 × 121 × 4 | 15°, 10% | natural | 11.43, 3.17, 0.99 | 6.9%, 3.9%, 0.9% | 0.07, 0.07, 0.00 |
+| 810204 | compact, 31 × 8 × 16 | 30°, 10% | natural | 18.09, 3.24, 0.99 | 23.2%, 1.2%, 0.1% | 0.03, 0.03, 0.00 |
+| 810244 | Y, 46 × 8 × 16 | 30°, 0% | natural, min-uv | 11.88, 2.78, 1.13 | 24.8%, 1.7%, 0.2% | 0.02, 0.04, 0.00 |
+| 810256 | Y, 12 × 53 × 128 | 30°, 10% | natural, thinned | 29.81, 2.08, 0.99 | 23.8%, 0.2%, 0.1% | 0.01, 0.01, 0.00 |
+| 810266 | compact, 18 × 19 × 8 | 30°, 0% | natural | 15.35, 1.95, 0.94 | 21.1%, 1.0%, 0.3% | 0.04, 0.02, 0.00 |
+| 810280 | compact, 5 × 344 × 128 | 4°, 0% | natural, edge, thinned | 31.49, 16.20, 6.65 | 2.7%, 1.4%, 0.3% | 0.02, 0.02, 0.00 |
+
 ## Earlier trials
 
 These counted only harm. An option `--plain`, which is gone, gave cleaning alone the settings of `invert --niter`.

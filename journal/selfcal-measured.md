@@ -22,10 +22,10 @@ The faint fluxes of `galaxy` had been 4.6% too high.
 |---|---|---|
 | `lwa` | the same, in three reads where it took two | the same |
 | `hd142b9` | 1.3% lower | 0.5% more |
-| `m87` | 1.3% lower | 0.4% more |
-| `uvceti` | 0.5% higher | 2.0% less |
+| `m87` | 1.3% lower | within 0.5% |
+| `uvceti` | 1.1% lower | 2.0% more |
 
-The last two were measured shortly before the last repairs.
+The real sets were run at `128026ae`. The six skies then gave the same figures as above. All but `faint` took one more pass, for the phases of their outliers.
 
 ## Earlier measurements
 

@@ -129,7 +129,7 @@ Having no directions inside the image mended most misses, but the trial has no t
 ## What is left
 
 Most misses had a bright source on the edge or outside, and no rule could tell their gains from good ones. [The survey](../sky-survey.md) puts such sources, and lines and flares, into the model before the first solve.
-In [the trial](../no-harm-trial.md#with-the-survey), two cases still come to a harm that the true gains do not do. The known seed 33033 lies 0.13 beams off, and seed 800213, of 300 new ones, has 6% more error.
+In [the trial](../no-harm-trial.md#with-the-survey), a few cases still come to a harm that the true gains do not do. The known seed 33033 lies 0.13 beams off, and seed 800213, of 300 new ones, has 6% more error. Of 300 later ones, seed 810006 [loses flux beside a flare](../no-harm-trial.md#a-second-trial-after-the-review).
 
 - The survey can miss a faint flare, as in seed 60005 without a tenth of its rows. Its error is then 12% above cleaning alone's.
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
