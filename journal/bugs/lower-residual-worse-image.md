@@ -135,3 +135,5 @@ In [the trial](../no-harm-trial.md#with-the-survey), a few cases still come to a
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
 - With four channels, a line or a far source still raises the estimate of the thermal noise.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.
+
+**Review of the misses.** [An independent review](../replaced-tests.md#gradual-outliers-the-survey-of-the-sky-and-the-limits-of-cleaning) closed seeds 50251, 301557 and 61495, but not 33033 or 800213.

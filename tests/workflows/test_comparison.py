@@ -327,6 +327,13 @@ def test_a_run_that_keeps_no_gains_still_leaves_out_interference(found, rejects)
     assert bool(state.latest("image").operation.outliers) == rejects
 
 
+def test_interference_does_not_excuse_the_loss_of_every_source():
+    alone = {"rms": 6, "deepest_negative": -20}
+    image = {"rms": 1, "noise": 1, "deepest_negative": -4, "dynamic_range": 4, "flux_lost": 0.6}
+    run = Evidence(image=image, solve={"phase_rms": 0, "phase_significance": 2}, alone=alone)
+    assert objection(run) == "with gains the sources lost 60% of their brightness"
+
+
 @pytest.mark.parametrize("moved", [0, 1])
 def test_a_cycle_goes_on_until_its_model_has_followed_a_centred_sky(moved):
     state = begun("whole")

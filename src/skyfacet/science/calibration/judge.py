@@ -26,6 +26,7 @@ MAX_FLUX_LOST = 0.03
 """The share of the sources' brightness that gains may lose, or invent, with no excuse."""
 
 _MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
+_MAX_FLUX_LOST_TO_NOISE = 0.2  # one sigma of the faintest source that is cleaned
 _REPLACED = 0.1  # of the sources' brightness: gains that caught a far source lost and invented 0.2
 _FALLING = 0.9  # of the rms: about what one round leaves of sky that no model can hold
 _WANDERING = 0.25  # rms radians in one damped step, where true gains end with under 0.1
@@ -160,7 +161,9 @@ def _sources_stay_bright(run: Evidence) -> str | None:
     if run.has_halved(run.image):
         brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
         brightest = run.image.get("dynamic_range", 0) * run.image.get("noise", 0)
-        by_noise = run.rival["rms"] / brightest if brightest > 0 else 0
+        by_noise = (
+            min(run.rival["rms"] / brightest, _MAX_FLUX_LOST_TO_NOISE) if brightest > 0 else 0
+        )
         most = max(most, brightened, by_noise, (1 - coherence(solve)) / 2)
         has_outside = solve.get("outside_sources") or solve.get("surveyed_sources")
         most = 1 if has_outside and not phases_look_random(solve) else most
