@@ -186,14 +186,20 @@ def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
     assert residual_error(shell.folder, "residual.ms", left[0, 0]) < WSCLEAN_ERROR * peak.max()
 
 
-def self_calibrate_noise(shell, share: float) -> tuple[np.ndarray, np.ndarray]:
-    """Run on noise with interference in a share of it. Return where that is, and the new flags."""
+def self_calibrate_noise(
+    shell, share: float, bounded: bool = False
+) -> tuple[np.ndarray, np.ndarray]:
+    """Run on noise with interference in a share of it. Return where that is, and the new flags.
+
+    Noise that is `bounded` has no sample near the threshold, which a run would keep only in part.
+    """
     write_simulation(SIMULATION, ms := shell.folder / "blank.ms")
     random = np.random.default_rng(0)
     with edit(ms) as main:
         shape = main.getcol("DATA").shape
         hit = (random.random(shape[:2]) < share)[..., None] & ~main.getcol("FLAG")
-        main.putcol("DATA", random.normal(size=(*shape, 2)) @ [1, 1j] + 100 * hit)
+        noise = random.normal(size=(*shape, 2)) @ [1, 1j]
+        main.putcol("DATA", (2**0.5 * np.sign(noise) if bounded else noise) + 100 * hit)
     flags = column(ms, "FLAG")
     shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms --write-flags")
     assert not (shell.folder / "blank-gains.h5").exists()
@@ -202,7 +208,8 @@ def self_calibrate_noise(shell, share: float) -> tuple[np.ndarray, np.ndarray]:
     np.testing.assert_array_equal(*(column(ms, e)[~changed] for e in ("CORRECTED_DATA", "DATA")))
     shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --to-column LEFT")
     left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
-    assert residual_error(shell.folder, "blank.ms", left) < WSCLEAN_ERROR * left.max()
+    limit = 0.2 * left.std() if share and not bounded else WSCLEAN_ERROR * left.max()
+    assert residual_error(shell.folder, "blank.ms", left) < limit
     shutil.rmtree(ms)
     return hit[..., [0, 3]], changed[..., [0, 3]]
 
@@ -211,8 +218,9 @@ def test_a_run_that_keeps_no_gains_flags_nothing_in_clean_data(shell):
     assert not self_calibrate_noise(shell, 0)[1].any()
 
 
-def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
-    hit, flagged = self_calibrate_noise(shell, 0.003)
+@pytest.mark.parametrize("bounded", [False, True])
+def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell, bounded):
+    hit, flagged = self_calibrate_noise(shell, 0.003, bounded)
     assert flagged[hit].mean() > 0.95
 
 
