@@ -93,7 +93,7 @@ An independent review read the changes that these made to existing tests. Four h
 | Minor cycles return an `Ending`, and an idle round has at least its limit of iterations | As strict. The first also checks why they ended. |
 
 The review itself loosened one test, and that change has had no independent check. `test_interference_is_flagged_although_the_run_found_nothing_to_clean` wanted WSClean's image of an exported residual to be the run's, to 1e-6.
-Gradual shares broke that promise: a column cannot keep a sample in part without falsifying it, and the images differed by 0.085 sigma. With Gaussian noise the limit is now 0.2 sigma, chosen after seeing that figure. A new case, whose noise has no sample near the threshold, keeps 1e-6. The guide states the difference.
+Gradual shares broke that promise: a column cannot keep a sample in part without falsifying it, and the images differed by 0.085 sigma. With Gaussian noise the limit is now 0.2 sigma, chosen after seeing that figure. A new case, whose noise has no sample near the threshold, keeps 1e-6. The guide states the difference. For the same cause, an older test is now [an expected failure](bugs/export-cannot-hold-shares.md).
 
 A known miss is closed only if the true gains miss too, and the run has found them. So the review measured each image's rms distance from the one that the true gains give, in sigmas.
 

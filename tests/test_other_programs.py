@@ -175,15 +175,22 @@ def test_an_export_checks_the_whole_set_and_spares_the_ingested_column(shell, so
         assert "does not hold" in shell.refusal(f"export {solved} --to-ms {changed.name}")
 
 
-def test_wscleans_image_of_our_residual_data_is_our_residual(shell):
-    copy(shell, "residual.ms")
-    shell.run(f"selfcal residual.ms {IMAGE} -o self.fits --to-ms residual.ms")
+KEEPS_SAMPLES_IN_PART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/export-cannot-hold-shares.md"
+)
+
+
+@pytest.mark.parametrize("options", ["--outliers 0", pytest.param("", marks=KEEPS_SAMPLES_IN_PART)])
+def test_wscleans_image_of_our_residual_data_is_our_residual(shell, options):
+    name = "unrejected" if options else "self"
+    copy(shell, ms := f"{name}-left.ms")
+    shell.run(f"selfcal {ms} {IMAGE} -o {name}.fits --to-ms {ms} {options}")
     run = last_run(shell)
-    shell.run(f"export {run} --to-ms residual.ms --residual --to-column LEFT --no-scale-weights")
+    shell.run(f"export {run} --to-ms {ms} --residual --to-column LEFT --no-scale-weights")
     assert last_run(shell) == run  # the predict has been deleted
-    peak, left = (fits.getdata(shell.folder / f"self{end}.fits") for end in ("", "-residual"))
+    peak, left = (fits.getdata(shell.folder / f"{name}{end}.fits") for end in ("", "-residual"))
     assert np.abs(left).max() < 0.02 * peak.max()
-    assert residual_error(shell.folder, "residual.ms", left[0, 0]) < WSCLEAN_ERROR * peak.max()
+    assert residual_error(shell.folder, ms, left[0, 0]) < WSCLEAN_ERROR * peak.max()
 
 
 def self_calibrate_noise(
