@@ -26,6 +26,33 @@ A true unit takes up to minutes, so only a stretch of each is run. Its transform
 | hits in the caches | 92% | [64 machines](four-to-sixty-four-machines.md) had 82 to 98% |
 | a cached read, latencies, and the spread of speeds | 0.3 s a GB; 3 ms for etcd and 10 for Ceph; 10% among machines and 15% among units | assumed |
 
+## Against real runs
+
+Each is one run on two cores of a crowded machine, with a folder for the store. Nothing was fitted to them. All their units were rehearsed, so they do not test the extrapolation,
+which `tests/test_rehearsal.py` holds only against a whole rehearsal.
+
+| `benchmarks.rehearsal.check` | invert, s | its estimate | predict, s | its estimate |
+|---|---|---|---|---|
+| `standin --set dumps=8 --set size=4096 --nodes 2 --cores-per-node 1` | 17.2 | **-26%** | 10.3 | -14% |
+| `wedge --set dumps=10 --nodes 1 --cores-per-node 2` | 6.0 | **-40%** | 4.4 | -14% |
+| `wide --set dumps=20 --nodes 1 --cores-per-node 2` | 93.9 | -6% | 59.9 | +6% |
+
+Two miss the aim of 25%, by 2 and 4 s. Each invert was its cluster's first run, and the stand-ins pay nothing for starting cold. We have not shown that this is the cause.
+
+## Where a self-calibration's hours go
+
+These are estimates for 500 nodes of 8 cores and 64 GiB, with a flat spectrum. The recorded run ended at 1.01 times the thermal noise, and met every aim.
+
+| stage | steps | hours | roofline | the busiest facet worker alone |
+|---|---|---|---|---|
+| residual and solve, on all the data | 3 | 8.0 | 3.7 | 8.0 |
+| all the thinned passes | 11 | 2.0 | 0.14 | 1.8 |
+| PSFs | 3 | 1.2 | 0.35 | 1.2 |
+| densities, which the coordinator limits | 4 | 0.86 | 0.50 | 0.70 |
+| cleaning, restoring and planning | 12 | 0.22 | | 0.16 |
+
+In a solve, every unit sends 12 MB to the last facet. The coordinator then takes its host for a straggler, and moves that facet, to no purpose.
+
 ## Wrong turns
 
 - Replacing the whole process's monotonic clock hung the pool of processes that time the units. Only the coordinator's clock and its event loop are virtual now.
