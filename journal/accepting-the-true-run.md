@@ -40,7 +40,7 @@ Where nodes are to spare, the planner now also tries more facets if refolding wo
 The whole self-calibration is then planned in 200 s of CPU time and 4.6 GB, and an invert in 100. That is still within one request.
 
 **The array of another seed took far longer.** Its main plan fitted too, but its spare plans passed the early test, were cut, did not fit, and were tried again with smaller facets.
-We stopped it after 13 minutes of CPU time, in its last spare plan, and so did not see it accepted. Making spare plans only when they are needed would remove that.
+We stopped it after 18 minutes of CPU time, in the third spare plan for all the data, and so did not see it accepted. Making spare plans only when they are needed would remove that.
 
 We also tried to refuse a spare plan early, by planning only the 2,000 broadest chunks. Finer kernels hardly enlarge subgrid images, so that told nothing, and it
 refused for refolding where the whole table would not. It was dropped.
