@@ -80,6 +80,7 @@ Seeds 810000 to 810299 were run once at `ece38b63`, which has the review's first
 Both trials together have 2 of 600, 2 of 100, and 567 of 600.
 
 In seed 810006 the survey found the flare, but the image of the outliers did not show it. So the final clean went on rejecting them, although its warning says that the image has the flare's mean.
+A run whose survey finds a line or a flare now rejects nothing from its image, which mends that seed. It therefore keeps any interference too, and says so.
 
 | seed | antennas × dumps × channels | errors | weights and sky | error, in sigmas | fluxes | position, in beams |
 |---|---|---|---|---|---|---|

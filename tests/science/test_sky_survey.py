@@ -84,3 +84,8 @@ def test_gains_are_solved_with_a_line_in_the_model():
     case = Case.random(700015)
     run = case.service.selfcal(**case.request)
     assert case.trial(run).is_near and "spectral line" in run.history.warnings[0]
+
+
+def test_a_flare_that_the_survey_found_is_not_rejected_as_outliers():
+    case = Case.random(810006)
+    assert not case.trial(case.service.selfcal(**case.request)).harms

@@ -25,7 +25,7 @@ from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imag
 from skyfacet.workflows.selfcal.settings import FULL_READS
 
 _FIRST_IMAGE = "first-image"
-_SKY_AMONG_OUTLIERS = (
+SKY_AMONG_OUTLIERS = (
     "No outliers are left out of the image, because they add up to a source, as a spectral line or "
     "a flare does. Flag any interference first."
 )
@@ -103,7 +103,7 @@ def keeping_sky_among_outliers(imager: Imager, attempt: Attempt, series: str = "
     measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
     attempt = imager.run(attempt, "outliers", measure, data, series or imager.latest_series)
     attempt, holds_sky = _look_for_sky(imager, attempt, noise)
-    return replace(attempt, outliers=0.0).warn(_SKY_AMONG_OUTLIERS) if holds_sky else attempt
+    return replace(attempt, outliers=0.0).warn(SKY_AMONG_OUTLIERS) if holds_sky else attempt
 
 
 def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
@@ -151,7 +151,7 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:
     """Clean again without the outliers, if they are no sky and have spoilt cleaning alone."""
     settings, thermal, rounds = imager.settings, imager.thermal_noise(alone), alone.rounds
-    if not (settings.outliers and rounds) or _SKY_AMONG_OUTLIERS in alone.warnings:
+    if not (settings.outliers and rounds) or SKY_AMONG_OUTLIERS in alone.warnings:
         return alone
     found = _figures_of_alone(imager, alone) or rounds[-1].statistics
     if thermal and found["rms"] <= safeguards.AT_THE_NOISE * thermal:
@@ -276,7 +276,7 @@ def _look_for_sky(imager: Imager, attempt: Attempt, noise: float) -> tuple[Attem
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:
     """Return whether there may be a line or a flare, among the outliers or too faint to be one."""
     was_seen = figures_of_gains(imager, attempt).get("varying_sources")
-    return bool(was_seen) or _SKY_AMONG_OUTLIERS in attempt.warnings
+    return bool(was_seen) or SKY_AMONG_OUTLIERS in attempt.warnings
 
 
 def _has_bright_outliers(rejecting: StepOutcome | None, keeping: StepOutcome) -> bool:
