@@ -5,6 +5,7 @@
 ## Shares
 
 Every rule became an excess that is 1 at its old threshold: the least of its conditions, and the greatest among rules. The share falls evenly from 1 at 0.8 to 0 at 1.2. So the samples under a half are those that the cut rejected, and the export of an older run marks what it did, apart from the order of redundant baselines.
+The export of a newer run [carries the shares in its residuals](bugs/export-cannot-hold-shares.md).
 The walk along a burst became a recurrence of minima and maxima.
 
 Student's weights were considered and not built. An image keeps an outlier's weight, so a share under 1 for ordinary noise would lower the residual and dim every uncleaned source.

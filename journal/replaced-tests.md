@@ -92,8 +92,11 @@ An independent review read the changes that these made to existing tests. Four h
 | Other weights for a PSF after a diverged restore, a parent's step in place of a switch, and a quieter default image of outliers | As strict. No assertion changed. |
 | Minor cycles return an `Ending`, and an idle round has at least its limit of iterations | As strict. The first also checks why they ended. |
 
-The review itself loosened one test, and that change has had no independent check. `test_interference_is_flagged_although_the_run_found_nothing_to_clean` wanted WSClean's image of an exported residual to be the run's, to 1e-6.
-Gradual shares broke that promise: a column cannot keep a sample in part without falsifying it, and the images differed by 0.085 sigma. With Gaussian noise the limit is now 0.2 sigma, chosen after seeing that figure. A new case, whose noise has no sample near the threshold, keeps 1e-6. The guide states the difference. For the same cause, an older test is now [an expected failure](bugs/export-cannot-hold-shares.md).
+The review itself loosened `test_interference_is_flagged_although_the_run_found_nothing_to_clean` to 0.2 sigma, and made `test_wscleans_image_of_our_residual_data_is_our_residual` an expected failure.
+An independent check accepted neither, since [the export could be mended](bugs/export-cannot-hold-shares.md). Both have their data and their limit of 1e-6 again. The added case with `--outliers 0` stays, and the one with bounded noise is gone.
+
+That fix changed one assertion, which has had no independent check. `test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks` wanted 85% to 97% of the weight to be left unblanked, as a cut at two medians leaves 93.75% of noise.
+Blanking now begins at 2.4 medians, which leaves 98.15% by calculation. The test wants that within 0.5%, and measures 98.15%. Its data and its limit on the image, 1e-4, are unchanged. That error measures 8e-6.
 
 A known miss is closed only if the true gains miss too, and the run has found them. So the review measured each image's rms distance from the one that the true gains give, in sigmas.
 

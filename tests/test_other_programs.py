@@ -175,12 +175,7 @@ def test_an_export_checks_the_whole_set_and_spares_the_ingested_column(shell, so
         assert "does not hold" in shell.refusal(f"export {solved} --to-ms {changed.name}")
 
 
-KEEPS_SAMPLES_IN_PART = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/export-cannot-hold-shares.md"
-)
-
-
-@pytest.mark.parametrize("options", ["--outliers 0", pytest.param("", marks=KEEPS_SAMPLES_IN_PART)])
+@pytest.mark.parametrize("options", ["--outliers 0", ""])
 def test_wscleans_image_of_our_residual_data_is_our_residual(shell, options):
     name = "unrejected" if options else "self"
     copy(shell, ms := f"{name}-left.ms")
@@ -193,20 +188,14 @@ def test_wscleans_image_of_our_residual_data_is_our_residual(shell, options):
     assert residual_error(shell.folder, ms, left[0, 0]) < WSCLEAN_ERROR * peak.max()
 
 
-def self_calibrate_noise(
-    shell, share: float, bounded: bool = False
-) -> tuple[np.ndarray, np.ndarray]:
-    """Run on noise with interference in a share of it. Return where that is, and the new flags.
-
-    Noise that is `bounded` has no sample near the threshold, which a run would keep only in part.
-    """
+def self_calibrate_noise(shell, share: float) -> tuple[np.ndarray, np.ndarray]:
+    """Run on noise with interference in a share of it. Return where that is, and the new flags."""
     write_simulation(SIMULATION, ms := shell.folder / "blank.ms")
     random = np.random.default_rng(0)
     with edit(ms) as main:
         shape = main.getcol("DATA").shape
         hit = (random.random(shape[:2]) < share)[..., None] & ~main.getcol("FLAG")
-        noise = random.normal(size=(*shape, 2)) @ [1, 1j]
-        main.putcol("DATA", (2**0.5 * np.sign(noise) if bounded else noise) + 100 * hit)
+        main.putcol("DATA", random.normal(size=(*shape, 2)) @ [1, 1j] + 100 * hit)
     flags = column(ms, "FLAG")
     shell.run(f"selfcal blank.ms {IMAGE} -o blank.fits --to-ms blank.ms --write-flags")
     assert not (shell.folder / "blank-gains.h5").exists()
@@ -215,8 +204,7 @@ def self_calibrate_noise(
     np.testing.assert_array_equal(*(column(ms, e)[~changed] for e in ("CORRECTED_DATA", "DATA")))
     shell.run(f"export {last_run(shell)} --to-ms blank.ms --residual --to-column LEFT")
     left = fits.getdata(shell.folder / "blank-residual.fits")[0, 0]
-    limit = 0.2 * left.std() if share and not bounded else WSCLEAN_ERROR * left.max()
-    assert residual_error(shell.folder, "blank.ms", left) < limit
+    assert residual_error(shell.folder, "blank.ms", left) < WSCLEAN_ERROR * left.max()
     shutil.rmtree(ms)
     return hit[..., [0, 3]], changed[..., [0, 3]]
 
@@ -225,9 +213,8 @@ def test_a_run_that_keeps_no_gains_flags_nothing_in_clean_data(shell):
     assert not self_calibrate_noise(shell, 0)[1].any()
 
 
-@pytest.mark.parametrize("bounded", [False, True])
-def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell, bounded):
-    hit, flagged = self_calibrate_noise(shell, 0.003, bounded)
+def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
+    hit, flagged = self_calibrate_noise(shell, 0.003)
     assert flagged[hit].mean() > 0.95
 
 
@@ -553,5 +540,5 @@ def test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chu
     )
     theirs = fits.getdata(tmp_path / "theirs-dirty.fits")[0, 0].astype(float)
     kept = np.vdot(ours, theirs) / np.vdot(theirs, theirs)
-    assert 0.85 < kept < 0.97
+    assert kept == pytest.approx(1 - 0.5 ** (2.4**2), abs=0.005)  # noise within 1.2 thresholds
     assert reference.error(kept * theirs, ours) < 1e-4

@@ -12,6 +12,19 @@ from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.simulate import Simulation
 
 
+def marked_model(simulation, data, model, last, **settings):
+    api = SimpleNamespace(
+        last_pass=lambda *_: last,
+        contents=lambda _: simulation.contents,
+        observation=lambda _: simulation,
+        chunk=lambda *_: data,
+    )
+    run = SimpleNamespace(id="", provenance=SimpleNamespace(settings={"selection": {}, **settings}))
+    target = SimpleNamespace(observation="", chunks=range(1))
+    [chunk] = with_outliers_marked(api, run, target, [model], None)
+    return chunk.visibilities
+
+
 @pytest.mark.parametrize("unit", ["uv", "uvw_metres"])
 def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
     """The model was not fitted to those samples, so what stands out of them may well be sky."""
@@ -25,22 +38,10 @@ def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
     hit = rng.random(lengths.shape) < 0.02
     errors = np.exp(2j * np.pi * rng.random(hit.shape)) * np.where(hit, 30, 0.1)
     data = replace(model, visibilities=(model.visibilities + errors).astype(np.complex64))
-    last = LastPass(image=simulation.image, has_model=True, outliers=3.6, parts=[])
-    api = SimpleNamespace(
-        last_pass=lambda *_: last,
-        contents=lambda _: simulation.contents,
-        observation=lambda _: simulation,
-        chunk=lambda *_: data,
-    )
+    last = LastPass(image=simulation.image, has_model=True, outliers=3.6, parts=[], by_cut=False)
 
     def marked(**settings):
-        provenance = SimpleNamespace(settings={"selection": {}, **settings})
-        run, target = (
-            SimpleNamespace(id="", provenance=provenance),
-            SimpleNamespace(observation="", chunks=range(1)),
-        )
-        [chunk] = with_outliers_marked(api, run, target, [model], None)
-        return np.isnan(chunk.visibilities)
+        return np.isnan(marked_model(simulation, data, model, last, **settings))
 
     within = (least <= lengths) & (lengths <= most)
     assert hit[lengths < least].any() and hit[lengths > most].any()
@@ -54,3 +55,23 @@ def test_none_is_marked_beyond_the_uv_limits_of_the_run(unit):
         exactly, within = within, (least - diagonal <= lengths) & (lengths <= most + diagonal)
         assert (hit & within & ~exactly).any() and (hit & ~within).any()
     np.testing.assert_array_equal(marked(weighting=limits), hit & within)
+
+
+@pytest.mark.parametrize("by_cut", [False, True])
+@pytest.mark.parametrize("is_shifted", [False, True])
+def test_the_data_minus_the_marked_model_are_the_residuals_that_were_imaged(is_shifted, by_cut):
+    simulation = Simulation("demo", 5, antennas=16, dumps=7, channels=40, size=128, flagged=0)
+    model, rng = simulation.observe(simulation.sampling(0)), np.random.default_rng(0)
+    shape, sizes = model.sampling.shape, np.ones(40)
+    sizes[[2, 10, 11, 12, 13]] = 4 * np.array([2, 0.7, 0.9, 1.1, 1.3])  # the first is not selected
+    errors = sizes * np.exp(2j * np.pi * rng.random(shape))
+    data = replace(
+        model, visibilities=(model.visibilities + errors).astype("c8"), weights=np.ones(shape, "f4")
+    )
+    last = LastPass(image=simulation.image, has_model=True, outliers=4, parts=[], by_cut=by_cut)
+    centre = np.add(simulation.pointing.direction, 9 * simulation.image.pixel).tolist()
+    selection = {"channels": (5, 40), "centre": centre if is_shifted else None}
+    shares = np.ones(40)
+    shares[11:14] = [1, np.nan, np.nan] if by_cut else [0.75, 0.25, np.nan]
+    left = data.visibilities - marked_model(simulation, data, model, last, selection=selection)
+    np.testing.assert_allclose(left, errors * shares, atol=1e-4)

@@ -93,6 +93,8 @@ def test_only_the_steps_of_earlier_versions_have_the_earlier_rule():
     run = one_pass("run", observe(MemoryCatalog(), MemoryStore(), recipe), plan_of(recipe)).run
     [step] = run.agenda.steps
     older = json.loads(encode(step))
+    assert not older.pop("by_cut")
+    assert decode(Step, json.dumps(older).encode()).by_cut
     assert not older.pop("by_sizes")
     assert decode(Step, json.dumps(older).encode()).by_sizes
     assert not older.pop("by_parts")

@@ -23,3 +23,6 @@ class LastPass(ResponseBody):
     by_sizes: bool = Field(
         default=True, description="It ignored the roughness of rows, as earlier versions did."
     )
+    by_cut: bool = Field(
+        default=True, description="It kept or dropped each sample whole, as earlier versions did."
+    )

@@ -115,6 +115,9 @@ def with_outliers_marked(
 ) -> Iterator[Chunk]:
     """Put NaN in a set's predicted chunks wherever the run's last pass rejected the stored sample.
 
+    Where it took away only part of a residual, that part is added to the prediction. So the
+    corrected data minus these chunks are the residuals that it imaged.
+
     No pass records its outliers, so they are found again, by the same code. A sample is judged by
     its neighbours, so each chunk is first selected, shifted and cut as it was for that pass.
     None is marked beyond the run's uv limits, where the model was not fitted to the data.
@@ -124,6 +127,7 @@ def with_outliers_marked(
     rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes, "levels_hold": last.levels_hold}
     min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
     subtraction = Subtraction(last.image, table, last.outliers, min_uv=min_uv, **rule)
+    subtraction = replace(subtraction, only_outliers=True, least_lost=0.5 if last.by_cut else 1)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     weighting = TypeAdapter(Weighting).validate_python(run.provenance.settings.get("weighting", {}))
     selector = ChunkSelector(selection, api.contents(name))
@@ -137,20 +141,23 @@ def with_outliers_marked(
 
     stored = _stored_chunks(api, name, destination.chunks)
     for index, data, model in zip(destination.chunks, stored, predicted, strict=True):
-        rejected = np.zeros(data.sampling.shape, bool)
+        taken = np.zeros(data.sampling.shape, np.complex64)
         if selector.touches(data.sampling):
             imaged = as_imaged(data)
             sky = as_imaged(replace(data, visibilities=model.visibilities)).visibilities
             first = imaged.sampling.first_channel - data.sampling.first_channel
-            selected = rejected[:, first : first + sky.shape[1]]
+            selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
             for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
                 subtracted = sky[place] if last.has_model else None
-                left = subtraction.residuals(piece, subtracted)
-                assert left.outliers is not None
-                selected[place] = left.outliers & (left.chunk.weights > 0)
-            selected &= _within_limits(weighting, last.image, imaged.sampling)
-        yield replace(model, visibilities=np.where(rejected, np.nan, model.visibilities))
+                lost = subtraction.residuals(piece, subtracted)
+                assert lost.outliers is not None
+                in_part = 0 if last.by_cut else lost.chunk.visibilities
+                marked = np.where(lost.outliers, np.nan, in_part)
+                selected[place] = np.where(lost.chunk.weights > 0, marked, 0)
+            selected[~_within_limits(weighting, last.image, imaged.sampling)] = 0
+        taken = shift.undo(taken, data.sampling) if selection.centre else taken
+        yield replace(model, visibilities=model.visibilities + taken)
 
 
 def print_reports(

@@ -229,6 +229,7 @@ class Step:
     statistics: dict[str, float] = field(default_factory=dict)
     by_parts: bool = True  # as for `Subtraction`, and true only if an earlier version chose it
     by_sizes: bool = True  # likewise
+    by_cut: bool = True  # whether outliers were kept or dropped whole, as by earlier versions
 
 
 class Forecast(NamedTuple):

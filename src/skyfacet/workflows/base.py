@@ -233,6 +233,7 @@ def _step_for(outcome: StepOutcome, share: float, later: list[StepOutcome]) -> S
         caches_tiles=any(each.READS_CACHED_TILES for each in readers),
         by_parts=False,
         by_sizes=False,
+        by_cut=False,
     )
 
 

@@ -41,7 +41,7 @@ class Residuals(NamedTuple):
     chunk: Chunk
     shares: NDArray[np.float32] | None = None  # [row, channel], of their weights in a solve
     rejected: float = 0.0  # samples, each by the share of its residual that was taken away
-    outliers: NDArray[np.bool_] | None = None  # [row, channel], those that lost over half
+    outliers: NDArray[np.bool_] | None = None  # [row, channel], those that lost `least_lost`
 
 
 @dataclass(frozen=True)
@@ -53,6 +53,7 @@ class Subtraction:
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
     only_phases: bool = False  # and each of those is given an amplitude of 1
+    least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
     min_uv: float = 0.0
     """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
     levels_hold: bool = False  # as for `find_outliers`
@@ -112,7 +113,7 @@ class Subtraction:
                 lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
                 residuals = np.sign(residuals) if self.only_phases else residuals
                 residuals *= lost if self.only_outliers else 1 - lost
-                outliers[rows, channels] = lost > 0.5
+                outliers[rows, channels] = lost >= self.least_lost
                 rejected += float(lost.sum(axis=1, dtype=float) @ corrected.good.all(axis=1))
             out[rows, channels] = residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)

@@ -129,6 +129,7 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
         levels_hold=step.operation.get("levels_hold", False),
         by_parts=step.by_parts,
         by_sizes=step.by_sizes,
+        by_cut=step.by_cut,
     )
 
 
