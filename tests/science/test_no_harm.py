@@ -139,6 +139,22 @@ def test_far_louder_interference_does_not_hide_a_source_among_the_outliers(seed,
     assert run.image[44, 84] == pytest.approx(cleaned.image[44, 84], rel=0.2)
 
 
+@pytest.mark.parametrize("seed", [880045, 880078, 880136])
+def test_interference_that_peaks_near_the_phase_centre_is_not_taken_for_sky(seed):
+    case = Case.random(seed)
+    run, cleaned = beside_cleaning(case)
+    assert run.history.latest("image").operation.outliers
+    assert case.errors(run).image < 0.5 * case.errors(cleaned).image
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
+)
+def test_slight_errors_beside_a_line_bring_no_harm_that_the_true_gains_do_not():
+    case = Case.random(800213)
+    assert not case.trial(case.service.selfcal(**case.request)).own_harms
+
+
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
     case = Case.random(20066)
     run = case.service.selfcal(**case.request)
@@ -503,19 +519,32 @@ def test_slow_errors_on_few_antennas_leave_no_halo_in_the_model():
     assert case.service.selfcal(**case.request).model.sum() == pytest.approx(3.5, rel=0.05)
 
 
-@pytest.mark.parametrize("max_reads", [None, 4.3], ids=["default", "firm limit"])
-def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
+def of_diffuse_sky(seed: int, max_reads: float | None, **array):
+    """Return a thinned self-calibration of a simulated sky, and the aims that it misses."""
     options = {"size": 512, "sources": 60, "dynamic_range": 20_000}
-    simulation = Simulation("dishes", 405, antennas=40, dumps=8, channels=2048, **options)
+    simulation = Simulation("dishes", seed, channels=2048, **array, **options)
     chunks, briggs = map(simulation.chunk, range(simulation.chunk_count)), Weighting("briggs", 0)
     service = InlineService(simulation.pointing, simulation.contents, chunks)
     run = service.selfcal(
         image=simulation.image, weighting=briggs, strategy=Strategy(max_reads=max_reads)
     )
-    assert "diffuse_flux" not in TrueSky(simulation, briggs).judge(run.image, run.beam).misses
+    return run, TrueSky(simulation, briggs).judge(run.image, run.beam).misses
+
+
+@pytest.mark.parametrize("max_reads", [None, 4.3], ids=["default", "firm limit"])
+def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
+    run, misses = of_diffuse_sky(405, max_reads, antennas=40, dumps=8)
+    assert "diffuse_flux" not in misses
     if max_reads:  # the thinned passes have left room for three of all the data
         assert max_reads - 1 < run.reads <= max_reads
         assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
+)
+def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads():
+    assert "diffuse_flux" not in of_diffuse_sky(417, 4.3, antennas=32, dumps=12)[1]
 
 
 @pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])

@@ -9,6 +9,7 @@ from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Accumulator, Dataset, Facet, Job, PassResults, Result
 from skyfacet.operations.invert import ImageSums
 from skyfacet.operations.residual import Residual
+from skyfacet.science.calibration.outlier_image import highest_clear_peak
 from skyfacet.science.calibration.subtraction import Subtraction
 from skyfacet.science.deconvolution.minor_cycles import robust_deviation
 from skyfacet.store import Store
@@ -40,15 +41,19 @@ class MeasureOutliers(Residual):
         return _MeasuredSums(facet, sums, self)
 
     def result(self, gathered: PassResults) -> Result:
-        peaks, noises = zip(*gathered.parts, strict=True)
+        peaks, clear, noises = zip(*gathered.parts, strict=True)
         found = {"outliers_peak": max(peaks), "outliers_noise": float(np.median(noises))}
-        return Result(gathered.manifest(), found)
+        return Result(gathered.manifest(), found | {"outliers_clear_peak": max(clear)})
 
 
 class _MeasuredSums(ImageSums):
-    def finish(self, tally: Tally) -> tuple[float, float]:
-        """Return the peak and the noise of the whole band's image, in Jy/beam."""
+    def finish(self, tally: Tally) -> tuple[float, float, float]:
+        """Return the peak, the clear peak and the noise of the whole band's image, in Jy/beam."""
         pixels = np.zeros(self._bands[0].shape, np.float32)
         for band in self._bands:
             pixels += band.finish(float(tally.gridded_weight or 1))
-        return float(np.abs(pixels).max()), robust_deviation(pixels)
+        layout = self._facet.job.layout
+        clear = highest_clear_peak(
+            pixels, layout.facet_region(self._facet.index), layout.image.size
+        )
+        return float(np.abs(pixels).max()), clear, robust_deviation(pixels)

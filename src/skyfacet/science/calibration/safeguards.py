@@ -272,7 +272,7 @@ def _delays_allow_a_far_shift(solve: Figures) -> bool:
 
 def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
     """Return whether the image of the outliers has a source that matters beside this `noise`."""
-    peak = outliers["outliers_peak"]
+    peak = outliers.get("outliers_clear_peak", outliers["outliers_peak"])  # older steps lack it
     return peak > max(_VISIBLE_SIGMAS * noise, chance_peak(outliers["outliers_noise"], pixels))
 
 
