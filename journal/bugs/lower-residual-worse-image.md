@@ -137,3 +137,5 @@ In [the trial](../no-harm-trial.md#with-the-survey), a few cases still come to a
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.
 
 **Review of the misses.** [An independent review](../replaced-tests.md#gradual-outliers-the-survey-of-the-sky-and-the-limits-of-cleaning) closed seeds 50251, 301557 and 61495, but not 33033 or 800213.
+
+Seed 800213 is an expected failure of `tests/science/test_no_harm.py::test_it_does_no_harm_that_the_true_gains_do_not`.

@@ -35,5 +35,5 @@ Of the first 24 unthinned cases with interference from seed 880000, it found the
 
 It costs a run with loud interference one more read, of any thinned data. A run that finds a source keeps the interference too, and says so. Those five images then have errors of 17 to 48 sigmas, as cleaning alone does, where they had 2 to 10 without their source.
 
-**What is left.** Nothing rejects the interference and keeps the source. The plain image also took interference alone for sky in 3 of the 18 cases that had no line or flare: seeds 880045, 880078 and 880136, at 5.4 to 7.0 sigmas, all with Briggs weights. The first has an error of 55 sigmas.
+**What is left.** Nothing rejects the interference and keeps the source, and interference alone can pass for sky. Both are [a bug of their own](interference-passes-for-sky.md).
 The trial counts neither fault, since the images that it compares with keep the interference.

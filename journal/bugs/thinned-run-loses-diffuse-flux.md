@@ -49,3 +49,5 @@ The tests are `[firm limit]`, which also counts the three reads, and `test_a_run
 **Still open.** Eight new seeds, 900 to 907, were run with that limit. The four with 56 antennas and 6 dumps lost 2 to 9.9%. Those with 40 and 8 lost 17.5, 0.9, 12.2 and 11.9%.
 With no limit, seeds 900, 904 and 906 lost 17.6, 10.5 and 6.0%. With no thinning either, the first two lost 12.6 and 8.8%, and on data without errors, 14.2 and 3.8%.
 So the limit is not their cause, and most of seed 900's loss is cleaning's own. A run that has converged gives no warning of such a loss.
+
+Seed 417 now loses 30.7% with that limit, and 15.5% with none. The first is the expected failure `tests/science/test_no_harm.py::test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads`.

@@ -52,6 +52,10 @@ FEW = {"dumps": 60, "channels": 4, "band": (1.25e9, 1.45e9), "hours": 10, "size"
 THINNED = {"antennas": 40, "dumps": 5, "channels": 128, "band": (1.0e9, 1.45e9)}
 
 
+def open_bug(page: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"journal/bugs/{page}.md")
+
+
 def beside_cleaning(case: Case):
     """Return a self-calibration, and the run that only cleans with the same settings."""
     run = case.service.selfcal(**case.request)
@@ -147,11 +151,27 @@ def test_interference_that_peaks_near_the_phase_centre_is_not_taken_for_sky(seed
     assert case.errors(run).image < 0.5 * case.errors(cleaned).image
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/lower-residual-worse-image.md"
+@open_bug("interference-passes-for-sky")
+@pytest.mark.parametrize(
+    "case",
+    [Case.random(897285), replace(Case.random(895042), interference=27), Case.random(897074)],
+    ids=["one-sided by chance", "above its ring", "beside a true line"],
 )
-def test_slight_errors_beside_a_line_bring_no_harm_that_the_true_gains_do_not():
-    case = Case.random(800213)
+def test_interference_does_not_double_the_error(case):
+    both = case, replace(case, interference=0)
+    loud, quiet = (each.errors(each.service.selfcal(**each.request)).image for each in both)
+    assert loud < 2 * quiet
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(800213, marks=open_bug("lower-residual-worse-image")),
+        pytest.param(898087, marks=open_bug("interference-on-few-antennas-gives-false-gains")),
+    ],
+)
+def test_it_does_no_harm_that_the_true_gains_do_not(seed):
+    case = Case.random(seed)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms
 
 
@@ -540,9 +560,7 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
         assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/thinned-run-loses-diffuse-flux.md"
-)
+@open_bug("thinned-run-loses-diffuse-flux")
 def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads():
     assert "diffuse_flux" not in of_diffuse_sky(417, 4.3, antennas=32, dumps=12)[1]
 
