@@ -28,7 +28,7 @@ The rule was chosen on 82 skies, from seeds 891000 to 894999, and then checked o
 | interference alone, in whole runs from seeds 897000, 898000 and 899000 | 87 | 4 | 2 |
 | interference with a line or a flare, in whole runs | 10 | 9 | the same 9, which the survey found |
 
-The tenth source kept 26 of its 27 mJy. Whether the 40 that neither rule saw were outliers at all, and lost flux, was not measured. Every image had 128 pixels and one facet.
+Of those 41 sources, 31 lay within 50 pixels of the centre and had interference beside them. In the last row, the tenth source kept 26 of its 27 mJy. Whether the 40 that neither rule saw were outliers at all, and lost flux, was not measured. Every image had 128 pixels and one facet.
 
 **What is left.** In each of these cases the run warns that it has kept its outliers. Flag the interference and run again.
 
