@@ -483,3 +483,14 @@ These were measured on [earlier code](slow-and-repeated-faults.md), and not agai
 
 A lost facet is rebuilt from [the gridders' logs](../docs/architecture.md). Units that are in no log are gridded
 again, back to that facet's last checkpoint. Checkpoints become more frequent by themselves if faults keep coming.
+
+## What the next fixes cost
+
+`benchmarks.main_job standin --nodes 4 --cores-per-node 8` took turns at the two commits, with new seeds, on a quiet VM of 32 cores and a folder as the store.
+Every answer was checked. Each median lies within the earlier commit's range. The host held up the second run of 111f88ec; without it, the invert may be up to 10% slower now.
+
+| seconds | 111f88ec | ae45b422 |
+|---|---|---|
+| generating and ingesting | 21.95, 19.26, 16.85 | 18.18, 16.96, 19.55 |
+| invert | 11.02, 13.46, 10.70 | 11.10, 11.88, 12.27 |
+| predict | 13.00, 16.04, 10.34 | 11.72, 10.77, 10.78 |
