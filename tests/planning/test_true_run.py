@@ -1,5 +1,6 @@
 """The true run's self-calibration on nodes with default limits, judged on a few of its dumps."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -10,7 +11,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
-from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, parts
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, parts, planner
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.simulate import Simulation
@@ -30,7 +31,7 @@ def karoo():
     return simulation, ExtraPassWork(needs, subtracting=True, keeping=True, refining=True)
 
 
-def plan_for(simulation, duties, monkeypatch, read=None):
+def plan_for(simulation, duties, monkeypatch, read=None, **options):
     """Plan one dump a few times over, with the limits on a whole table scaled to that."""
     monkeypatch.setattr(parts, "MAX_PARTS", parts.MAX_PARTS * REPEATS // TRUE_DUMPS)
     monkeypatch.setattr(parts, "_MANY_TO_CUT", parts._MANY_TO_CUT // 10)
@@ -41,7 +42,7 @@ def plan_for(simulation, duties, monkeypatch, read=None):
         whole = read(DUMP, chunk_index(member) % len(page))
         return member.sampling(whole) if isinstance(member, ChunkPart) else whole
 
-    pages, options = [page] * REPEATS, PlanOptions(duties=duties)
+    pages, options = [page] * REPEATS, PlanOptions(duties=duties, **options)
     return parts.plan_with_parts(
         simulation.image, pages, CLUSTER, options, sampling, None, lambda: pages
     )
@@ -61,3 +62,17 @@ def test_chunks_that_ingest_has_cut_are_refused_without_advice_to_regroup(karoo,
         plan_for(simulation, spectral, monkeypatch, read=read)
     assert "regroup" not in str(refusal.value)
     assert read.cache_info().currsize < 100
+
+
+def test_a_spare_plan_that_gridders_cannot_hold_is_cut_only_once(karoo, monkeypatch):
+    real, overruns = planner._plan_on, [1.65, 1.47, 1.35, 1.35]
+
+    def too_large(*arguments):
+        needed = int(overruns.pop(0) * CLUSTER.gridder_memory)
+        return replace(real(*arguments), gridder_bytes=needed)
+
+    monkeypatch.setattr(planner, "MIN_GROUPS", 1000)
+    monkeypatch.setattr(planner, "_plan_on", too_large)
+    with pytest.raises(BadInputError, match="lacks the memory"):
+        plan_for(*karoo, monkeypatch, is_spare=True)
+    assert len(overruns) == 3

@@ -200,8 +200,15 @@ def _nearest_fit(
         best, has_free_nodes = plan, (faceting.facets_per_axis + 1) ** 2 < resources.facet_workers
         if overrun == 1 and (options.is_spare or not has_free_nodes or folding <= _SLOW_FOLDING):
             break
+        if _is_hurried(groups, options) and plan.gridder_bytes > resources.gridder_memory:
+            break  # smaller facets do little for gridders
     assert best
     return best
+
+
+def _is_hurried(groups: ChunkGroups, options: PlanOptions) -> bool:
+    """Return whether a plan will seldom be used, and its table takes up to a minute to cut."""
+    return options.is_spare and len(groups.sizes) > MIN_GROUPS
 
 
 def _with_room_for_planes(
@@ -249,8 +256,7 @@ def _plan_on(
     elif oversampling:
         supports = tuple(each for each in supports if each[0] == supports[-1][0])
     layout = search(supports[-1]).initial_layout()
-    # Cutting a vast table takes a minute, so a plan that will seldom be used gets one cut at most.
-    is_hurried = options.is_spare and len(groups.sizes) > MIN_GROUPS
+    is_hurried = _is_hurried(groups, options)
     if is_hurried and not search(supports[-1]).has_room_for(layout):
         raise BadInputError(_NO_ROOM_FOR_SPARE)
     plans: dict[Layout, Plan] = {}
