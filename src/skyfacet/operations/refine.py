@@ -218,7 +218,9 @@ class ChainRefinement:
         directions += from_outside
         chain = Chain(tuple(directions), tuple(columns), tuple(map(tuple, offsets.tolist())), power)
         medians = np.array([each.median_levels for shard in shards for each in shard.statistics])
-        levels = usual_levels(last.levels, median_levels(medians), math.exp(-2 * common[0]))
+        levels = usual_levels(
+            last.levels, median_levels(medians), math.exp(-2 * common[0]), self.solving.weight_scale
+        )
         chain = replace(chain, levels=levels)
         bandpass = last.bandpasses[0 if total.spoils_bandpass else -1]
         tiles = (*(tile for shard in shards for tile in shard.tiles), bandpass)

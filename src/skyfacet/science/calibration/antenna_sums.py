@@ -30,7 +30,7 @@ from skyfacet.science.calibration.chain import (
     fast_basis,
     flux_of,
 )
-from skyfacet.science.calibration.gain_sums import IntervalLocator, weights_for_solving
+from skyfacet.science.calibration.gain_sums import IntervalLocator, scaled_weights, tapered_weights
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.loudness import LENGTHS, LEVEL_SUMS
 from skyfacet.science.calibration.subtraction import ResidualRows
@@ -203,14 +203,17 @@ class UnitAntennaSums:
 
         Those of a halved chunk do not, so that it makes no difference where a plan cuts that.
         """
-        number, sampling, residuals, weights, model, corrected, heard, medians = rows
+        number, sampling, residuals, _, model, corrected, heard, medians, shares = rows
         medians = loudness.median_sizes(residuals, heard) if medians is None else medians
+        heard = scaled_weights(self._solving, heard)
+        medians = medians * np.float32(math.sqrt(self._solving.weight_scale))
         levels = loudness.level_terms(loudness.levels_of(medians, heard))
         block = -1 if number is None else number
         earlier = self._open.get(block)
         if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
             self._close_rows(self._open.pop(block))
-        weights = weights_for_solving(self._solving, weights, sampling)
+        kept = heard if shares is None else heard * shares
+        weights = tapered_weights(self._solving, kept, sampling)
         rest = model if corrected.patches is None else model - corrected.patches
         whole = model if corrected.added is None else model + corrected.added
         basis = fast_basis(self._table.band, sampling.frequencies).astype(np.float32)
@@ -224,8 +227,7 @@ class UnitAntennaSums:
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
             own = corrected.good, parts, shared.astype(float), binned
-            heard = heard @ (basis[0] * np.float32(self._solving.weight_scale))
-            self._open[block] = _OpenRows(sampling, *own, heard, levels.copy())
+            self._open[block] = _OpenRows(sampling, *own, heard @ basis[0], levels.copy())
         bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
         starts = np.flatnonzero(np.diff(bins, prepend=-1))
         runs = _loops.sum_in_bins(residuals, weights, whole, starts)

@@ -107,15 +107,26 @@ def weight_scale_for(mean_weight: float) -> float:
     It is 1 for any usual data. No gain depends on it, since a solve's weights are only relative.
     """
     octaves = math.frexp(mean_weight)[1]
-    return 2.0 ** (max(-_MAX_OCTAVES, min(octaves, _MAX_OCTAVES)) - octaves)
+    return 1.0 if abs(octaves) <= _MAX_OCTAVES else 4.0 ** -(octaves // 2)
+
+
+def scaled_weights(solving: GainSolveSetup, weights: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Multiply weights by a solve's scale, which may itself be beyond single precision."""
+    scale = np.float64(solving.weight_scale)
+    return weights if scale == 1 else (weights * scale).astype(np.float32)
 
 
 def weights_for_solving(
     solving: GainSolveSetup, weights: NDArray[np.float32], sampling: Sampling
 ) -> NDArray[np.float32]:
     """Apply a solve's scale, uv limits and taper to weights of [row, channel] or [row, 1]."""
-    if solving.weight_scale != 1:
-        weights = weights * np.float32(solving.weight_scale)
+    return tapered_weights(solving, scaled_weights(solving, weights), sampling)
+
+
+def tapered_weights(
+    solving: GainSolveSetup, weights: NDArray[np.float32], sampling: Sampling
+) -> NDArray[np.float32]:
+    """Apply a solve's uv limits and taper alone."""
     imaging, (least, most) = solving.imaging, solving.imaging.uvw_range
     if (least, most) != (0, math.inf):
         metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)

@@ -68,18 +68,22 @@ def median_levels(levels: Floats) -> Floats:
     return np.median(known, axis=0) if len(known) else np.zeros(2)
 
 
-def usual_levels(sums: Floats, medians: Floats, unit: float) -> UsualLevels:
+def usual_levels(
+    sums: Floats, medians: Floats, unit: float, weight_scale: float = 1.0
+) -> UsualLevels:
     """Describe a pass's residuals.
 
     Args:
         sums: Its `sums_by_length`.
         medians: The `median_levels` of its antennas and intervals.
         unit: How many times as bright its new gains make the data.
+        weight_scale: By which it multiplied the stored weights.
     """
     filled = np.flatnonzero(sums[:, 0])
     totals = np.cumsum([np.zeros(LEVEL_SUMS), *sums[filled]], axis=0)
     firsts = totals[:, 0].searchsorted(totals[1:, 0] - _ROWS_FOR_MEAN, side="right").clip(1) - 1
-    weighted, plain = (unit * mean_levels(totals[1:] - totals[firsts])).T.tolist()
+    units = unit / np.sqrt([weight_scale, 1])
+    weighted, plain = (units * mean_levels(totals[1:] - totals[firsts])).T.tolist()
     overall, metres = mean_levels(totals[-1]), tuple(LENGTHS[filled].tolist())
     inflation = max(float((overall / medians).min()), 1.0) if medians.all() else 1.0
     return UsualLevels(tuple(overall.tolist()), metres, (tuple(weighted), tuple(plain)), inflation)

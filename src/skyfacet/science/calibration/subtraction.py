@@ -33,6 +33,7 @@ class ResidualRows(NamedTuple):
     corrected: CorrectedRows
     heard: NDArray[np.float32]  # the weights with those of the outliers
     medians: NDArray[np.float32] | None = None  # [row], their `median_sizes`, if those are at hand
+    shares: NDArray[np.float32] | None = None  # of `heard`, that make the `weights`
 
 
 class Residuals(NamedTuple):
@@ -101,13 +102,13 @@ class Subtraction:
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
             if not np.isfinite(residuals.view(np.float32)).all():
                 residuals[weights == 0] = 0
-            heard, medians = weights, None
+            heard, medians, kept = weights, None, None
             if self.outliers:
                 found = self._find_outliers(stored, rows, block, residuals, weights, sky)
-                shares[rows, channels], medians = found.samples, found.medians
-                weights = weights * found.samples
+                kept, medians = found.samples, found.medians
+                shares[rows, channels], weights = kept, weights * kept
             if observe and sky is not None:
-                own = residuals, weights, sky, corrected, heard, medians
+                own = residuals, weights, sky, corrected, heard, medians, kept
                 observe(ResidualRows(number, block.sampling, *own))
             if self.outliers:
                 lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
