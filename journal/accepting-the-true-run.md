@@ -49,3 +49,6 @@ refused for refolding where the whole table would not. It was dropped.
 
 A plan was made for the smallest caps of any node. Planning for the median instead would idle half of a mixed cluster in every pass, since a plan grows with its room.
 So the smallest tenth of the workers are left out, and the smallest third only if the pass is otherwise refused. The scheduler already gave small workers only what they could hold.
+
+**A vast spare plan now gets one faceting if gridders cannot hold it.** For the second seed, going from 64 facets to 81 took a gridder only from 1.65 to 1.47 times its cap, in 68 s.
+That run is now accepted after 583 s on a crowded machine. None of its three finer plans fits, so an image that missed its accuracy would warn, and not be made again.

@@ -89,3 +89,6 @@ With those bounds, `m87` stayed at 0.929 and `uvceti` went from 382 to 381. `lwa
 - The audit applies the shares, and has lost its allowance for samples on the threshold. It cannot see `levels_hold`, so an image must match one of its two values.
 
 **Review.** With the survey, seed 7517 has an error of 5.54 sigmas, where 111f88ec has 5.68 and the true gains 5.50. Its line and flare are now in the model while gains are solved. The cause of the 7.9 was not looked for.
+
+**Extreme weights.** With weights of 2^-140 or 2^120, a self-calibration differed by up to 2e-4 from that with weights of 1. Shares rounded the tiny weights, and logarithms
+of levels lost digits in single precision. A solve now brings such weights all the way to 1 first, by a power of four, and the images agree to 1e-6 again.
