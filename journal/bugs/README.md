@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 359 bugs, 333 are fixed, 11 went with their feature, 11 leave a stated limit, and 4 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 362 bugs, 334 are fixed, 11 went with their feature, 11 leave a stated limit, and 6 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -401,3 +401,6 @@ Of 359 bugs, 333 are fixed, 11 went with their feature, 11 leave a stated limit,
 | [UVFITS had its lower sideband reversed, or was called damaged](uvfits-lower-sideband.md) | fixed |
 | [A fence that was taken for a URL voided nothing](fence-for-a-url-voids-nothing.md) | fixed |
 | [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |
+| [An exported column no longer gives the run's image to 1e-6, if the run rejected outliers](export-cannot-hold-shares.md) | fixed |
+| [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | **open** |
+| [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | **open** |
