@@ -16,6 +16,7 @@ and what we guessed wrong.
 | **Ways in** | [the viewer's pyramid](viewer-pyramid.md), [cut-outs and the client for notebooks](notebooks.md), [units, suggestions, settings and the site](options.md), [a new user's walk](new-user.md), [from a file to an image in one command](one-command.md) |
 | **Operators** | [draining, metrics, and the recipes that were run](operators.md) |
 | **Security** | [locking every port](security.md) |
+| **Tests** | [a short check, and a shorter suite](test-loop.md) |
 | **Words** | [docstrings and names that a stranger can read](plain-words.md), [the earlier changelog](changes-before-format-4.md) |
 | **Storage** | [catalogs](catalog-backends.md), [restarting and restoring etcd](etcd-restarts.md), [chunks](chunk-storage.md), [the stored form](stored-form.md), [regrouping](regrouping.md), [SeaweedFS](seaweedfs.md), [Ceph](ceph.md), [the nodes' caches, and small receipts](chunk-cache.md), [racks](racks.md), [whole writes](whole-writes.md), [generations of restores](generations.md), [format 4](format-4.md), [room and intents](room-and-intents.md) |
 | **Data in and out** | [reading Measurement Sets](measurement-set-blocks.md), [gathering rows](gathering-rows.md), [many senders](many-senders.md), [ingest requests](ingest-requests.md), [ingest on many cores](ingest-on-many-cores.md), [times, antennas and MSv4](rows-times-and-antennas.md), [selections and sub-bands](selection.md), [writing MODEL_DATA](model-column-swap.md), [corrected data, weights and flags](corrected-data.md), [killing exports](export-trial.md), [H5parms, source lists and UVFITS](other-programs.md), [shifting the phase centre, and rectangles](phase-shift.md), [the simulator](simulator-speed.md), [input in time order](time-order.md), [`karoo`'s chunks before that](karoo-chunks.md), [exports of one column](one-column-exports.md), [overlapping data](overlapping-data.md), [ordinary files](ordinary-files.md), [dumps](dumps.md), [full links](full-links.md) |
