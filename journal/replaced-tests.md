@@ -95,7 +95,7 @@ An independent review read the changes that these made to existing tests. Four h
 The review itself loosened `test_interference_is_flagged_although_the_run_found_nothing_to_clean` to 0.2 sigma, and made `test_wscleans_image_of_our_residual_data_is_our_residual` an expected failure.
 An independent check accepted neither, since [the export could be mended](bugs/export-cannot-hold-shares.md). Both have their data and their limit of 1e-6 again. The added case with `--outliers 0` stays, and the one with bounded noise is gone.
 
-That fix changed one assertion, which has had no independent check. `test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks` wanted 85% to 97% of the weight to be left unblanked, as a cut at two medians leaves 93.75% of noise.
+That fix changed one assertion, which [a later review](#the-last-changes-before-the-release) accepts. `test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks` wanted 85% to 97% of the weight to be left unblanked, as a cut at two medians leaves 93.75% of noise.
 Blanking now begins at 2.4 medians, which leaves 98.15% by calculation. The test wants that within 0.5%, and measures 98.15%. Its data and its limit on the image, 1e-4, are unchanged. That error measures 8e-6.
 
 A known miss is closed only if the true gains miss too, and the run has found them. So the review measured each image's rms distance from the one that the true gains give, in sigmas.
@@ -175,3 +175,24 @@ An independent review read the changes behind the tables in [generations](genera
 | The tests of SeaweedFS's launcher were deleted | Accepted by their names, since they went with the launcher. |
 
 The review itself changed the stand-in server of `test_uploads_that_a_full_link_makes_slow_are_sent_only_once`, which must now answer a request with no body. Its assertions are the same.
+
+## The last changes before the release
+
+An independent review read these, and ran none of them. No fault test's limit, timing or seed was changed to get a pass. One demands less than it did.
+
+| Change | Verdict |
+|---|---|
+| `tests.faults.racks --another` waits while two voters of one kind are away (883d526e, 55c2030e) | **Looser about progress, and as strict about data.** With three voters, the old demand contradicts the rule that a restarted disk waits for its witnesses. But it did follow P103, and `docs/ceph.md` was weakened in the same commit, so this is a promise that became narrower. In that case no commit, put or new image is demanded until the rack is replaced. All that was acknowledged is still checked at the end, and the draws and limits are the same. |
+| The audit's judge follows the survey (1e22b121) | Stricter. No tolerance changed, it judges more steps, and three more tamperings must be caught. The final image is always judged; only an earlier restored image is skipped, if it or its inputs have expired. Campaigns gain a user, whose seeds no other user has, so the earlier nights are the same. One small gap: any solve with no levels is now judged without them, though only a survey's should lack them. |
+| The two comparisons with WSClean that had been loosened (87432845) | As strict as before they were loosened, with the same data and limits, and one more case. |
+| `test_the_flagged_outliers_are_the_runs_own_where_it_selected_and_cut_its_chunks` | Stricter, for the new rule. A Rayleigh variable exceeds 2.4 medians with a chance of 2 to the power of -5.76, or 1.85%. The window is 1% wide, where it was 12%, and excludes both the old cut and no blanking. The image must now match every share too. |
+| `test_marked_outliers.py` and `test_any_plan.py` | Stricter. The old assertions remain, and both rules have known shares. |
+| `test_pausing.py`, `test_runs.py` and `test_direct.py` (14bc90ed, 03b7f8e5, 63bdb935) | The first is stricter, with the same seed and timing. The second gives the new mark of work under way. The third's pixel keeps every sample on the grid, at the same limit. |
+| The four checks that the review of restores and racks put back | Stricter than what they followed. The full store's real writer is first made to learn every group, so a writer that has not is untested there. |
+| The stand-in server of `test_uploads_that_a_full_link_makes_slow_are_sent_only_once` | As strict. Every upload is still counted. |
+| The three checks that the review of outliers put back, its 3% of flags, and `own_harms` (5698cb9b) | Stricter. Each earlier case keeps its assertions, and every harm that is now excused was excused before. |
+| `test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers` | As strict. A parent that has not looked must lack both steps. |
+| `test_a_cycle_that_ran_out_of_iterations_has_not_reached_the_noise` (97f6321d) | Accepted, though it checks another thing. It demands the final clean that the bug skipped, and a warning. Its first form, which was never released, demanded that a final clean with no such limit reach the noise. |
+| The greedy plan in `test_passes.py` has 12,500 MiB (83a27648) | As strict. It must exceed any default cap, which rose to 12,288 MiB. |
+| `test_adoption_window.py`, `sickness.py`, `hooks.py`, `test_restoring.py`, and four files of `tests/planning` | As strict. Names moved, and each flag became the matching need. No number changed. |
+| `test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux` shares its set-up with a new test | As strict, with the same seed, array and assertions. The six expected failures of 1e1430e3 and e676974f are new, strict, and mark open bugs. |
