@@ -34,6 +34,23 @@ There were four new faults: a deletion that freezes just before its commit, an A
 
 The soaks shared four cores of a machine whose load average was 70 to 250, so they say little about how long a recovery takes. The store was in memory, so they do not test syncing.
 
+### Repeated after the last fixes
+
+Another independent review ran two more soaks, with the same users and judge. Two further fixes came meanwhile, so it ran two more. Each seed was new, and ran once.
+
+| seed | commit | store and nodes | faults | requests | runs | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 8201 | 69a9c5c0 | a folder with caches, 4 | 32 | 14,431 | 75 | 2.9e-7 | There was no breach. |
+| 8202 | 69a9c5c0 | Ceph, 3 | 23 | 10,624 | 65 | 3.7e-7 | There was no breach. |
+| 8203 | 69e16c4a | a folder with caches, 4 | 32 | 12,811 | 38 | 2.7e-7 | There was no breach. |
+| 8204 | 69e16c4a | Ceph, 3 | 30 | 7,993 | 46 | 3.3e-7 | There was no breach. |
+
+Users cancelled 17 of the runs, and the other 207 completed. Of 5,022 acknowledged chunks they read back a sample, in 2,214 reads, and each was as it was sent. Every worst error is of a direct sum.
+Each soak had 300 s of faults on four cores, beside the test suite, and the load average at its end was 26 to 65. With no fault in force, the longest stall was 8 s. Seven more faults were drawn but not delivered, and are not counted.
+
+Seed 8201 damaged both copies of checkpoints once, and the judge saw no overstatement, but the limit of P10 stands.
+The soaks do not aim at what the last four fixes changed: exports (87432845), whether outliers are sky (1e1430e3), vast spare plans (90538f72) and extreme weights (39d118e6). The review read those, and found no bug.
+
 ## The new promises
 
 A *trial* stages one sequence of faults on two real nodes.
