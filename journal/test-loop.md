@@ -19,6 +19,6 @@ so a stale list costs only time.
 | | cores | tests | time |
 |---|---|---|---|
 | `make check`, with mypy's cache warm | 8 | 3,309, and 2,000 simulated faults | 1 min 55 s |
-| the tests of `make test`, with 20 workers | 32 | 4,996 | 15 min 55 s |
+| the tests of `make test`, with 20 workers | 32 | 5,017 | 14 min 16 s |
 
 A fresh clone takes 4 minutes more, to install, compile and lint. Sharing servers, copying prepared disks and injecting timers were not tried.
