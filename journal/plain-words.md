@@ -45,3 +45,11 @@ marker would give 24.
 **What is left.** Many short private names remain. Comments
 and messages were not reviewed. A search for repeated code found only shared signatures, imports and
 lists of fields.
+
+## Two aims of size that were missed
+
+**The manual** went from 71,500 words to 34,300, and the aim was 30,000. Each guide was rewritten to a budget, and past runs and the details of methods moved here.
+An independent reading of the whole then found only 700 words that were said twice or belonged in the code. The rest is mostly distinct options, limits and steps, so cutting more would lose them.
+
+**The source** was to get shorter, and went from 83,600 lines to 88,300. The launcher of SeaweedFS, the guessing in exports, the probes of connections and the ranking of restores are gone.
+But racks, whole writes, the migration, the survey of the sky, antennas' levels and direct sums took more than those gave back. A search for unused and repeated code found three unused names.
