@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from benchmarks.rehearsal.workload import Workload
-from skyfacet.coordinator.passes.map import UNITS_CHECKED_AT_ONCE
+from skyfacet.workers.errands import CHECKING_THREADS
 
 _PREDICTED_OBJECT_BYTES = 16e6
 
@@ -72,13 +72,14 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
     more = (scale - 1) * max(needs.values())
     # A predict ends by asking for every object, of which each stand-in has named only one.
     objects = max(workload.costs.written_bytes / _PREDICTED_OBJECT_BYTES - len(workload.units), 0)
-    more += objects * max(hardware.store_latency / UNITS_CHECKED_AT_ONCE, hardware.call_seconds)
+    asking = max(hardware.store_latency / CHECKING_THREADS, hardware.call_seconds)
+    more += objects * asking / hardware.nodes
     seconds = used.seconds + more
     return StepEstimate(
         name=step.name,
         stage="thin " * (step.thin and step.reads_data) + step.operation["type"],
         seconds=seconds,
         rehearsed=1 / scale,
-        coordinator_busy=scale * for_units + idle_share * seconds + objects * hardware.call_seconds,
+        coordinator_busy=scale * for_units + idle_share * seconds,
         needs={name: scale * float(each) for name, each in needs.items()},
     )

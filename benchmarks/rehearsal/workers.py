@@ -32,6 +32,7 @@ from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.records import encode
 from skyfacet.store import Ref, Store, write
+from skyfacet.workers.errands import CHECKING_THREADS, FindLosses, ReadBack
 from skyfacet.workers.facet_worker import POLL_SECONDS, FinishedResult
 from skyfacet.workers.gridder import Gridder
 from skyfacet.workers.unit import Hosts
@@ -231,6 +232,13 @@ class _FacetWorker(_Worker):
 
     time_test_calculation = _answering(0.02)
     make_room = forget = _answering(None)
+
+    def run_errand(self, reply: Reply, id: str, errand: FindLosses | ReadBack) -> None:
+        if isinstance(errand, ReadBack):
+            self.answer(reply, False, self.read(errand.ref.size, errand.ref.size))
+        else:
+            rounds = 3 * len(errand.receipts) / CHECKING_THREADS  # an index, and two objects
+            self.answer(reply, [], self.now() + rounds * self.runtime.hardware.store_latency)
 
     def drop(self, reply: Reply, job: str, incarnation: FacetIncarnation, _: bool) -> None:
         """Free a facet. If that was its last, the units that it has yet to pull cost nothing."""

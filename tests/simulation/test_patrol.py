@@ -8,6 +8,7 @@ from skyfacet.coordinator import patrol
 from skyfacet.coordinator.patrol import ROUND_SECONDS
 from skyfacet.scheduler.failures.nodes import ABSENCE_SECONDS
 from skyfacet.state.drains import request_drain
+from skyfacet.workers import errands
 from skyfacet.workers.gridder import Gridder
 from tests.simulation.scenarios import Desk, play
 from tests.simulation.test_sick_nodes import before
@@ -50,7 +51,7 @@ def the_leader_misreads_during_maintenance(desk: Desk, is_drained: bool) -> None
         request_drain(desk.cluster.catalog.contents, desk.followers[0])
         time.sleep(ABSENCE_SECONDS)
     saved = desk.judge.runs.get(id).checkpoints
-    patrol.is_damaged = lambda *_: True
+    patrol.is_damaged = errands.is_damaged = lambda *_: True  # and the worker that reads first
     time.sleep(3 * ROUND_SECONDS)
     assert saved and desk.judge.runs.get(id).checkpoints == saved
 

@@ -18,6 +18,7 @@ from skyfacet.catalog import MAX_KEYS
 from skyfacet.coordinator.clock import PauseAwareClock
 from skyfacet.coordinator.dispatcher import UnitDispatcher
 from skyfacet.coordinator.drainer import NodeDrainer
+from skyfacet.coordinator.errands import Errands
 from skyfacet.coordinator.failures import FailureWatch
 from skyfacet.coordinator.fleet import WorkerFleet
 from skyfacet.coordinator.housekeeping import cleanup_loops
@@ -120,6 +121,7 @@ class Coordinator:
             {},
             watch.table,
             watch.store_watch,
+            Errands(fleet, watch.sound),
         )
         self._steps = StepRunner(
             runs, context, queue, staffing, self._housing, dispatcher, watch, self._begin_again
@@ -140,7 +142,7 @@ class Coordinator:
             for loop in (self._follow_nodes, self._keep_rosters, self._follow_queue, self._tick):
                 self._spawn(loop())
             self._spawn(self._fleet.pacer.run())
-            patrol = CheckpointPatrol(self._runs, self._watch.store_watch, self._node, self._fence)
+            patrol = CheckpointPatrol(self._runs, self._context, self._node)
             for chore in (self._keep_standing, patrol.run, *cleanup_loops(self._runs)):
                 self._spawn(_run_with_restarts(chore))
 

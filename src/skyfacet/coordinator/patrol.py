@@ -7,46 +7,55 @@ not be read until it resumes.
 import asyncio
 from contextlib import suppress
 
-from skyfacet.coordinator.passes.base import retry_until_available
-from skyfacet.coordinator.store_watch import StoreWatch
+from skyfacet.coordinator.passes.base import PassContext, retry_until_available
+from skyfacet.coordinator.store_watch import CALL_SECONDS, SLOWEST_READ
 from skyfacet.errors import DamagedError, NotFoundError
 from skyfacet.state.commits import FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.probes import is_damaged
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref
+from skyfacet.workers.errands import ReadBack
 
 ROUND_SECONDS = 60.0
 """The rest between two rounds. A checkpoint is read in each round after the one that first sees
 it."""
 
-BYTES_PER_SECOND = 20e6
+BYTES_PER_SECOND = 20e6  # for each facet worker
 
 
 class CheckpointPatrol:
-    """The leader's endless round of the checkpoints of the runs in the queue."""
+    """The endless round of the checkpoints of the runs in the queue, which the workers read."""
 
-    def __init__(self, runs: Runs, watch: StoreWatch, node: str, fence: int) -> None:
-        self._runs, self._watch, self._node, self._fence = runs, watch, node, fence
+    def __init__(self, runs: Runs, context: PassContext, node: str) -> None:
+        self._runs, self._node, self._fence = runs, node, context.fleet.fence
+        self._watch, self._errands = context.store_watch, context.errands
+        self._discarding = asyncio.Lock()
 
     async def run(self) -> None:
         seen = set[Ref]()
         while True:
             await asyncio.sleep(ROUND_SECONDS)
             old, seen = seen, set()
+            due = list[tuple[str, int, Ref]]()
             for id in await retry_until_available(self._runs.waiting):
-                with suppress(NotFoundError, DamagedError, RunEndedError, StepEndedError):
+                with suppress(NotFoundError, DamagedError):
                     run = await retry_until_available(self._runs.get, id)
                     for facet, checkpoint in sorted(run.checkpoints.items()):
                         seen.update(checkpoint.copies)
-                        for copy in (each for each in checkpoint.copies if each in old):
-                            await self._check(id, facet, copy)
+                        due += [(id, facet, each) for each in checkpoint.copies if each in old]
+            await self._errands.share_out(lambda each: self._check(*each), due)
 
     async def _check(self, id: str, facet: int, copy: Ref) -> None:
-        """Read one copy, and discard it if a second reading and the other nodes agree."""
         await asyncio.sleep(copy.size / BYTES_PER_SECOND)
-        for _ in range(2):
-            if not await asyncio.to_thread(is_damaged, self._runs.store, copy):
-                return
+        if await self._errands.run(ReadBack(copy), CALL_SECONDS + copy.size / SLOWEST_READ):
+            async with self._discarding:  # so the leader reads one copy at a time
+                with suppress(NotFoundError, DamagedError, RunEndedError, StepEndedError):
+                    await self._discard_if_damaged(id, facet, copy)
+
+    async def _discard_if_damaged(self, id: str, facet: int, copy: Ref) -> None:
+        """Discard a copy that a worker doubts, if the leader and the other nodes agree."""
+        if not await asyncio.to_thread(is_damaged, self._runs.store, copy):
+            return
         run = await retry_until_available(self._runs.get, id)
         is_named = facet in run.checkpoints and copy in run.checkpoints[facet].copies
         if is_named and await self._watch.confirm_damage(copy, self._node, can_wait=True):

@@ -10,7 +10,7 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.parts import ChunkPart
 from skyfacet.errors import DamagedError
 from skyfacet.planning import Plan
-from skyfacet.state.artifacts import ChunkIndex
+from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.packing import unpack
 from skyfacet.state.records import decode
 from skyfacet.store import Ref, Store, read
@@ -20,6 +20,12 @@ _READERS = 16
 
 def read_index(store: Store, ref: Ref) -> ChunkIndex:
     return decode(ChunkIndex, read(store, ref))
+
+
+def predicted_objects(receipt: Receipt, store: Store) -> list[Ref]:
+    """List a unit's index, and the objects that hold its chunks."""
+    index = receipt.index
+    return [index, *read_index(store, index).refs] if index else []
 
 
 def indexed_objects(store: Store, indices: Iterable[Ref], skip_damaged: bool) -> Iterator[Ref]:

@@ -24,10 +24,12 @@ from skyfacet.store import Ref, Store
 from skyfacet.store.watched import WatchedStore
 from skyfacet.system import allocator
 from skyfacet.system.logs import identify
+from skyfacet.workers.errands import Errand
 
 log = logging.getLogger(__name__)
 
 State = TypeVar("State")
+T = TypeVar("T")
 
 TRAFFIC_SECONDS = 0.4
 """The seconds over which a link's traffic is measured."""
@@ -52,6 +54,7 @@ class WorkerActor(ABC, Generic[State]):
         self._jobs: dict[str, State] = {}
         self._ended: deque[str] = deque(maxlen=1000)  # calls can overtake each other
         self._jobs_lock = threading.Lock()
+        self._coordinators = 0  # that have introduced themselves
 
     @served_by_thread_pool("control")
     def ping(self) -> int:
@@ -80,6 +83,7 @@ class WorkerActor(ABC, Generic[State]):
         identify(epoch=epoch)
         runtime.current().give_up(lost, only=True)  # it may adopt one that the last had retired
         with self._jobs_lock:
+            self._coordinators += 1
             self._ended.clear()  # a job that was ended only here may yet be adopted
             return os.getpid(), [self._holding(*each) for each in self._jobs.items()]
 
@@ -122,6 +126,12 @@ class WorkerActor(ABC, Generic[State]):
     def is_damaged(self, ref: Ref) -> bool | None:
         """Return whether an object is lost or damaged, or None if the store does not answer."""
         return is_damaged(self._store, ref)
+
+    @served_by_thread_pool("errands")
+    def run_errand(self, id: str, errand: Errand[T]) -> T:
+        """Do an errand, which is wanted until `end` names its id or another coordinator calls."""
+        asker = self._coordinators
+        return errand(self._store, lambda: asker == self._coordinators and id not in self._ended)
 
     @served_by_thread_pool("control")
     def end(self, job: str) -> int:

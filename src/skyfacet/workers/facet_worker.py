@@ -45,6 +45,7 @@ from skyfacet.transform import FacetModel, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
+from skyfacet.workers.errands import ERRAND_THREADS
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
@@ -114,6 +115,7 @@ class FacetWorker(WorkerActor[_State]):
         "collect": 8,
         "serve": 8,
         "per_facet": 8,
+        "errands": ERRAND_THREADS,
     }
 
     def __init__(self, store: Store, memory: int) -> None:

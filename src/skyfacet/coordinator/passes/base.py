@@ -11,6 +11,7 @@ from dataclasses import dataclass, field, replace
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 from skyfacet.coordinator.clock import PauseAwareClock
+from skyfacet.coordinator.errands import Errands
 from skyfacet.coordinator.fleet import WorkerFleet, WorkerLostError
 from skyfacet.coordinator.inheritance import InheritedJob
 from skyfacet.coordinator.passes.report import PassProgressReport
@@ -129,6 +130,7 @@ class PassContext:
     room."""
     failures: FailureTable
     store_watch: StoreWatch
+    errands: Errands
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
     budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""

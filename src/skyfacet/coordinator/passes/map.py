@@ -21,14 +21,16 @@ from skyfacet.scheduler.predict import PredictSchedule
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt, StoredImage
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.predictions import read_index
+from skyfacet.state.predictions import predicted_objects
 from skyfacet.state.runs import Runs
 from skyfacet.store import Ref, exists
+from skyfacet.workers.errands import FindLosses, ObjectsOf
 from skyfacet.workers.facet_worker import FacetWorker
 from skyfacet.workers.gridder import Gridder
 
 WRITING_SECONDS = PATIENCE + IO_BYTES / SLOWEST_STORE
-UNITS_CHECKED_AT_ONCE = 16
+UNITS_CHECKED_AT_ONCE = 16  # by the leader
+UNITS_IN_AN_ERRAND = 64
 
 
 class ReceiptPass(Pass[PredictSchedule, O]):
@@ -43,11 +45,12 @@ class ReceiptPass(Pass[PredictSchedule, O]):
         runs: Runs,
     ) -> None:
         super().__init__(context, fenced, job, schedule)
-        self._runs = runs
+        self._runs, self._errands = runs, context.errands
 
+    @property
     @abstractmethod
-    def _objects_of(self, receipt: Receipt) -> list[Ref]:
-        """List the results that a receipt leads to. A reference may cover only a first part."""
+    def _objects_of(self) -> ObjectsOf:
+        """A function that lists a receipt's results. A reference may cover only a first part."""
 
     @abstractmethod
     def _error_for(self, lost: dict[int, Ref]) -> DamagedError:
@@ -56,7 +59,7 @@ class ReceiptPass(Pass[PredictSchedule, O]):
     async def _require_saved_work(self) -> None:
         """Ask for every result, since a disk or a restore may have lost some of the earlier."""
         receipts = await retry_until_available(lambda: dict(self._runs.receipts(self._fenced.run)))
-        units, lost = sorted(receipts), dict[int, Ref]()
+        units, lost = await self._doubtful_units(receipts), dict[int, Ref]()
         for first in range(0, len(units), UNITS_CHECKED_AT_ONCE):
             batch = units[first : first + UNITS_CHECKED_AT_ONCE]
             asks = (retry_until_available(self._lost_object, receipts[unit]) for unit in batch)
@@ -65,9 +68,31 @@ class ReceiptPass(Pass[PredictSchedule, O]):
         if lost:
             raise self._error_for(lost)
 
+    async def _doubtful_units(self, receipts: dict[int, Receipt]) -> list[int]:
+        """Have the workers ask for the results, and return the units that they do not vouch for.
+
+        The leader does without them if the units are few, or if the store is a folder, of which a
+        worker may have a copy.
+        """
+        units, doubtful = sorted(receipts), list[int]()
+        if self._folder or len(units) <= UNITS_CHECKED_AT_ONCE:
+            return units
+
+        async def check(first: int) -> None:
+            batch = {unit: receipts[unit] for unit in units[first : first + UNITS_IN_AN_ERRAND]}
+            try:
+                found = await self._errands.run(FindLosses(self._objects_of, batch), PATIENCE)
+            except Exception as error:
+                self._log.warning("A worker could not check some results: %r", error)
+                found = list(batch)
+            doubtful.extend(found)
+
+        await self._errands.share_out(check, range(0, len(units), UNITS_IN_AN_ERRAND))
+        return sorted(doubtful)
+
     def _lost_object(self, receipt: Receipt) -> Ref | None:
         try:
-            refs = self._objects_of(receipt)
+            refs = self._objects_of(receipt, self._store)
         except DamagedError as error:
             return cast(Ref, error.ref)
         return next((ref for ref in refs if not exists(self._store, ref.key)), None)
@@ -130,14 +155,14 @@ class MapPass(ReceiptPass[Map]):
             self._commit_soon()
         return None
 
-    def _objects_of(self, receipt: Receipt) -> list[Ref]:
-        index = receipt.index
-        return [index, *read_index(self._store, index).refs] if index else []
+    @property
+    def _objects_of(self) -> ObjectsOf:
+        return predicted_objects
 
     def _keys_written(self, receipt: Receipt) -> list[str]:
         """List the keys of a unit's index and of its chunks, or give the attempt up."""
         with suppress(MissingObjectError):
-            return [ref.key for ref in self._objects_of(receipt)]
+            return [ref.key for ref in predicted_objects(receipt, self._store)]
         raise WorkAbandonedError
 
     def _error_for(self, lost: dict[int, Ref]) -> DamagedError:

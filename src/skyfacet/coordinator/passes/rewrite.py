@@ -8,14 +8,16 @@ from skyfacet.scheduler.messages import FacetIncarnation, UnitPredictedReport
 from skyfacet.scheduler.schedule import UnitAttempt
 from skyfacet.state.artifacts import Receipt
 from skyfacet.store import Ref
+from skyfacet.workers.errands import ObjectsOf
 from skyfacet.workers.gridder import Gridder
 
 
 class RewritePass(ReceiptPass[Rewrite]):
     """A pass in which gridders read objects from the store, and write others."""
 
-    def _objects_of(self, receipt: Receipt) -> list[Ref]:
-        return self.operation.objects_of(receipt, self._store)
+    @property
+    def _objects_of(self) -> ObjectsOf:
+        return self.operation.objects_of
 
     def _error_for(self, lost: dict[int, Ref]) -> DamagedError:
         share = self.schedule.durable_fraction_without(lost)
