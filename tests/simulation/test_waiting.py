@@ -75,6 +75,7 @@ def the_only_large_gridder_is_drained(desk: Desk) -> None:
     runs, large = desk.judge.runs, desk.followers[0]
     plan = Runs.plan
     Runs.plan = lambda self, run: replace(plan(self, run), gridder_bytes=3 * GIB)
+    Runs.plan_header = Runs.plan
     runs.amend(desk.submit("invert", "run"), paused=True)
     time.sleep(10)
     runs.catalog.commit({}, {f"drains/{large}": encode(Drain())})

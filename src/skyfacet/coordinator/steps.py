@@ -187,9 +187,9 @@ class StepRunner:
     def _memory_needs_of(self, run: Run) -> tuple[FacetMemoryDemand, int]:
         """Return a run's need for memory on facet workers, and on each gridder.
 
-        The plan is read again on admission, because a long queue's plans would fill memory.
+        The whole plan is read only on admission, because a long queue's plans would fill memory.
         """
-        plan = self._runs.plan(run)
+        plan = self._runs.plan_header(run)
         facets = self._watch.facet_order(run.id, plan.layout.facet_count)
         demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes

@@ -1,8 +1,11 @@
 """A plan: everything about a pass that is fixed before it starts."""
 
 import io
+import struct
+import zlib
+from contextlib import suppress
 from dataclasses import dataclass, field, fields
-from typing import Self
+from typing import Any, Self
 
 import msgspec
 import numpy as np
@@ -13,6 +16,7 @@ from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.transform import Layout
 
 SAMPLED_CHUNKS = 4096
+HEADER_BYTES = 16384
 
 
 @dataclass(frozen=True, eq=False)
@@ -115,7 +119,25 @@ class Plan:
 
     @classmethod
     def decode(cls, data: bytes | memoryview) -> Self:
-        arrays = dict(np.load(io.BytesIO(data), allow_pickle=False))
+        return cls._of_arrays(dict(np.load(io.BytesIO(data), allow_pickle=False)))
+
+    @classmethod
+    def decode_header(cls, start: bytes) -> Self | None:
+        """Decode the layout and the figures of memory from a plan's first `HEADER_BYTES`.
+
+        The result has no units. It is None if those bytes are not a whole and sound header.
+        """
+        with suppress(struct.error, ValueError, EOFError):
+            crc, name, extra = struct.unpack_from("<14xI8xHH", start)  # as in any zip file
+            member = io.BytesIO(start[30 + name + extra :])
+            header = np.lib.format.read_array(member, allow_pickle=False)
+            if zlib.crc32(member.getvalue()[: member.tell()]) == crc:
+                none = dict.fromkeys(("chunks", "edges", "costs"), np.empty(0))
+                return cls._of_arrays({"header": header} | none)
+        return None
+
+    @classmethod
+    def _of_arrays(cls, arrays: dict[str, Any]) -> Self:
         values = msgspec.json.decode(arrays.pop("header").tobytes())
         # A run outlives an upgrade, and earlier plans lack these.
         arrays.setdefault("sizes", np.diff(arrays["edges"]))

@@ -24,7 +24,13 @@ from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
 from skyfacet.service.inputs import InvertInputs
-from skyfacet.service.quotas import Usage, receipt_bytes, record_bytes, require_queue_space
+from skyfacet.service.quotas import (
+    Usage,
+    receipt_bytes,
+    record_bytes,
+    require_queue_space,
+    steps_bytes,
+)
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.room import unwritten_bytes
 from skyfacet.service.workflows import build_workflow
@@ -32,7 +38,7 @@ from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
-from skyfacet.state.records import Node, Observation, Provenance, Run, encode
+from skyfacet.state.records import Node, Observation, Provenance, Run
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
@@ -60,7 +66,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
     submission = context.run_in_child_process(partial(build_submission, context, id, new))
     run = submission.run
-    records = record_bytes(run) + len(run.agenda.forecast) * len(encode(run.step))
+    records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
         usage = Usage(run.stored_bytes, records, receipt_bytes(run))
         context.holdings.require_room(caller, usage, to_write=unwritten_bytes(run))

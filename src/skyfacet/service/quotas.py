@@ -54,6 +54,11 @@ def record_bytes(record: object) -> int:
     return len(encode(record)) + RECORD_OVERHEAD
 
 
+def steps_bytes(run: Run, count: int) -> int:
+    """Return what so many other steps of a run count for, each like its latest."""
+    return count * len(encode(run.step))
+
+
 def receipt_bytes(run: Run) -> int:
     return run.receipts * RECEIPT_BYTES
 
@@ -116,9 +121,11 @@ class StorageUsage:
                 if stored and model in uploads:
                     size = max(size, self._models.uploaded_bytes(model))
                 usage[claim.owner] += Usage(size, record_bytes(image))
-        for run in self._runs.all():
+        for run in self._runs.without_earlier_steps():
             if only in (None, run.owner):
-                usage[run.owner] += Usage(run.stored_bytes, record_bytes(run), receipt_bytes(run))
+                earlier = run.agenda.step_number - bool(run.step.manifest)
+                records = record_bytes(run) + steps_bytes(run, earlier)
+                usage[run.owner] += Usage(run.stored_bytes, records, receipt_bytes(run))
         return dict(usage)
 
     def require_room(

@@ -13,9 +13,12 @@ Each page and the list have a spare copy in another folder, which is read only t
 """
 
 import threading
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import groupby
 from typing import TypeVar
 
 import numpy as np
@@ -41,6 +44,7 @@ PAGE_ROWS = 4096
 _CHECKED_LOCATION = np.dtype([("location", LOCATION), ("checksum", "<u8")])
 _BLOCK_ROWS = 512  # locations that are read at once
 _CACHED_BLOCKS = 64
+_EXPECTED_UNITS = 4  # that a gridder may have at once
 
 
 def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
@@ -168,6 +172,15 @@ def keys_in_page(store: Store, observation_id: str, page: Ref, number: int) -> l
     return [*keys, spare_key(page.key), page.key]
 
 
+@dataclass
+class _Span:
+    """The locations of some consecutive chunks of one page, which are read when first wanted."""
+
+    chunks: range
+    rows: NDArray[np.void] | None = None
+    lock: threading.Lock = field(default_factory=threading.Lock)  # so that only one thread reads
+
+
 class ChunkTable:
     """A reader of an observation's stored table of chunks. Safe to share between threads."""
 
@@ -180,10 +193,19 @@ class ChunkTable:
         self._store = store
         self._length = sum(map(rows_in, self._pages))
         self._block = lru_cache(_CACHED_BLOCKS)(
-            lambda page, first: _read_locations(store, page, first, _BLOCK_ROWS)
+            lambda first: _Span(range(first, first + _BLOCK_ROWS))
         )
-        # Threads that want the same block at once wait for one of them to read it.
-        self._lock_of_block = lru_cache(_CACHED_BLOCKS)(lambda _: threading.Lock())
+        self._expected = deque[dict[int, _Span]](maxlen=_EXPECTED_UNITS)  # each by block
+
+    def expect(self, indices: Iterable[int]) -> None:
+        """Say which chunks a unit is about to open, so that no other locations are read with them.
+
+        A table that fits in the cache is still read in whole blocks, which serve later units too.
+        """
+        if self._length > _CACHED_BLOCKS * _BLOCK_ROWS:
+            blocks = groupby(sorted(indices), _first_of_block)
+            owns = ((first, list(own)) for first, own in blocks)
+            self._expected.append({n: _Span(range(own[0], own[-1] + 1)) for n, own in owns})
 
     def location(self, index: int) -> np.void:
         """Read where a chunk is stored, as a `LOCATION` record, without the cache."""
@@ -195,14 +217,23 @@ class ChunkTable:
         A block may have been misread, or mended since. So after any damage, to the location or to
         what `use` reads there, the cache is emptied and both are tried once more.
         """
-        page, row = self._page_listing(index), int(index) % PAGE_ROWS
-        within = row % _BLOCK_ROWS
+        page, span = self._page_listing(index), self._span_with(int(index))
         with suppress(DamagedError):
-            with self._lock_of_block(int(index) // _BLOCK_ROWS):
-                block = self._block(page, row - within)
-            return use(_checked_location(block[within], page, int(index)))
+            first = span.chunks.start
+            with span.lock:
+                if span.rows is None:
+                    span.rows = _read_locations(
+                        self._store, page, first % PAGE_ROWS, len(span.chunks)
+                    )
+            return use(_checked_location(span.rows[index - first], page, int(index)))
         self._block.cache_clear()
+        self._expected.clear()
         return use(self.location(index))
+
+    def _span_with(self, index: int) -> _Span:
+        first = _first_of_block(index)
+        spans = (unit[first] for unit in list(self._expected) if first in unit)
+        return next((each for each in spans if index in each.chunks), None) or self._block(first)
 
     def _page_listing(self, index: int) -> Ref:
         if not 0 <= index < self._length:
@@ -226,6 +257,10 @@ class ChunkTable:
         pages = (read_page(self._store, page, number) for number, page in enumerate(self._pages))
         kept = (rows["location"]["checksum"][rows["summary"]["weight_sum"] > 0] for rows in pages)
         return np.concatenate([np.frombuffer(each.tobytes(), np.uint64)[::2] for each in kept])
+
+
+def _first_of_block(index: int) -> int:
+    return index - index % PAGE_ROWS % _BLOCK_ROWS
 
 
 def _read_locations(store: Store, page: Ref, first: int, most: int) -> NDArray[np.void]:

@@ -23,6 +23,7 @@ from skyfacet.errors import (
     UnreadableError,
 )
 from skyfacet.planning import Plan
+from skyfacet.planning.plan import HEADER_BYTES
 from skyfacet.state import chunk_objects, migration
 from skyfacet.state.artifacts import Manifest, Receipt, refs_in
 from skyfacet.state.chunk_objects import StoredChunk
@@ -47,7 +48,17 @@ from skyfacet.state.records import (
 )
 from skyfacet.state.regrouping import sorted_chunks
 from skyfacet.state.views import open_source
-from skyfacet.store import Ref, Store, checksum, damage_to, delete_many, find_damage, read, write
+from skyfacet.store import (
+    Ref,
+    Store,
+    checksum,
+    damage_to,
+    delete_many,
+    find_damage,
+    read,
+    read_unchecked,
+    write,
+)
 
 T = TypeVar("T")
 
@@ -431,6 +442,11 @@ class Runs:
         runs = decode_readable_entries(records, lambda data: self.decode(data, steps)).values()
         return sorted(runs, key=lambda run: run.submitted)
 
+    def without_earlier_steps(self) -> list[Run]:
+        """List every run's own record, which has only its latest step, and so is quick to read."""
+        records = self.catalog.scan("runs/")
+        return list(decode_readable_entries(records, partial(decode, Run)).values())
+
     def waiting(self) -> list[str]:
         """List the ids of queued and running runs, in the order that they were accepted."""
         return list(self.tickets())
@@ -482,6 +498,15 @@ class Runs:
     def plan(self, run: Run, step: Step | None = None) -> Plan:
         """Read the plan of a step, by default the one under way."""
         return Plan.decode(bytes(read(self.store, (step or run.step).plan)))
+
+    def plan_header(self, run: Run) -> Plan:
+        """Read the present step's layout and memory, and not its units, which may be many."""
+        ref = run.step.plan
+        with suppress(DamagedError):
+            start = read_unchecked(self.store, ref.key, 0, min(ref.size, HEADER_BYTES))
+            if header := Plan.decode_header(bytes(start)):
+                return header
+        return self.plan(run)  # which names the damage
 
     def manifest(self, run: Run, product: str = "image") -> Manifest:
         """Read a finished step's manifest, with its image from the plane that `product` names.

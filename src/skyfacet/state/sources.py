@@ -3,7 +3,7 @@
 import math
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -92,6 +92,9 @@ class ChunkSource(ABC):
     @abstractmethod
     def open(self, index: int) -> OpenChunk:
         """Read a chunk's coordinates, which costs far less than reading the chunk."""
+
+    def expect(self, indices: Iterable[int]) -> None:  # noqa: B027 (most sources need no notice)
+        """Say which chunks are about to be opened, which may make that cheaper."""
 
     def open_member(self, member: ChunkOrPart, compared: bool = True) -> OpenChunk:
         """Open a whole chunk, or a part of one as if it were a chunk.
@@ -284,6 +287,9 @@ class _StoredChunkSource(WholeSource):
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._table.summaries()
+
+    def expect(self, indices: Iterable[int]) -> None:
+        self._table.expect(indices)
 
     def open(self, index: int) -> OpenChunk:
         return self._use(index, lambda at: OpenStoredChunk.open(self._store, at, self._reader))

@@ -9,7 +9,7 @@ A view may also have another phase centre. Its chunks are then shifted as they a
 
 import zlib
 from bisect import bisect_right
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
@@ -180,6 +180,11 @@ class View(ChunkSource):
         with ThreadPoolExecutor(_READERS, "footprints") as threads:
             samplings = threads.map(self.sampling, chosen.tolist())
             return np.array([footprints(s.uvw, [s.frequencies])[0] for s in samplings], FOOTPRINT)
+
+    def expect(self, indices: Iterable[int]) -> None:
+        places = list(map(self.locate, indices))
+        for number, source in enumerate(self._sources):
+            source.expect(own for member, own in places if member == number)
 
     def open(self, index: int) -> OpenChunk:
         member, own = self.locate(index)

@@ -233,6 +233,7 @@ class Gridder(WorkerActor[_State]):
         self, source: ChunkSource, chunks: list[ChunkOrPart], compared: bool = False
     ) -> list[OpenChunk]:
         """Read a unit's coordinates, several at once unless the first and last are in memory."""
+        source.expect(map(chunk_index, chunks))
         open_member = partial(source.open_member, compared=compared)
         if len(chunks) < 3 or self._store.remote:
             return list(self._openers.map(open_member, chunks))
