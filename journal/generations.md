@@ -34,6 +34,9 @@ A restored disk is at first a cluster of one, which needs nobody's vote. So an a
 It now starts only when most members' launchers answer with its generation and none with another, and it stops if it meets another before most have copied it.
 Two restores cannot both have such a majority at once.
 
+At first one thread of the launcher noticed the majority, and another the rival. A rival that answered within 0.3 s of a promotion then stopped a member whose vote the promoted one needed, and both waited for the operator.
+Nothing was lost. A run of CI met that, and so did one of 36 repeats of its test, whose logs showed the disk still marked as restored beside a second voter. Now the thread that meets the rival asks etcd before it stops it.
+
 `site/restores.py` went, with the fields `follows` and `successor`, the counts from clocks, and the rules for a restored disk that seems old.
 A site that 111f88ec restored has no generation in its file. Its disks keep their `origin`, and members whose origins differ count each other as silent.
 

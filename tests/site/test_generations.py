@@ -173,6 +173,25 @@ def test_of_two_restores_that_cannot_hear_each_other_only_the_third_members_serv
     wait_until(lambda: all(member.has_quorum() for member in cluster.members[1:]))
 
 
+def test_a_restore_that_most_have_copied_serves_on_when_it_meets_another(stopped, tmp_path):
+    """Even if the thread of its launcher that tends etcd has not run since they copied it."""
+    cluster, file = stopped
+    rival, restored, copier = cluster.servers
+    cluster.restore(file, 0, 0)
+    cluster.restore(file, 1, 2)
+    (tmp_path / "sitecustomize.py").write_text(
+        "import skyfacet.site.witness\nskyfacet.site.witness.RETRY_SECONDS = 3600"
+    )
+    restored.variables["PYTHONPATH"] = str(tmp_path)
+    restored.start("--trust-disk")
+    copier.start()
+    wait_until(cluster.members[2].has_quorum)
+    rival.start()
+    wait_until(lambda: rival.has_logged("has another generation"))
+    wait_until(lambda: not Disk.of_etcd(restored.directory).is_only_copy)
+    wait_until(lambda: open_catalog(cluster.url).commit({}, {"receipts/since": b""}))
+
+
 def test_two_current_disks_start_beside_an_old_one_from_a_restore_on_a_fast_clock(stopped):
     cluster, file = stopped
     with clock_off_by(HOUR):

@@ -173,7 +173,14 @@ class Launcher:
         folder = self._disk.folder
         position = None if positions.is_learner(folder) else positions.of_etcd(folder)
         self.witness = Witness(
-            "etcd", index, addresses, self._me.keys, self._disk, position, generation
+            "etcd",
+            index,
+            addresses,
+            self._me.keys,
+            self._disk,
+            position,
+            generation,
+            self._is_copied,
         )
         self._failed_starts = 0
 
@@ -228,8 +235,6 @@ class Launcher:
             while server.poll() is None and self.witness.is_proved:
                 if not serving and (serving := self._serves()):
                     self.witness.note_voting()
-                if serving and self._disk.record.is_restored and self._has_majority():
-                    self._disk.note_majority()
                 time.sleep(RETRY_SECONDS)
             if serving:
                 self._failed_starts = 0
@@ -251,8 +256,9 @@ class Launcher:
                 guide[0].call("cluster/member/promote", ID=status["header"]["member_id"])
         return self._me.has_quorum() and self._me.flush_commits()
 
-    def _has_majority(self) -> bool:
+    def _is_copied(self) -> bool:
         """Whether most of the site's members vote in this member's cluster."""
+        self._me.has_quorum()  # which brings its membership up to date
         with suppress(httpx.HTTPError):
             voters = sum(not each.get("isLearner") for each in self._me.membership().values())
             return voters > len(self._members) // 2

@@ -118,7 +118,9 @@ class Witness:
         disk: Disk,
         position: Position | None,
         generation: str = "",
+        is_copied: Callable[[], bool] = lambda: False,
     ) -> None:
+        """`is_copied` asks the running server whether most voters hold its restored catalog."""
         self.is_proved = False  # the server may run only while this holds
         self._position = position if disk.has_data() else None
         self._role, self._index, self._disk = role, index, disk
@@ -127,7 +129,7 @@ class Witness:
         self._askers = ThreadPoolExecutor(2 * len(addresses))
         self._as_client, self._as_server = keys.client_context(), keys.server_context()
         self._last_said = ""
-        self._generation = generation
+        self._generation, self._is_copied = generation, is_copied
         socketserver.ThreadingTCPServer.allow_reuse_address = True
         socketserver.ThreadingTCPServer.daemon_threads = True
         server = socketserver.ThreadingTCPServer(addresses[index], self._testify)  # type: ignore[arg-type]
@@ -331,6 +333,9 @@ class Witness:
             try:
                 answers, others = self._ask_by_generation()
                 heard = self._heard_of_me(answers)
+                # Asked last of all, since to stop once others vote would cost them their quorum.
+                if self.is_proved and self._disk.is_only_copy and self._is_copied():
+                    self._disk.note_majority()
                 if others and self._disk.is_only_copy:
                     self.is_proved = False
                 elif was_proved and self.is_proved and self._disk.is_behind([heard]):
