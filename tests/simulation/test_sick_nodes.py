@@ -48,6 +48,7 @@ def leave_room_for(facets: int) -> None:
     """Make every plan's facets so large that a facet worker holds just so many."""
     plan, size = Runs.plan, (2000 * MIB - PROCESS_BYTES) // facets
     Runs.plan = lambda *each: replace(plan(*each), facet_bytes=size, overhead_bytes=0)
+    Runs.plan_header = Runs.plan
 
 
 def use_a_folder(desk: Desk, workers: str = "/Gridder/") -> None:
