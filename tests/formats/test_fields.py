@@ -109,6 +109,7 @@ def test_the_antennas_directions_give_the_pointing_or_show_that_it_is_not_known(
     pointing = open_chunked_file(path).pointing
     assert pointing.mixed_pointings == (aim == AIM and kind != "exact")
     assert pointing.mixed_pointings or pointing.aim == aim
+    assert not pointing.spread_is_unknown
 
 
 def test_a_table_of_pointings_that_is_cut_short_or_deleted_is_passed_over(path):
@@ -187,6 +188,11 @@ def test_files_with_other_pointings_or_dishes_make_a_mixed_observation(path):
     assert not file("a").merged(file("b"))[0].pointing.peculiarities
     assert file("a").merged(file("b", AIM))[0].merged(file("c"))[0].pointing.mixed_pointings
     assert file("a").merged(file("b", dish=7.0))[0].pointing.mixed_dishes
+    joined = file("a").merged(file("b", AIM))[0]
+    earlier = replace(joined, pointing=replace(joined.pointing, pointing_spread=None))
+    assert not joined.merged(file("c"))[0].pointing.spread_is_unknown
+    assert earlier.merged(file("c"))[0].pointing.spread_is_unknown
+    assert file("c").merged(earlier)[0].pointing.spread_is_unknown
 
 
 def spectral_frame_of(pointing):

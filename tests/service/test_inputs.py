@@ -151,6 +151,22 @@ def test_pointings_that_differ_by_a_part_of_the_beam_are_not_cleaned_together(se
     assert client.invert(["obs", "far"], IMAGE, pointing=centre, **asked).state == "queued"
 
 
+def test_pointings_that_111f88ec_joined_are_cleaned_together_only_on_the_users_word(service):
+    service.add_node()
+    for name, spread in (("earlier", None), ("measured", 0.0)):
+        send_next_day(service.client, name, mixed_pointings=True, pointing_spread=spread)
+    record = service.catalog.get("observations/earlier").value
+    assert (as_released := record.replace(b',"pointing_spread":null', b"")) != record
+    service.catalog.commit({}, {"observations/earlier": as_released})
+    cleaning, centre = Cleaning(niter=10), SIMULATION.pointing.direction
+    for job in (service.client.invert, service.client.selfcal):
+        with pytest.raises(BadInputError, match=r"several pointings.*ingest its files again"):
+            job("earlier", IMAGE, cleaning=cleaning)
+    service.client.invert("earlier", IMAGE)
+    service.client.invert("earlier", IMAGE, cleaning=cleaning, pointing=centre)
+    service.client.invert("measured", IMAGE, cleaning=cleaning)
+
+
 def test_a_run_says_when_it_may_subtract_a_line_or_images_in_the_feeds_frame(service):
     service.add_node()
     send(service.client, "obs.Q", service.simulate().fingerprint, stokes="Q")

@@ -77,6 +77,7 @@ class FileSetDescription:
         )
         first, second = self.pointing, other.pointing
         apart = separation(first.aim, second.aim)
+        spread = max(first.pointing_spread or 0.0, apart + (second.pointing_spread or 0.0))
         unlike = dishes_differ([ours.dish, theirs.dish])
         pointing = replace(
             first,
@@ -86,7 +87,7 @@ class FileSetDescription:
             mixed_pointings=first.mixed_pointings
             or second.mixed_pointings
             or apart > SAME_POINTING,
-            pointing_spread=max(first.pointing_spread, apart + second.pointing_spread),
+            pointing_spread=None if first.spread_is_unknown or second.spread_is_unknown else spread,
             mixed_dishes=first.mixed_dishes or second.mixed_dishes or unlike,
             spectral_frame=shared_spectral_frame([first.spectral_frame, second.spectral_frame]),
         )

@@ -146,8 +146,9 @@ class Pointing:
     beam_centre: Direction | None = dataclasses.field(default=None, repr=False)
     """Where the antennas pointed, if that is not the phase centre of the data as they were read."""
     mixed_pointings: bool = dataclasses.field(default=False, repr=False)
-    pointing_spread: float = dataclasses.field(default=0.0, repr=False)
-    """Radians from `aim` to the furthest place at which one of its files is known to point."""
+    pointing_spread: float | None = dataclasses.field(default=None, repr=False, compare=False)
+    """Radians from `aim` to the furthest place at which one of its files is known to point, if
+    that was measured. No fingerprint has it."""
     mixed_dishes: bool = dataclasses.field(default=False, repr=False)
     spectral_frame: str = dataclasses.field(default=TOPOCENTRIC, repr=False)
     """That of the frequencies, as FITS names it, or "" if they differ. No fingerprint has it."""
@@ -158,7 +159,7 @@ class Pointing:
             self.declination,
             self.frequency,
             self.bandwidth,
-            self.pointing_spread,
+            self.pointing_spread or 0.0,
         )
         if not (all(map(math.isfinite, figures)) and abs(self.start) < _LATEST_START):
             raise BadInputError(
@@ -173,12 +174,17 @@ class Pointing:
         return self.beam_centre or self.direction
 
     @property
+    def spread_is_unknown(self) -> bool:
+        """Whether its pointings differ by an amount that nobody noted, as 111f88ec did not."""
+        return self.mixed_pointings and self.pointing_spread is None
+
+    @property
     def peculiarities(self) -> dict[str, object]:
         """The fields that a fingerprint adds to the repr, where they do not have their defaults."""
         hidden = (
             each
             for each in dataclasses.fields(self)
-            if not each.repr and each.name != "spectral_frame"
+            if not each.repr and each.name not in ("spectral_frame", "pointing_spread")
         )
         return {f.name: value for f in hidden if (value := getattr(self, f.name)) != f.default}
 

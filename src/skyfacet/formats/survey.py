@@ -118,6 +118,7 @@ class FileSurvey:
             frame="ICRS" if field.frame.upper() == "ICRS" else "FK5",
             beam_centre=None if aim == centre else aim,
             mixed_pointings=aim is None,
+            pointing_spread=0.0,
             mixed_dishes=dishes_differ(diameters),
             spectral_frame=shared_spectral_frame(each.frame for each in archive.setups.values()),
         )

@@ -117,7 +117,13 @@ class InvertInputs:
         first = self._members[0]
         for other, source in zip(self._members, self._sources, strict=True):
             own = other.pointing
-            apart = separation(first.pointing.aim, own.aim) + own.pointing_spread
+            if own.spread_is_unknown:
+                raise BadInputError(
+                    f"{other.name} may hold several pointings, which no one model fits, and how "
+                    "far apart they are was not recorded: ingest its files again under a new "
+                    "name, or give --pointing if you know that they are of one."
+                )
+            apart = separation(first.pointing.aim, own.aim) + (own.pointing_spread or 0.0)
             if apart <= SAME_POINTING:
                 continue
             dish = source.contents.dish if other.contents or other.streamed else 0.0
