@@ -21,4 +21,7 @@ whose observation has been deleted may have to be solved again if it has over 25
 
 **Averaged copies.** A solve now records every window's span, in `whole_windows`. A copy is judged as the nearest of them, if both its ends are within one of its channels or a quarter of that span (`test_an_averaged_copy_of_a_trimmed_window_gets_no_gains_from_one_that_overlaps_it`). Listing the solved windows too keeps one from being taken for an unsolved neighbour.
 
-**What cannot be known.** An earlier version's tables and H5parms lack those spans, so with them an averaged copy is judged by frequency alone.
+**Averaged copies, with 111f88ec's gains.** Its tables and H5parms lack those spans, so a copy that was averaged in frequency got the gains of an overlapping window, which is a wrong answer.
+Averaging in time changes no channel, and never did. A run's table now gets the spans from its observation. For an H5parm, or if the observation has been deleted, they are made from what was noted:
+the windows that were left out or trimmed, and the edges of the others (`test_111f88ecs_gains_do_not_reach_an_averaged_copy_from_a_window_that_overlaps_it`).
+A solved window can then be taken for a neighbour that was not, if it lies within half a channel of it, or overlaps another solved one in a table. It loses its gains, and gets no wrong ones.

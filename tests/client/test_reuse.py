@@ -408,6 +408,8 @@ def test_an_earlier_versions_gains_are_not_for_trimmed_channels_that_a_window_ov
         store.delete(observation.contents.key)
     solving, second = setup_of(store, run, SimpleNamespace(solving=older)), Selection(windows=(1,))
     assert solving.for_data(source.contents).limits == present.limits
+    released = SimpleNamespace(solving=replace(present, whole_windows=()))
+    assert setup_of(store, run, released) == (released.solving if is_deleted else present)
     assert solving.covers(source.contents, trimmed) and not solving.covers(source.contents, second)
 
 

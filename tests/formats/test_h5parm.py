@@ -291,6 +291,31 @@ def test_an_averaged_copy_of_a_trimmed_window_gets_no_gains_from_one_that_overla
     assert [solving.covers(copy, Selection(channels=(1, stop))) for stop in (7, 8)] == [True, False]
 
 
+@pytest.mark.parametrize(
+    ("chosen", "wanted"),
+    [
+        (Selection(channels=(2, 14)), [[False, *[True] * 6, False]] * 2),
+        (Selection(windows=(1,)), [[False] * 8, [True] * 8]),
+    ],
+)
+def test_111f88ecs_gains_do_not_reach_an_averaged_copy_from_a_window_that_overlaps_it(
+    tmp_path, chosen, wanted
+):
+    channels = 1e9 + 1e6 * (np.arange(16) + np.array([[0], [3]]))
+    windows = tuple(Window(n, tuple(own.tolist()), (1e6,) * 16) for n, own in enumerate(channels))
+    solving = GainSolveSetup.of(Calibration(), [replace(CONTENTS, windows=windows)], chosen)
+    table = GainTable(solving.intervals, row)
+    table.solved_spans, table.limits = solving.solved_spans, solving.limits
+    write_h5parm(tmp_path / "g.h5", table, CENTRE, channels, "run")
+    with h5py.File(tmp_path / "g.h5", "a") as written:
+        del written["sol000/skyfacet_whole_windows"]
+    file = H5parm(tmp_path / "g.h5", CONTENTS.antennas, CENTRE)
+    for averaged, own in zip(channels.reshape(2, 8, 2).mean(axis=2), wanted, strict=True):
+        [gains] = file.gains(np.array([5e9]), averaged, np.arange(1), "X")
+        assert (gains != 0).tolist() == own
+        assert replace(solving, whole_windows=()).limits.allow(averaged.tolist()) == own
+
+
 def test_our_own_lone_solution_is_refused_for_a_neighbouring_band(tmp_path):
     solving = GainSolveSetup.of(Calibration(), [replace(CONTENTS, windows=WINDOWS[:1])])
     write_h5parm(tmp_path / "g.h5", GainTable(solving.intervals, row), CENTRE, CHANNELS[:1], "run")

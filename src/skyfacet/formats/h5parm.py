@@ -341,7 +341,7 @@ class H5parm:
                 [*map(tuple, unsolved)],
                 [(tuple(whole), tuple(part)) for whole, part in trimmed],
                 [*map(tuple, spans)],
-            )
+            ).among(map(tuple, self._windows.tolist()))
             self._known = np.asarray(solutions.get(_KNOWN, ()))
 
     def check_times(self, first: float, last: float) -> None:

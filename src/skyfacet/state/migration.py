@@ -71,14 +71,15 @@ def encodings(described: object) -> list[bytes]:
 def setup_of(store: Store, run: Run, gains: StoredGains) -> GainSolveSetup:
     """Return how a run solved, with the channels left out, which earlier versions did not note."""
     solving, solved = gains.solving, run.observation
-    is_selected = solved.selection.has_conditions and not solving.trimmed_windows
+    is_noted = solving.trimmed_windows and solving.whole_windows
+    is_selected = solved.selection.has_conditions and not is_noted
     if is_selected or (len(solved.originals) > 1 and not solving.coverage):
         with suppress(MissingObjectError):  # the gains outlive their observation
             contents = [whole_source(store, each).contents for each in solved.originals]
             solving = solving.limited(contents, solved.selection) if is_selected else solving
             data = ((each, solved.selection) for each in contents)
             return solving if solving.coverage else solving.with_coverage(data)
-    if is_selected:
+    if is_selected and not solving.trimmed_windows:
         chose_windows = solved.selection.windows is not None or solved.selection.channels
         is_oldest = not solving.windows  # which came in with `unsolved_windows`
         windows_overlap = len(solving.bins) != len(solving.windows)  # bins are cut at every edge

@@ -181,6 +181,15 @@ class WindowLimits:
     trimmed: Sequence[tuple[Span, Span]] = ()  # the others that lost channels, and what they kept
     known: Sequence[Span] = ()  # every window of the data, if that was noted
 
+    def among(self, others: Iterable[Span]) -> Self:
+        """Return these limits with a list of windows, which 111f88ec did not note.
+
+        `others` are roughly the spans of the windows that were solved on whole. One that is missing
+        may be taken for a neighbour that was not, and then loses gains, but gets no wrong ones.
+        """
+        limited = (*self.unsolved, *(whole for whole, _ in self.trimmed))
+        return self if self.known or not limited else replace(self, known=(*limited, *others))
+
     def allow(self, window: Sequence[float]) -> list[bool]:
         """Return whether each channel of a whole window, given in Hz, may be given gains."""
         whole = self._original_of(window)
@@ -288,7 +297,9 @@ class GainSolveSetup:
 
     @property
     def limits(self) -> WindowLimits:
-        return WindowLimits(self.unsolved_windows, self.trimmed_windows, self.whole_windows)
+        limits = WindowLimits(self.unsolved_windows, self.trimmed_windows, self.whole_windows)
+        kept = [low for _, (low, _) in self.trimmed_windows]
+        return limits.among(s for s in self.windows if not any(s[0] <= k <= s[1] for k in kept))
 
     def for_data(self, contents: Contents) -> Self:
         """Return this solve with a note of the windows of some data that it may have left out.
