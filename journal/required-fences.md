@@ -13,8 +13,18 @@ The first cost about 50 ms a command, and [starved distant senders](bugs/distant
 | drop the user's key too, so that reads never write | not built. It alone stops a killed client's command at a frozen node, and a creation without a fence |
 | give a fence with the 428 | not built. There would be two ways to take one. The 428 has no `Retry-After` either, or an old program would repeat it for ever |
 
-**Expiry.** A node can freeze between any check and its commit, so a time in the fence would prove nothing. The leader rewrites one key each minute, with the version that
-the key had before, and a fenced commit expects that key. No two clocks are compared. A new leader begins its minute afresh, so a fence can last longer, and never shorter.
+**Expiry.** A node can freeze between any check and its commit, so a time in the fence would prove nothing. One key is regularly rewritten with versions that
+it had before, and a fenced commit expects that key. No two clocks are compared, and a fast one can only have a command refused.
+
+| who ages the fences | outcome |
+|---|---|
+| the coordinator, once a minute | The first design. Each new one began the minute afresh, so under the soaks' faults a fence lasted over 345 s |
+| the coordinator, by the lease's beat | Not built. The beat stops in each election, and nothing would expire while coordinators fail to start |
+| any node, once a minute | Not built. Nodes that are each restarted within a minute would never do it |
+| any node that has seen the key stand still for 10 s, in seven steps | Chosen. It costs each node a read every 2 s, and the cluster a commit every 10 to 14 s |
+
+`tests/simulation/test_fences.py` kills the coordinator, or its whole node, every 25 s, and requires a fence to last from one to two minutes.
+
 Deleting old fences' keys was rejected, since a command could then not tell an expired fence from a voided one, and slow commands need to.
 
 Fences of seals and submissions do not expire. The true run's seal takes 282 s, and a plan up to 12 minutes. The first design checked them once, on arrival. By reading, that livelocks:

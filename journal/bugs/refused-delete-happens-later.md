@@ -11,7 +11,7 @@ Found by: the independent review of commit 30df955.
 **Fix.** [Every command that changes an existing thing must carry a fence](../required-fences.md), or gets 428, and fences expire. `test_every_command_without_a_fence_gets_428_unless_it_can_only_add`,
 `test_a_command_without_a_fence_that_a_proxy_delivers_late_cannot_follow` and `test_a_fence_expires_at_a_node_that_froze_just_before_its_commit` fail without that.
 
-**The limit.** A killed client's fenced command, on a connection that seems open, looks like a slow one. It can follow a read until its fence expires. If reads voided fences, a page that polls would refuse its user's commands again and again.
+**The limit.** A killed client's fenced command, on a connection that seems open, looks like a slow one. It can follow a read until its fence expires, which takes one to two minutes however often the leader changes. If reads voided fences, a page that polls would refuse its user's commands again and again.
 `test_a_killed_clients_command_that_a_proxy_delivers_late_cannot_follow_a_read` shows it, and is expected to fail.
 
 The rest of this page tells of the first fix. Its probes and its rule for proxies have been deleted.

@@ -1,25 +1,23 @@
-"""The leader's loops expire fences, and sweep after requests that never committed."""
+"""The leader's loops sweep after requests that never committed."""
 
 import asyncio
 
 from skyfacet.catalog.memory import MemoryCatalog
 from skyfacet.coordinator import housekeeping
-from skyfacet.state.fences import EXPIRY_KEY, has_expired
 from skyfacet.state.intents import intent_key
 from skyfacet.state.runs import Runs
 from skyfacet.store.memory import MemoryStore
 
 
-def test_old_fences_and_idle_intents_are_made_void(monkeypatch):
-    monkeypatch.setattr(housekeeping, "FENCE_SECONDS", 0.01)
+def test_idle_intents_are_made_void(monkeypatch):
     monkeypatch.setattr(housekeeping, "IDLE_UPLOAD_SECONDS", 0.01)
     catalog, store = MemoryCatalog(), MemoryStore()
-    fence = catalog.commit({}, {intent_key("runs/a/"): b""})
+    catalog.commit({}, {intent_key("runs/a/"): b""})
     store.put("runs/a/plan", b"plan")
 
     async def lead():
         loops = [asyncio.create_task(x()) for x in housekeeping.cleanup_loops(Runs(catalog, store))]
-        while store.objects or not has_expired(fence, catalog.get(EXPIRY_KEY)):
+        while store.objects:
             await asyncio.sleep(0.01)
         assert not any(each.done() for each in loops)
 

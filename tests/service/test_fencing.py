@@ -14,14 +14,13 @@ import pytest
 from skyfacet.api.commands import FENCE_HEADER, FENCES_PATH, is_command, needs_fence
 from skyfacet.api.schemas import CHECKSUM_HEADER
 from skyfacet.api.user_schemas import UserSettings
-from skyfacet.catalog import ABSENT
 from skyfacet.client import Client
 from skyfacet.errors import ConflictError, ForbiddenError, UnauthorisedError, UnavailableError
 from skyfacet.service import fencing
 from skyfacet.service.app import create_app
 from skyfacet.service.server import serving
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.fences import EXPIRY_KEY, expire_fences
+from skyfacet.state.fences import EXPIRY_KEY, STEPS, age_fences
 from skyfacet.store import checksum
 from tests.support.service import NEW, SIMULATION, SMALL, TOKEN
 
@@ -225,9 +224,9 @@ def test_every_command_without_a_fence_gets_428_unless_it_can_only_add(service, 
 
 
 def let_minutes_pass(catalog, minutes):
-    """Do what the leader does once a minute."""
-    for _ in range(minutes):
-        expire_fences(catalog, catalog.versions(EXPIRY_KEY).get(EXPIRY_KEY, ABSENT))
+    """Do what the nodes do in that time."""
+    for _ in range(minutes * STEPS):
+        age_fences(catalog, catalog.get(EXPIRY_KEY))
 
 
 @pytest.mark.parametrize(("minutes", "status"), [(1, 200), (2, 412)])

@@ -1,4 +1,4 @@
-"""Deleting stored objects that no record refers to, and expiring old fences.
+"""Deleting stored objects that no record refers to.
 
 The leader does it, though any process safely could.
 """
@@ -9,11 +9,9 @@ from collections.abc import Callable, Coroutine
 from functools import partial
 from typing import Any
 
-from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.coordinator.passes.base import retry_until_available
 from skyfacet.errors import NotFoundError, UnavailableError
 from skyfacet.state.deletion import Deletion
-from skyfacet.state.fences import FENCE_SECONDS, expire_fences
 from skyfacet.state.intents import collect_idle_intents
 from skyfacet.state.models import Models
 from skyfacet.state.probes import collect_probes
@@ -45,7 +43,6 @@ def cleanup_loops(runs: Runs) -> list[Callable[[], Coroutine[Any, Any, None]]]:
         partial(_collect_idle, Models(runs.catalog, runs.store).collect_idle),
         partial(_collect_idle, partial(collect_idle_intents, runs.catalog, runs.store)),
         partial(_collect_probes, runs.store),
-        partial(_expire_fences, runs.catalog),
     ]
 
 
@@ -85,10 +82,3 @@ async def _collect_probes(store: Store) -> None:
     while True:
         await asyncio.sleep(OLD_PROBE_SECONDS)
         seen = await retry_until_available(collect_probes, store, seen)
-
-
-async def _expire_fences(catalog: Catalog) -> None:
-    seen = ABSENT
-    while True:
-        seen = await retry_until_available(expire_fences, catalog, seen)
-        await asyncio.sleep(FENCE_SECONDS)

@@ -32,6 +32,7 @@ from skyfacet.node.election import (
 from skyfacet.node.head_state import redis_server
 from skyfacet.node.settings import NodeSettings
 from skyfacet.state.drains import DRAINS, all_drains
+from skyfacet.state.fences import WATCH_SECONDS, FenceWatch
 from skyfacet.state.identity import MARK_SECONDS, IdentifiedStore, OldStoreError, WrongStoreError
 from skyfacet.state.nodes import LEADER, LEASE, ROSTERS, lease_beat, live_nodes, report, withdraw
 from skyfacet.state.records import (
@@ -126,6 +127,7 @@ class Membership:
         ]
         self._repeat(self._check_store, _STORE_CHECK_SECONDS, lambda: None)
         self._repeat(self._mark_store_if_leading, MARK_SECONDS, lambda: None)
+        self._repeat(FenceWatch(self._catalog).look, WATCH_SECONDS, lambda: None)
         if self._store.place:  # in case the leader has a copy, and so makes no marks
             self._repeat(self._store.mark_if_nobody_has, 1.5 * MARK_SECONDS, lambda: None)
         return self

@@ -11,7 +11,7 @@ fences/NAME             a command that is to commit.      the sender is still wa
                         deletes it before it reads
 fences/NAME/SUBJECT     a sender, before each try of      it is the fence that the command carries
                         a command about that subject
-expired-fences          the leader, every minute          that fence has not expired
+expired-fences          any node, every few seconds       that fence has not expired
 
 A command's subject is the run, observation, model, user or node that it concerns. Subjects share a
 bounded set of keys, so each has several, and its fence is the oldest of their versions. Taking a

@@ -23,7 +23,7 @@ recent/ID               Run          a copy, for as long as it is among the last
 standing                Standing     how the cluster has been shared of late
 users/NAME              User         see `users`
 fences/NAME[/SUBJECT]   (a mark)     their versions fence a user's commands: see `service.fencing`
-expired-fences          (number)     see `fences`
+expired-fences          (numbers)    see `fences`
 allowances/NAME         (a record)   what the user has committed lately: see `service.allowances`
 intents/FOLDER          (empty)      a request is storing objects there: see `intents`
 deleted/FOLDER          (empty)      see `deletion`, also for `used/` and `deletions`
