@@ -38,7 +38,25 @@ Nothing that has finished is rewritten. `state/migration.py` adapts it as it is 
 - Such a run repeats all its work, and its earlier products count against its owner's quota.
 - It is planned for the nodes that are active at that moment. The runbook therefore undrains only after all have started.
 - A branch that is planned before its unfinished parent takes the earlier version's cycle. Otherwise it waits until the parent has repeated that cycle, and fails if the parent never does.
-- A node of 111f88ec that is left running is not stopped by the new number. All nodes must still be upgraded together.
+
+## Nodes that are left running
+
+111f88ec reads the format only as a process starts, or first uses the store. Its code cannot be changed, so the question is what it already obeys.
+
+| option | verdict |
+|---|---|
+| upgrade nothing while such a node reports | Chosen. It costs one wait of 10 s, and only if some node did not shut down cleanly |
+| in the upgrade's commit, rewrite `leader`, and name first a mark that no store has | Chosen, for a node that was frozen or cut off. Its coordinator is fenced at once, and it takes its store for an old copy |
+| list such a node without its URL | Chosen, since clients learn of nodes from that list |
+| upgrade nothing while such a node has a record, even a silent one | Not built. It is the stricter rule, but every machine that had ever died would hold the upgrade up until an admin vouched for it |
+| move the catalog to keys that 111f88ec does not read | Not built. It alone would fence every commit. But it takes many commits, and an old node that saw half of the tickets could delete what a run needs |
+| make runs' records unreadable to 111f88ec | Rejected by reading. Its `cancel` then writes a placeholder over the record |
+
+In a trial on etcd with that release's own node, the new one waited and named it. The old one was then frozen, and woken after the upgrade, while a clean was going.
+All its processes but the supervisor ended within a second, no object was lost, and it refused a submission.
+
+**What is left.** Its supervisor starts the API again, which still paused a run and opened an ingest when it was asked at its own address. With the cluster's token, that API's commits
+expect no key that it does not itself rewrite, so nothing in the catalog can refuse them. What it writes is a record of format 3, which is read as any other is. The runbook states this limit.
 
 ## Tests
 

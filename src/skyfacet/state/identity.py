@@ -32,10 +32,10 @@ from concurrent.futures import Future
 from contextlib import suppress
 from functools import cache, partial
 
-from skyfacet.catalog import ABSENT, Catalog, Entry
+from skyfacet.catalog import ABSENT, Catalog, Change, Entry
 from skyfacet.errors import BadInputError, NotFoundError, SkyfacetError, UnavailableError
 from skyfacet.state.backends import open_store
-from skyfacet.state.nodes import is_led
+from skyfacet.state.nodes import LEADER, is_led, require_no_earlier_node
 from skyfacet.state.runs import Runs
 from skyfacet.state.users import Users
 from skyfacet.state.versions import record_format, require_known_format
@@ -55,6 +55,7 @@ _OUTDATING_SECONDS = 1.0
 _MARK, _FOUNDER = "store/mark", "store/founder"  # in the catalog
 _LASTING = "_lasting"  # ends the token of a mark that is never deleted
 _BRIEF = "_brief"  # ends that of a mark which follows a write, and is deleted after two more
+_UPGRADED = f"identity/upgrade-this-node.{2**63}.first"  # earlier versions take it for the latest
 _CLAIM_KEY = "identity/founder"
 _NEWLY_MOUNTED = "The store was mounted only just now, and may be a copy: try again in a moment."
 _MARK_KEY = re.compile(r"identity/[\w-]+\.(\d+)\.\w+", re.ASCII)
@@ -89,8 +90,22 @@ def establish_store(url: str, catalog: Catalog) -> str:
             continue
         identity = _claim(store, founder.value.decode())
         catalog.commit({"store": entry.version if entry else ABSENT}, {"store": identity.encode()})
-    record_format(catalog)
+    record_format(catalog, partial(_shutting_out_earlier_nodes, catalog))
     return entry.value.decode()
+
+
+def _shutting_out_earlier_nodes(catalog: Catalog) -> Change:
+    """Return what stops an earlier version's nodes, which read the format only as they start.
+
+    Any that can be heard must be stopped first. One that is frozen or cut off wakes to find its
+    coordinator deposed, and a mark that no store has. It then neither leads, stores nor sweeps.
+    """
+    require_no_earlier_node(catalog)
+    found = catalog.get_many([LEADER, _MARK])
+    put = {LEADER: found[LEADER].value} if LEADER in found else {}
+    if _MARK in found:
+        put[_MARK] = _naming(_marks_in(found[_MARK]))
+    return {key: _version_of(found.get(key)) for key in (LEADER, _MARK)}, put, []
 
 
 def _claim(store: Store, founder: str) -> str:
@@ -206,6 +221,7 @@ class IdentifiedStore:
         """
         if self._catalog is None:
             return False
+        self._identity()  # which may rewrite the marks
         if trust:
             self._require_identity()
             Runs(self._catalog, self).warn_of_restore("store")
@@ -296,7 +312,7 @@ class IdentifiedStore:
         if is_restored:  # only now, or a full store would end new tokens at every attempt
             Users(self._catalog).revoke_all()
         kept = _worth_keeping([key, *marks])
-        named = {_MARK: " ".join(kept).encode()}
+        named = {_MARK: _naming(kept)}
         is_named = self._catalog.commit({_MARK: _version_of(entry)}, named) is not None
         self._has_ruled_out_restore |= is_named
         spent = [each for each in marks if each not in kept and not each.endswith(_LASTING)]
@@ -396,9 +412,12 @@ class IdentifiedStore:
 
 
 def _marks_in(entry: Entry | None) -> list[str]:
-    return (
-        [key for key in entry.value.decode("latin-1").split() if _number_of(key)] if entry else []
-    )
+    keys = entry.value.decode("latin-1").split() if entry else []
+    return [key for key in keys if _number_of(key) and key != _UPGRADED]
+
+
+def _naming(marks: list[str]) -> bytes:
+    return " ".join([_UPGRADED, *marks]).encode()
 
 
 def _version_of(entry: Entry | None) -> int:

@@ -1,10 +1,10 @@
 """The format of a catalog, by which code that cannot read it is kept from changing it."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
-from skyfacet.catalog import ABSENT, Catalog
+from skyfacet.catalog import ABSENT, Catalog, Change
 from skyfacet.errors import BadInputError
 
 FORMAT_VERSION = 4
@@ -38,12 +38,17 @@ def require_known_format(catalog: Catalog) -> None:
         )
 
 
-def record_format(catalog: Catalog) -> None:
-    """Give a catalog of an earlier format the present number, so that earlier code refuses it."""
-    entry = catalog.get(_KEY)
-    if entry is None or (entry.value.isdigit() and int(entry.value) < FORMAT_VERSION):
-        expected = entry.version if entry else ABSENT
-        catalog.commit({_KEY: expected}, {_KEY: str(FORMAT_VERSION).encode()})
+def record_format(catalog: Catalog, also: Callable[[], Change]) -> None:
+    """Give a catalog of an earlier format the present number, so that earlier code refuses it.
+
+    `also` is called before each try, and gives a change that belongs in the same commit.
+    """
+    while (entry := catalog.get(_KEY)) is None or (
+        entry.value.isdigit() and int(entry.value) < FORMAT_VERSION
+    ):
+        expect, put, delete = also()
+        expect[_KEY], put[_KEY] = entry.version if entry else ABSENT, b"%d" % FORMAT_VERSION
+        catalog.commit(expect, put, delete)
 
 
 def begin_conversion(catalog: Catalog, source: str) -> None:
