@@ -156,7 +156,8 @@ def test_pointings_that_111f88ec_joined_are_cleaned_together_only_on_the_users_w
     for name, spread in (("earlier", None), ("measured", 0.0)):
         send_next_day(service.client, name, mixed_pointings=True, pointing_spread=spread)
     record = service.catalog.get("observations/earlier").value
-    assert (as_released := record.replace(b',"pointing_spread":null', b"")) != record
+    as_released = record.replace(b',"pointing_spread":null', b"")
+    assert as_released != record
     service.catalog.commit({}, {"observations/earlier": as_released})
     cleaning, centre = Cleaning(niter=10), SIMULATION.pointing.direction
     for job in (service.client.invert, service.client.selfcal):
