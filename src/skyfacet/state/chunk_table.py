@@ -178,7 +178,7 @@ class _Span:
 
     chunks: range
     rows: NDArray[np.void] | None = None
-    lock: threading.Lock = field(default_factory=threading.Lock)  # so that only one thread reads
+    lock: threading.Lock = field(default_factory=lambda: threading.Lock())  # simulations swap it
 
 
 class ChunkTable:
