@@ -10,8 +10,8 @@ from typing import TypeVar
 from skyfacet.coordinator.fleet import WorkerFleet, WorkerLostError
 from skyfacet.errors import UnavailableError
 from skyfacet.scheduler.messages import WorkAbandonedError, Worker
-from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.errands import ERRANDS_OF_A_KIND, Errand
+from skyfacet.workers.facet_worker import FacetWorker
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ class Errands:
         id, place = f"errand-{self._fleet.fence}-{number}", (worker.node, type(errand))
         self._busy[place] += 1
         try:
-            return await self._fleet.call(worker, seconds, WorkerActor.run_errand, id, errand)
+            return await self._fleet.call(worker, seconds, FacetWorker.run_errand, id, errand)
         except asyncio.CancelledError:
             if not self._fleet.deposed:  # or else the next coordinator's first call ends it
                 self._fleet.end_job(worker, id)

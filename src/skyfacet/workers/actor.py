@@ -24,12 +24,10 @@ from skyfacet.store import Ref, Store
 from skyfacet.store.watched import WatchedStore
 from skyfacet.system import allocator
 from skyfacet.system.logs import identify
-from skyfacet.workers.errands import Errand
 
 log = logging.getLogger(__name__)
 
 State = TypeVar("State")
-T = TypeVar("T")
 
 TRAFFIC_SECONDS = 0.4
 """The seconds over which a link's traffic is measured."""
@@ -126,12 +124,6 @@ class WorkerActor(ABC, Generic[State]):
     def is_damaged(self, ref: Ref) -> bool | None:
         """Return whether an object is lost or damaged, or None if the store does not answer."""
         return is_damaged(self._store, ref)
-
-    @served_by_thread_pool("errands")
-    def run_errand(self, id: str, errand: Errand[T]) -> T:
-        """Do an errand, which is wanted until `end` names its id or another coordinator calls."""
-        asker = self._coordinators
-        return errand(self._store, lambda: asker == self._coordinators and id not in self._ended)
 
     @served_by_thread_pool("control")
     def end(self, job: str) -> int:

@@ -45,7 +45,7 @@ from skyfacet.transform import FacetModel, Subgrid
 from skyfacet.transform.facets import by_image_plane
 from skyfacet.workers.actor import WorkerActor
 from skyfacet.workers.budget import ByteSemaphore
-from skyfacet.workers.errands import ERRAND_THREADS
+from skyfacet.workers.errands import ERRAND_THREADS, Errand
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.peers import MESSAGE_BYTES, PULLS, GridderPeerMethods, PeerCall
 from skyfacet.workers.resident import ResidentFacet
@@ -123,6 +123,12 @@ class FacetWorker(WorkerActor[_State]):
         self._spread = ThreadPoolExecutor(min(FOLD_THREADS, usable_cores()), "fold").map
         self._cache = TileCache()
         self._box_threads = WeakValueDictionary[tuple[str, int], ThreadPoolExecutor]()
+
+    @served_by_thread_pool("errands")
+    def run_errand(self, id: str, errand: Errand[T]) -> T:
+        """Do an errand, which is wanted until `end` names its id or another coordinator calls."""
+        asker = self._coordinators
+        return errand(self._store, lambda: asker == self._coordinators and id not in self._ended)
 
     def _new_state(self, job: Job) -> _State:
         state = _State(job, ByteSemaphore(job.facet_credit_bytes))
