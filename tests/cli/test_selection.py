@@ -85,6 +85,14 @@ def test_windows_channels_and_dumps_are_selected_as_in_wsclean(desk):
     desk.assert_as_wsclean("part.fits", "theirs-dirty.fits")
 
 
+def test_line_channels_are_left_out_and_the_runs_settings_repeat_that(desk):
+    data = desk.linear
+    run = desk.invert("linear --line-channels 1:2~4;6,*:0 -o continuum.fits")
+    lines = np.outer(data.windows == 1, np.isin(CHANNEL, [2, 3, 4, 6])) | (CHANNEL == 0)
+    desk.assert_true("continuum.fits", [data.samples("I", ~lines)])
+    assert 'line-channels = "1:2~4;6,*:0"' in desk.shell.run(f"settings {run.id}")
+
+
 def test_times_as_described_and_frequencies_select_from_several_observations(desk):
     contents = json.loads(desk.shell.run("describe linear --json"))
     first, last = Time(np.array(contents["dumps"])[[2, -1]] / 86400, format="mjd").isot

@@ -73,6 +73,9 @@ def selection(
     independent: Annotated[
         bool, Option("Data that overlap in time, baseline and band were measured separately.")
     ] = False,
+    line_channels: Annotated[
+        str | None, Option("Channels that have no say in the continuum, such as 0:190~270.")
+    ] = None,
 ) -> Selection:
     return Selection(
         windows=None if spw is None else _parse_windows(spw),
@@ -83,6 +86,7 @@ def selection(
         and (_seconds(time_range[0]) - TIME_SLACK, _seconds(time_range[1]) + TIME_SLACK),
         centre=direction(centre),
         independent=independent,
+        line_channels=line_channels,
     )
 
 

@@ -91,12 +91,12 @@ class ChunkSelector:
 
     def kept_channels(self, window: int, first: int, frequencies: Sequence[float]) -> slice:
         """Return which of a selected chunk's channels are not cut from its ends."""
-        return _span_of_true(np.array(self._selection.wanted(window, first, frequencies)))
+        return _span_of_true(np.array(self._selection.continuum(window, first, frequencies)))
 
     def _wanted_channels(self, sampling: Sampling) -> NDArray[np.bool_]:
         frequencies = sampling.frequencies.tolist()
         return np.array(
-            self._selection.wanted(sampling.window, sampling.first_channel, frequencies)
+            self._selection.continuum(sampling.window, sampling.first_channel, frequencies)
         )
 
     def _rows_in_time(self, sampling: Sampling) -> NDArray[np.bool_]:
@@ -127,7 +127,7 @@ class ChunkSelector:
         window = self._contents.window(number)
         assert window is not None, "ingest checks every chunk against the contents"
         whole = window.frequencies[first : first + count]
-        wanted = np.array(self._selection.wanted(number, first, whole))
+        wanted = np.array(self._selection.continuum(number, first, whole))
         if not wanted.any():
             return _SelectedBand()
         kept = whole[_span_of_true(wanted)]

@@ -148,19 +148,22 @@ def groups_for(selection: Selection, files: Sequence[FileSetDescription]) -> lis
     if selection.independent:
         return [[place] for place in range(len(files))]
     groups = defaultdict[object, list[int]](list)
+    numbers_windows = selection.windows or any(line.names_windows for line in selection.lines)
     for place, each in enumerate(file.contents for file in files):
         dumps = each.middles or each.dumps
-        groups[selection.windows and each.windows, selection.dumps and dumps].append(place)
+        groups[numbers_windows and each.windows, selection.dumps and dumps].append(place)
     if len(groups) > 1 and _selects_the_same_if_joined(selection, files):
         return [[*range(len(files))]]
     return list(groups.values())
 
 
 def _selects_the_same_if_joined(selection: Selection, files: Sequence[FileSetDescription]) -> bool:
-    whole, chosen = files[0], set(selection.windows or ())
+    whole, sets = files[0], [selection.windows or (), *(line.windows for line in selection.lines)]
     for file in files[1:]:
         whole, numbers = whole.merged(file, is_accepted=True)
-        if any((old in chosen) != (new in chosen) for old, new in numbers.items()):
+        if any(
+            (old in chosen) != (new in chosen) for chosen in sets for old, new in numbers.items()
+        ):
             return False
     if not selection.dumps:
         return True

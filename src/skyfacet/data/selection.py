@@ -8,6 +8,7 @@ from typing import Self
 
 from skyfacet.data.contents import Contents
 from skyfacet.data.dumps import dumps_of
+from skyfacet.data.lines import LineRange, line_ranges
 from skyfacet.data.sky import Direction, check_direction
 from skyfacet.errors import BadInputError
 
@@ -32,9 +33,13 @@ class Selection:
     centre: Direction | None = None  # J2000: the phase centre, if not the observation's own
     independent: bool = field(default=False, repr=False, compare=False)
     """Whether observations that overlap in time, baseline and band were measured separately."""
+    line_channels: str | None = None
+    """In CASA's syntax. They get no weight, but stay selected, so that gains span them."""
 
     def __post_init__(self) -> None:
         check_direction(self.centre)
+        if self.line_channels is not None:
+            line_ranges(self.line_channels)
         for name, span in (("channels", self.channels), ("dumps", self.dumps)):
             if span and not 0 <= span[0] < span[1]:
                 raise BadInputError(
@@ -52,6 +57,22 @@ class Selection:
     def has_conditions(self) -> bool:
         """Whether the selection may leave data out."""
         return bool(replace(self, centre=None))
+
+    @property
+    def lines(self) -> tuple[LineRange, ...]:
+        return line_ranges(self.line_channels) if self.line_channels else ()
+
+    def continuum(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
+        """Return whether each channel is `wanted` and free of lines, and so keeps its weight."""
+        kept = self.wanted(window, first, frequencies)
+        for line in self.lines:
+            channels = enumerate(zip(kept, frequencies, strict=True), first)
+            kept = [own and not line.holds(window, at, hertz) for at, (own, hertz) in channels]
+        return kept
+
+    def has_continuum(self, contents: Iterable[Contents]) -> bool:
+        windows = (window for each in contents for window in each.windows)
+        return any(any(self.continuum(each.number, 0, each.frequencies)) for each in windows)
 
     def wanted(self, window: int, first: int, frequencies: Sequence[float]) -> list[bool]:
         """Return whether each channel is selected, for channels from `first` of the window on."""

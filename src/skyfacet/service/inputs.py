@@ -7,7 +7,7 @@ from typing import NamedTuple
 from skyfacet.api.schemas import PlanRequest
 from skyfacet.data.selection import Selection
 from skyfacet.data.sky import SAME_POINTING, SPEED_OF_LIGHT, STOKES, Stokes, same_centre, separation
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, NotFoundError
 from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
 from skyfacet.service.repeats import require_distinct_samples, require_no_copies
@@ -50,9 +50,10 @@ class InvertInputs:
         self._require_one_frame()
         self.stokes = self._stokes_parameters()
         self._require_windows()
+        self._require_lines()
         require_no_copies(context, self._members)
         require_distinct_samples(self._members, self._sources, request.selection)
-        self.warnings = list(self._cautions())
+        self.warnings = list(self._cautions(context))
         self.whole = self.data_for_stokes(None, request.selection)
         if needs_weight and not self.whole.observation.accepted.weight_sum:
             raise BadInputError(
@@ -87,7 +88,7 @@ class InvertInputs:
         thin = view.thinned(bands, most)
         return ImageData(thin.observation, thin, thin.picks)
 
-    def _cautions(self) -> Iterator[str]:
+    def _cautions(self, context: Context) -> Iterator[str]:
         request, selection = self._request, self._request.selection
         if {"Q", "U"}.intersection(self.stokes):
             yield (
@@ -96,10 +97,10 @@ class InvertInputs:
                 "does with parang=True."
             )
         is_spectral = request.channels_out > 1 or selection.channels or selection.frequencies
-        if request.subtract and is_spectral:
+        if request.subtract and is_spectral and not _left_lines_out(context, request.subtract):
             yield (
                 "If the subtracted model was fitted to channels that have a spectral line, it "
-                "takes a part of that line away too: fit it to line-free channels alone."
+                "takes a part of that line away too: fit it with --line-channels."
             )
 
     def _require_one_centre(self) -> None:
@@ -158,6 +159,25 @@ class InvertInputs:
             raise BadInputError(f"{listing}: {remedy}.")
         return [each for each in STOKES if each in wanted]
 
+    def _require_lines(self) -> None:
+        lines = self._request.selection.lines
+        if lines and self._request.channels_out > 1:
+            raise BadInputError("Sub-bands would lose their lines: leave out --line-channels.")
+        windows = (
+            [window for source in self._sources for window in source.contents.windows]
+            if lines
+            else []
+        )
+        for line in lines:
+            channels = (
+                (each.number, *own) for each in windows for own in enumerate(each.frequencies)
+            )
+            if not any(line.holds(*each) for each in channels):
+                raise BadInputError(
+                    f"The line channels {line.written} are not in the data: "
+                    "`skyfacet describe NAME` shows what there is."
+                )
+
     def _require_windows(self) -> None:
         if (wanted := self._request.selection.windows) is None:
             return
@@ -165,3 +185,10 @@ class InvertInputs:
         if absent := sorted(set(wanted) - there):
             listing = ", ".join(map(str, sorted(there)))
             raise BadInputError(f"There is no spectral window {absent[0]}: choose from {listing}.")
+
+
+def _left_lines_out(context: Context, model: str) -> bool:
+    try:
+        return bool(context.runs.get(model).observation.selection.lines)
+    except NotFoundError:  # it is an uploaded model
+        return False

@@ -256,6 +256,11 @@ class GainSolveSetup:
                 f"name one from {antennas[0]} to {antennas[-1]} as the reference."
             )
         parts = selection.split(contents, calibration.bands)
+        if not all(part.has_continuum(contents) for part in parts):
+            raise BadInputError(
+                "A band of the solve has only line channels, which would leave them without gains: "
+                "solve in fewer bands."
+            )
         bands = tuple(part.frequencies for part in parts if part.frequencies)
         intervals = SolutionIntervals(
             _time_intervals(calibration.seconds, contents, selection), bands, antennas

@@ -72,6 +72,7 @@ class BandpassBins:
         self.middles: Floats = self._spans.mean(axis=1)
         counts, own = [len(window) for window in windows], np.arange(len(self._spans))
         ends = np.cumsum(counts, dtype=int)
+        self._windows = np.split(own, ends[:-1])
         self._below = np.maximum(own - 1, np.repeat(ends - counts, counts))
         self._above = np.minimum(own + 1, np.repeat(ends - 1, counts))
 
@@ -86,6 +87,18 @@ class BandpassBins:
         """Return each frequency's distance from the middle of its bin, in Hz."""
         bins = self.of(frequencies)
         return frequencies.clip(*self._spans[bins].T) - self.middles[bins]
+
+    def bridged(self, logarithms: NDArray, known: NDArray[np.bool_]) -> NDArray:
+        """Interpolate an [antenna, bin] bandpass over the bins that are not `known`, such as a
+        line's. Each window stands alone, and its last known bin holds to its edge."""
+        out = logarithms.copy()
+        for bins in self._windows:
+            ends, gaps = bins[known[bins]], bins[~known[bins]]
+            if len(ends) and len(gaps):
+                places = np.interp(self.middles[gaps], self.middles[ends], np.arange(len(ends)))
+                below, above = ends[np.floor(places).astype(int)], ends[np.ceil(places).astype(int)]
+                out[:, gaps] = out[:, below] + (out[:, above] - out[:, below]) * (places % 1)
+        return out
 
     def with_slopes(self, logarithms: NDArray[np.complex64]) -> NDArray[np.complex64]:
         """Give a bandpass's [antenna, bin] logarithms a last axis, of value and slope per hertz.

@@ -47,7 +47,8 @@ def refine_bandpass(
 
     Whatever a fast term can fit is left to it, since it takes its step from the same residuals.
     With `normalise`, the antennas' common smooth amplitude stays 1, and the sky keeps its spectrum.
-    If `cautious`, a bin that holds a line takes the gains of its neighbours.
+    If `cautious`, a bin that holds a line takes the gains of its neighbours. So does one with no
+    data at all.
     """
     power, present = sums.power, sums.power > 0
     if not (present.any() and sums.scatter[0]):
@@ -82,7 +83,7 @@ def refine_bandpass(
         smooth = smooth_part(estimate.real, present, bins, band)
         fitted = shrunk(estimate.real - smooth)
         fitted += -smooth_part(fitted, present, bins, band) if normalise else smooth
-    new = fitted + phases
+    new = bins.bridged(fitted + phases, present.any(axis=0))
     return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)
 
 
