@@ -48,4 +48,7 @@ Ceph had rebuilt everything meanwhile. The check now demands progress only if th
 
 **One run failed its deadline.** Seed 4504 had four racks, `--another` and the audit's users too, on the same five cores, beside another campaign, while the whole machine had six times as many runnable processes as cores.
 Nothing was lost, and the worst error was 1.7e-7. But four self-calibrations had not ended 300 s after the last fault. The two older ones had reached 58% and 65%, and all four had advanced steadily.
-That looks like a lack of processors, which only a run on a quiet machine can confirm. It was not repeated, and the deadline is unchanged.
+That looked like a lack of processors. To test that, it was run once more, unchanged, on a machine with about one runnable process for each core. Every run then ended in time, and all 1,931 commits and 1,392 objects were kept.
+
+Its self-calibrations could now be judged, and two restored images were 6 and 7% from what the judge expected. The survey had put two sources on the edge into the gains, and restoring adds those, as the guide says. The judge did not.
+It now adds them from the gains that it read over HTTP, and with the same record and the same tolerance the worst error of a restored image is 5.8e-8.

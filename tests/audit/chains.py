@@ -34,6 +34,16 @@ class Chain:
         levels = [np.interp(metres, usual["metres"], each) for each in usual["by_length"]]
         return Expected(np.transpose(levels), own.min(axis=2).max(axis=0), usual["inflation"])
 
+    def outside(self, bands: list[dict[str, Any]], size: int) -> tuple[np.ndarray, ...]:
+        """The y, x and flux of each point that is in no model, by the weights of these bands."""
+        [(low, high)] = self._axes["bands"]
+        hertz = np.array([(e["low"] + e["high"]) / 2 * (1 + e["moments"][1]) for e in bands])
+        x, weights = (2 * hertz - low - high) / (high - low), [each["weight"] for each in bands]
+        points = [point for e in self.directions if not e["patches"] for point in e["points"]]
+        fluxes = [np.average(np.polyval(e["spectrum"][::-1], x), weights=weights) for e in points]
+        l, m = (np.array([point[each] for point in points]) / nights.PIXEL for each in "lm")
+        return size / 2 + m, size / 2 - l, np.array(fluxes)
+
     def corrected(self, samples: nights.Samples) -> np.ndarray:
         """The data over the gains, less what the directions add to the model."""
         frequencies, [(low, high)] = samples["frequency"], self._axes["bands"]

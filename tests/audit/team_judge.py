@@ -165,7 +165,7 @@ class TeamJudge(Judge):
                     label = "thinned " * step["thin"] + "cleans on several facets"
                     self.evidence[label] += len(tiles) > 1
             elif kind == "restored":
-                self._restored_is_right(path, step, last["steps"], data.size)
+                self._restored_is_right(path, step, last["steps"], data.size, applied[0])
                 self._counts_are_of(path, name, data.everything, [data.samples])
             elif kind not in ("solve", "outliers"):
                 if name == "residual-unrejected" or (name == "residual-final-0" and varies):
@@ -345,7 +345,9 @@ class TeamJudge(Judge):
         self.evidence["models with spectra"] += bool(terms)
         return Model((y, x, pixels[:, y, x]), form["reference"])
 
-    def _restored_is_right(self, path: str, step: Line, steps: list[Line], size: int) -> None:
+    def _restored_is_right(
+        self, path: str, step: Line, steps: list[Line], size: int, table: Table | None
+    ) -> None:
         name, earlier = step["name"], steps[: steps.index(step)]
         sound = {each["kind"]: each["name"] for each in earlier if not each["discarded"]}
         expired = {each["name"] for each in steps if each["expired"]}
@@ -358,6 +360,10 @@ class TeamJudge(Judge):
         residual, pixels = self._image(path, sound["image"])[:size, :size], pixels[:size, :size]
         least, most = (each[y, x] for each in without_ripples(pixels, residual, beam))
         right = residual[y, x] + nights.beam_sums(model, beam, y, x) + (least + most) / 2
+        if table and table.chain:  # what was subtracted on the edge is restored too
+            stored = self._stored(path, sound["image"])
+            bands = stored["sub_bands"] or stored["band_weights"]
+            right += nights.beam_sums(table.chain.outside(bands, size), beam, y, x)
         expected = Pixels(right, right, abs(most - least) / 2)
         self._close("restored image", path, *expected.beside(self._image(path, name)[y, x]))
 
