@@ -91,6 +91,8 @@ def test_line_channels_are_left_out_and_the_runs_settings_repeat_that(desk):
     lines = np.outer(data.windows == 1, np.isin(CHANNEL, [2, 3, 4, 6])) | (CHANNEL == 0)
     desk.assert_true("continuum.fits", [data.samples("I", ~lines)])
     assert 'line-channels = "1:2~4;6,*:0"' in desk.shell.run(f"settings {run.id}")
+    warnings = desk.invert(f"linear --subtract {run.id} --channel-range 2 5").warnings
+    assert "spectral line" not in " ".join(warnings)
 
 
 def test_times_as_described_and_frequencies_select_from_several_observations(desk):

@@ -73,7 +73,7 @@ def test_lines_have_no_say_in_a_self_calibration_and_get_its_gains():
 
     store, last = loud.service.store, run.history.outcomes[-1].data.observation
     contents = whole_source(store, last.members[0]).contents
-    stored = run.history.latest("gains").result.gains(store)
+    stored = run.history.latest("solve").result.read(store).gains
     assert stored.solving.covers(contents, Selection())
     gains = open_gains(store, stored).evaluate(contents.dumps, contents.windows[0].frequencies)
     assert np.abs(gains[:, 8:14] / gains[:, :8].mean(axis=1, keepdims=True) - 1).max() < 0.05
