@@ -51,6 +51,7 @@ def refine_bandpass(
     data at all.
     """
     power, present = sums.power, sums.power > 0
+    power_of_bins = power.sum(axis=0)
     if not (present.any() and sums.scatter[0]):
         return old
     scale = max(1 + sums.cross.real.sum() / power.sum(), MIN_SCALE)  # as in `newton_step`
@@ -83,7 +84,7 @@ def refine_bandpass(
         smooth = smooth_part(estimate.real, present, bins, band)
         fitted = shrunk(estimate.real - smooth)
         fitted += -smooth_part(fitted, present, bins, band) if normalise else smooth
-    new = bins.bridged(fitted + phases, present.any(axis=0))
+    new = bins.bridged(fitted + phases, power_of_bins > 0)
     return np.where(is_usable(new[..., None]), new, old).astype(np.complex64)
 
 
