@@ -15,7 +15,17 @@ Counting a user's bytes reads every open row, so it is done only when less than 
 for its space, and reads the queue, every 10 s. If that fails, the last figure stands, so an outage of Ceph's monitors refuses nothing.
 
 **Limits.** Each process gives away up to 1/256 of the spare room before it looks again, and uploads under way are not seen, so the room is not exact. The first version gave half, with which two processes could fill the store. Checkpoints have no room kept, and are skipped when it is short.
-Admins are exempt, as they are in the catalog: a run's size is an upper estimate, and the only user of a laptop should be able to try. S3 does not tell its space.
+
+**Admins** were exempt at first, so their uploads could stop an accepted run. They must now leave the room of queued runs, but no sixteenth. With nothing queued they may try anything,
+since a run's size is an upper estimate, and the only user of a laptop should be able to try. Each of their uploads now makes the check in a thread, as a user's does. That was not timed.
+
+**S3** has no request that tells a bucket's capacity or free space, and a server's own administration differs by make and needs other keys. None of these was built:
+
+| option | verdict |
+|---|---|
+| store filler as large as each accepted run's result, and delete it as the run writes | It writes every result twice, and another's upload can take the room between the deletion and the write |
+| learn the size from the first refusal | The store is full by then, and other buckets share its disks |
+| have the admin declare a size | It keeps room only if that number is right, as quotas that add up to it already do |
 
 ## Intents
 

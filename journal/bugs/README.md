@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 362 bugs, 334 are fixed, 11 went with their feature, 11 leave a stated limit, and 6 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 362 bugs, 334 are fixed, 11 went with their feature, 12 leave a stated limit, and 5 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -349,7 +349,7 @@ Of 362 bugs, 334 are fixed, 11 went with their feature, 11 leave a stated limit,
 | [With SeaweedFS, `site status` and `site repair` passed over read-only volumes](seaweed-status-skips-read-only-volumes.md) | gone with its feature |
 | [A request whose commit failed kept a name, or left an object](refused-regroup-keeps-its-name.md) | fixed |
 | [A process kept the locations of chunks that it had misread once](misread-locations-are-kept.md) | fixed |
-| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | **partly fixed** |
+| [A user who has no quota can fill the store, and so stop the others](user-without-a-quota-fills-the-store.md) | a stated limit remains |
 | [A branch with no cycles erased a line if 30df955 had completed its parent](branch-of-an-older-run-erases-a-line.md) | fixed |
 | [A branch was planned without its parent's spectral terms](branch-plans-for-too-few-terms.md) | fixed |
 | [A read that a deletion overtook said that the store had lost an object](slow-read-calls-a-deleted-thing-lost.md) | fixed |

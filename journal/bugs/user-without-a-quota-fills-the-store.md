@@ -1,6 +1,6 @@
 # A user who has no quota can fill the store, and so stop the others
 
-Scripts: none. State: fixed where the store tells its free space. The places for planning, below, are a limit.
+Scripts: none. State: fixed where the store tells its free space. S3 and the places for planning, below, are limits.
 
 Found by: the independent audit of the promises, from `SECURITY.md`.
 
@@ -10,7 +10,7 @@ The ingest could be deleted while the store was full. The run completed 9 s late
 
 **Cause.** A user has no quota of bytes until an admin gives one, and one user's quota keeps no room for them.
 
-**Fix.** [The store keeps room](../room-and-intents.md) for queued runs, and each user leaves some for the others. On S3 only quotas can do that.
+**Fix.** [The store keeps room](../room-and-intents.md) for queued runs, against admins too, and each user leaves some for the others. On S3 only quotas can do that.
 
 **Why there is no default quota.** No limit that Skyfacet could choose is safe. One observation of 400 TB may rightly take most of a store, S3 does not say how large it is, and a default quota would refuse such an ingest halfway, or at once after an upgrade.
 To keep each user's unused quota free would refuse ordinary work wherever the quotas add up to more than the store, as they usually do. To keep room only for the results of accepted runs would let those finish, but

@@ -241,9 +241,10 @@ def test_one_user_cannot_fill_the_store_for_the_others(service, free_bytes, quot
 
 
 @pytest.mark.parametrize("kind", ["invert", "regroup"])
-def test_an_upload_never_takes_the_room_of_an_accepted_run(service, free_bytes, kind):
+@pytest.mark.parametrize("admin", [False, True])
+def test_an_upload_never_takes_the_room_of_an_accepted_run(service, free_bytes, kind, admin):
     service.add_node()
-    source, ann, hog = service.simulate(), service.user("ann"), service.user("hog")
+    source, ann, hog = service.simulate(), service.user("ann"), service.user("hog", admin=admin)
     if kind == "invert":
         run, needed = ann.invert("obs", replace(IMAGE, size=512, pixel=IMAGE.pixel / 4)), 4 * 512**2
     else:
@@ -270,6 +271,20 @@ def test_a_run_is_refused_if_its_result_would_not_fit_beside_those_accepted(serv
     assert service.contents() == before
     ann.cancel(first.id)
     ann.invert("obs", image)
+
+
+def test_an_admin_may_try_a_run_that_seems_too_large_unless_others_need_the_room(
+    service, free_bytes
+):
+    service.add_node()
+    service.simulate(streamed=True)
+    admin, large = service.client, replace(IMAGE, size=2048, pixel=IMAGE.pixel / 16)
+    admin.connection.patience = 0
+    accepted = service.user("ann").invert("obs", IMAGE)
+    with pytest.raises(UnavailableError, match="no room"):
+        admin.invert("obs", large)
+    admin.cancel(accepted.id)
+    assert admin.invert("obs", large).state == "queued"
 
 
 def test_a_user_whose_quota_is_full_may_repeat_an_ingest(service, tmp_path, monkeypatch):

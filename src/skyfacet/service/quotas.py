@@ -137,8 +137,9 @@ class StorageUsage:
         quota. Give `to_write` if the store needs other room than a quota is charged for.
         """
         self._require_quota(user, wanted, afresh)
-        if not user.admin and (size := wanted.store if to_write is None else to_write):
-            self._room.require(size, partial(self._stored_bytes, user, size))
+        if size := wanted.store if to_write is None else to_write:
+            held = None if user.admin else partial(self._stored_bytes, user, size)
+            self._room.require(size, held)
 
     def _require_quota(self, user: User, wanted: Usage, afresh: bool) -> None:
         """Nothing is refused without a new count. Data of a user with no quota cost no read."""

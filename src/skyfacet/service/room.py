@@ -1,7 +1,7 @@
 """Keeping room in the store for work that has been accepted, whatever the users' quotas are.
 
-The room that queued runs have yet to fill is not given to anything new. Of the rest, a user must
-leave free a share of what they store. So whoever has most is stopped first, and the others go on.
+The room that queued runs have yet to fill is not given to anything new. Of the rest, a user who
+is no admin must leave free a share of what they store. So whoever has most is stopped first.
 Like a quota, this is not exact. It needs a store that tells its free space, which S3 does not.
 """
 
@@ -42,20 +42,26 @@ class StoreRoom:
     def __init__(self, runs: Runs) -> None:
         self._runs = runs
         self._spare, self._used = math.inf, 0  # bytes, when they were measured
+        self._is_needed = False  # whether queued runs had anything to store then
         self._given = 0  # since then
         self._expires = 0.0
         self._measuring = threading.Lock()
 
-    def require(self, size: int, held: Callable[[], int]) -> None:
+    def require(self, size: int, held: Callable[[], int] | None) -> None:
         """Raise `StoreFullError`, unless a user who stores `held()` bytes may add `size`.
 
-        `held` may be slow, so it is called only when the store is nearly full.
+        `held` may be slow, so it is called only when the store is nearly full. It is None for
+        an admin, who may try whatever takes nothing from queued runs, since sizes are estimates.
         """
         if time.monotonic() > self._expires or SHARES * (self._given + size) > self._spare:
             self._measure()
         left = self._spare - self._given - size
         is_plenty = left >= LEFT_FREE * (self._used + self._given + size)
-        if not is_plenty and (left < 0 or left < LEFT_FREE * (held() + size)):
+        if held is None:
+            is_refused = left < 0 and self._is_needed
+        else:
+            is_refused = not is_plenty and (left < 0 or left < LEFT_FREE * (held() + size))
+        if is_refused:
             self._expires = 0.0  # the next try should see what has been freed
             raise StoreFullError(
                 f"The store has no room for {size:,} bytes more of yours, since what is free is "
@@ -70,10 +76,12 @@ class StoreRoom:
             return
         try:
             with suppress(UnavailableError):
-                health, spare = self._runs.store.health(), math.inf
+                health, spare, needed = self._runs.store.health(), math.inf, 0
                 if health.free_bytes is not None:
                     queued = (run for run in self._runs.queued() if run.state in ACTIVE)
-                    spare = health.free_bytes - sum(map(unwritten_bytes, queued))
+                    needed = sum(map(unwritten_bytes, queued))
+                    spare = health.free_bytes - needed
+                self._is_needed = needed > 0
                 self._spare, self._used, self._given = spare, health.used_bytes or 0, 0
         finally:
             self._expires = time.monotonic() + MEASURE_SECONDS

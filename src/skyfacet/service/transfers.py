@@ -33,17 +33,16 @@ async def upload(
     request: Request,
     budget: Budget,
     expected: str,
-    authorise: Callable[[int], object] | None,
+    authorise: Callable[[int], object],
     keep: Callable[[memoryview], object],
 ) -> None:
     """Read a request's body once the budget has room, check its checksum, and pass it to `keep`.
 
     No memory is reserved until `authorise`, which is given the body's size in bytes, has returned.
-    It may block. None means that the caller is already known to be allowed.
+    It may block.
     """
     size = int(request.headers.get("content-length", 0))
-    if authorise:
-        await budget.run(lambda: authorise(size))
+    await budget.run(lambda: authorise(size))
     async with budget.room(size) as holding:
         body, filled = np.empty(size, np.uint8).data, 0
         with suppress(ClientDisconnect):

@@ -139,8 +139,8 @@ def _remember_writer(context: Context, caller: User, name: str) -> None:
 
 def _upload_check(
     context: Context, caller: User, name: str, indices: list[int]
-) -> Callable[[int], None] | None:
-    """Return the check of ownership and quota to make before an upload, or None if none is needed.
+) -> Callable[[int], None]:
+    """Return the check of ownership and room to make before an upload.
 
     Remembering the owner saves each chunk a read of the catalog. Accepting it checks again.
     """
@@ -156,7 +156,7 @@ def _upload_check(
             if not context.observations.has_accepted(name, indices):  # a repeat takes no room
                 raise
 
-    return None if caller.admin and caller.max_bytes is None else authorise
+    return authorise
 
 
 @router.get("/{name}/contents")
