@@ -78,4 +78,4 @@ Each set then took five more exports, between which another program added column
 Reading found one fault. If the earlier export had corrected another column than `DATA`, and that column had since been rewritten or removed, its rows counted as new. `DATA` then kept the scaled weights. The command now asks.
 
 A full disk aborted 2 of 66 more tries, and harmed nothing. Both failures were casacore's rewriting of the draft's `table.lock`. A link to memory would prevent them, as it does for `table.dat`.
-That was not built, because every killed export would then leave a link into `/proc` inside the set, which copying tools follow.
+Every killed export would then leave a link into `/proc` inside the set, so [it was mended otherwise](bugs/full-disk-aborts.md).

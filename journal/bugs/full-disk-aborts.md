@@ -14,4 +14,11 @@ Found by: the independent review of commit 30df955.
 
 **Cost.** None.
 
-**Review.** An independent review filled a small disk just as the draft was closed, and the command still aborted. It added the link to memory. The destructor also rewrites a few bytes of the draft's lock file in place, which could fail on a full file system that copies on writing. That was not tried, and the set would be unharmed.
+**Review.** An independent review filled a small disk just as the draft was closed, and the command still aborted. It added the link to memory.
+
+**The other aborts.** The destructor also rewrites the draft's lock file, which a full file system that copies on writing refuses. Casacore's descriptor of it is now pointed at memory, which leaves no link in the set.
+That was thought to be the last case, and was not. With "no space left" at each write to a real file in turn, 16 of 154 tries of the three kinds of export still aborted, nearly all at a header that casacore writes from a destructor.
+So `formats/ms/aborts.py` gives C++ a handler for termination, which deletes the draft, prints one sentence and exits with 1. Then none of the 154 aborted.
+`test_an_export_that_casacore_would_abort_ends_with_one_sentence` fails without either change.
+
+**The limit.** That handler may not return, so a Python program ends there too. Writing from a child process would spare it, but the rows come through the caller's connection. That was not built.

@@ -466,6 +466,40 @@ def test_a_disk_that_fills_as_the_draft_is_closed_does_not_abort_the_export(tmp_
     subprocess.run(command, check=True, cwd=Path(__file__).parents[2])
 
 
+def export_as_the_disk_refuses(path, refused):
+    """Have the draft's lock file or headers meet a full disk, once its column is written."""
+    predicted, sync = predictions(path), swap.Draft.sync
+
+    def syncing(draft):
+        lock = Path(draft.table.name(), "table.lock")
+        if refused == "headers":
+            resource.setrlimit(resource.RLIMIT_FSIZE, (100, resource.RLIM_INFINITY))
+        else:  # as on a file system that copies on writing
+            if descriptor := swap._descriptors_in(lock.parent).get(lock.name):
+                os.dup2(os.open("/dev/full", os.O_RDWR), descriptor)
+            lock.unlink()
+            lock.symlink_to("/dev/full")
+        sync(draft)
+
+    swap.Draft.sync = syncing
+    try:
+        write_model_column(path, predicted)
+    except BadInputError as error:
+        sys.exit(str(error))
+
+
+@pytest.mark.parametrize("refused", ["lock", "headers"])
+def test_an_export_that_casacore_would_abort_ends_with_one_sentence(tmp_path, refused):
+    before = files(path := build(tmp_path / "a.ms"))
+    code = f"import {__name__} as t; t.export_as_the_disk_refuses(t.Path('{path}'), '{refused}')"
+    ended = subprocess.run(
+        [sys.executable, "-c", code], cwd=Path(__file__).parents[2], capture_output=True, text=True
+    )
+    [sentence] = ended.stderr.splitlines()
+    assert ended.returncode == 1 and str(path) in sentence and "disk" in sentence
+    assert files(path) == before and not (path / "skyfacet.partial").exists()
+
+
 def test_every_new_file_is_durable_before_the_set_names_it(tmp_path, monkeypatch):
     path, synced, moved = build(tmp_path / "a.ms"), set(), []
     predicted, sync, replace = predictions(path), os.fsync, Path.replace

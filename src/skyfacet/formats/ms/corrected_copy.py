@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.errors import BadInputError
+from skyfacet.formats.ms.aborts import explaining_aborts
 from skyfacet.formats.ms.correcting import (
     CorrectedRows,
     Correction,
@@ -123,7 +124,10 @@ def _copy_other_columns(view: Table, folder: Path, new: Path) -> None:
     names = [n for n in view.colnames() if n not in left_out and not n.startswith("SKYFACET_")]
     escaped = ("\\" + "\\".join(name) for name in names)  # or TaQL would read A-B as a difference
     try:
-        with closing(view.query(columns=",".join(escaped))) as chosen:
+        with (
+            explaining_aborts(folder.parent),
+            closing(view.query(columns=",".join(escaped))) as chosen,
+        ):
             chosen.copy(str(folder), deep=True, valuecopy=True).close()
     except RuntimeError as error:
         detail = " ".join(str(error).split()).rstrip(".")

@@ -16,6 +16,7 @@ from collections.abc import Collection, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 from casacore.tables import makearrcoldesc, maketabdesc
@@ -24,6 +25,7 @@ from numpy.typing import NDArray
 from skyfacet.errors import BadInputError
 from skyfacet.formats.archive import Rows
 from skyfacet.formats.ms import superseded
+from skyfacet.formats.ms.aborts import explaining_aborts
 from skyfacet.formats.ms.joined import joined_set_with
 from skyfacet.formats.ms.tables import (
     Table,
@@ -446,17 +448,21 @@ def _link_draft(main: Table, scratch: Path) -> Path:
 
 @contextmanager
 def _open_draft(folder: Path, description: _Description = None) -> Iterator[Table]:
-    """Open a draft for writing, and close it in a way that a full disk cannot abort.
+    """Open a draft in a scratch folder for writing, and close it in a way that needs no room.
 
     Casacore's destructor writes `table.dat_tmp` and renames it, and ends the process if it cannot.
-    So that name is made a link to memory, which is then saved.
+    So that name is made a link to memory, which is then saved. The lock file is kept in memory too,
+    since a table that cannot rewrite it cannot be closed. Nobody else opens a draft.
     """
     saved, link = folder / "table.dat", folder / "table.dat_tmp"
-    with os.fdopen(os.memfd_create(saved.name), "rb") as memory:
+    with explaining_aborts(folder.parent), _file_in_memory() as memory, _file_in_memory() as lock:
         table = Table(
             str(folder), description or False, readonly=False, lockoptions="permanent", ack=False
         )
         try:
+            own = _descriptors_in(folder)[_LOCK]
+            os.pwrite(lock.fileno(), os.pread(own, os.fstat(own).st_size, 0), 0)
+            os.dup2(lock.fileno(), own, inheritable=False)
             yield table
         finally:
             try:
@@ -467,6 +473,12 @@ def _open_draft(folder: Path, description: _Description = None) -> Iterator[Tabl
                 link.unlink(missing_ok=True)
                 saved.unlink()
         saved.write_bytes(memory.read())
+        lock.seek(0)
+        (folder / _LOCK).write_bytes(lock.read())
+
+
+def _file_in_memory() -> BinaryIO:
+    return os.fdopen(os.memfd_create("draft"), "rb")
 
 
 def _tidy(folder: Path, numbers: set[int]) -> None:
