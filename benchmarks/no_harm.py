@@ -12,10 +12,11 @@ import argparse
 import sys
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 from tests.support.inline_runs import Finished
-from tests.support.random_skies import Case, Trial
+from tests.support.random_skies import EXTRAS, Case, Trial
 
 _FIGURES = (
     *("rms", "peak", "model_flux", "thermal_noise", "sidelobe", "flux_lost", "flux_invented"),
@@ -25,8 +26,7 @@ _FIGURES = (
 )
 
 
-def run_case(seed: int, steps: bool) -> tuple[str, Trial]:
-    case = Case.random(seed)
+def run_case(case: Case, steps: bool) -> tuple[str, Trial]:
     run = case.service.selfcal(**case.request)
     trial = case.trial(run)
     return "\n".join([f"{case} | {trial}", *(lines_of_steps(run) if steps else ())]), trial
@@ -55,8 +55,14 @@ def rates(trials: Sequence[Trial]) -> str:
 
 def main(arguments: argparse.Namespace) -> int:
     seeds, trials = range(arguments.first, arguments.stop), []
+    cases = [
+        replace(case, draw=draw, missing=arguments.missing)
+        for case in map(Case.random, seeds)
+        for draw in range(arguments.draws)
+        if not arguments.only or set(arguments.only) & set(case.extras)
+    ]
     with ProcessPoolExecutor(arguments.jobs) as pool:
-        for text, trial in pool.map(partial(run_case, steps=arguments.steps), seeds):
+        for text, trial in pool.map(partial(run_case, steps=arguments.steps), cases):
             print(text, flush=True)
             trials.append(trial)
     print(rates(trials))
@@ -70,5 +76,8 @@ if __name__ == "__main__":
     parser.add_argument("first", type=int)
     parser.add_argument("stop", type=int)
     parser.add_argument("--jobs", type=int, default=1)
+    parser.add_argument("--draws", type=int, default=1, help="of each case's noise")
+    parser.add_argument("--missing", type=float, default=0, help="leave out this share of the rows")
+    parser.add_argument("--only", nargs="+", choices=EXTRAS, help="the cases with any of these")
     parser.add_argument("--steps", action="store_true", help="print each step's figures too")
     sys.exit(main(parser.parse_args()))

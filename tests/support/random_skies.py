@@ -107,6 +107,8 @@ class Case:
     steady: float = 0.0  # the share of their variance that never changes
     interference: float = 0.0  # in sigmas of one sample
     weighting: Weighting = NATURAL
+    draw: int = 0  # of the noise: any other has the same array, sky and gains
+    missing: float = 0.0  # the share of the rows that are left out, at random
     extras: tuple[str, ...] = ()  # only to describe it
 
     @classmethod
@@ -185,6 +187,7 @@ class Case:
         data = sum(self._visibilities(each, uvw, frequencies, dumps) for each in self.sources)
         gains = self._gains(dice)
         data *= (gains[dumps, pairs[:, 0]] * gains[dumps, pairs[:, 1]].conj())[:, None]
+        dice = np.random.default_rng([self.seed, 1, self.draw]) if self.draw else dice
         noise = dice.normal(size=(*data.shape, 2)) @ [1, 1j]
         bursts = dice.random(len(data))[:, None] < 0.01
         bursts = bursts | (dice.random((self.dumps, self.channels)) < 0.01)[dumps]
@@ -195,7 +198,7 @@ class Case:
         names, ends = tuple(f"A{n}" for n in range(self.antennas)), times[[0, -1]].tolist()
         contents = Contents((window,), tuple(ends), tuple(times.tolist()), names)
         sampling = Sampling(uvw, frequencies, np.arange(len(uvw)), 0, 0, times[dumps], pairs)
-        whole = Chunk(sampling, data, np.ones((len(data), 1), np.float32))
+        whole = Chunk(sampling, data, np.float32(dice.random((len(data), 1)) >= self.missing))
         bands = channel_blocks(frequencies)
         chunks = (whole.take(rows, band) for rows in group_rows(uvw, frequencies) for band in bands)
         pointing = Pointing(1.0, declination, *band_centre_and_width(window.channels))
