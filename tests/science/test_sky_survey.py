@@ -61,6 +61,21 @@ def test_a_line_or_a_flare_is_found_with_its_flux(when, axis):
     assert places([found]) == pytest.approx(np.array([(20, 10)]), abs=0.05) and not sky.outside
 
 
+def test_a_flare_is_not_put_on_a_sidelobe_that_errors_have_raised_above_it():
+    brightest = max(surveyed(Case.random(33033)).transients, key=lambda each: each.fluxes)
+    assert places([brightest]) == pytest.approx(np.array([(24, -35.2)]), abs=1)  # a beam is 5
+
+
+@pytest.mark.parametrize("missing", [0, 0.1])
+def test_a_flare_is_found_that_shows_only_without_the_steady_sky(missing):
+    [found] = surveyed(replace(Case.random(60005), missing=missing)).transients
+    assert found.fluxes == pytest.approx([0.56], rel=0.15)
+
+
+def test_what_errors_scatter_in_one_dump_is_no_faint_flare():
+    assert not surveyed(Case.random(820007)).transients
+
+
 def test_a_survey_goes_on_from_its_checkpoints():
     case = Case(1, (*BRIGHT, Source(120, -90, 8)))
     sky, service = surveyed(case), case.service

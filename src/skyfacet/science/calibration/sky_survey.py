@@ -4,6 +4,7 @@ That is bright sources outside the image, lines and flares. See docs/selfcal.md.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT
@@ -15,9 +16,8 @@ from skyfacet.science.calibration.pursuit import Pursuit
 from skyfacet.science.calibration.samples import NEAR, phasors
 
 _LEAST_SOURCE = {False: 0.2, True: 0.05}
-_LEAST_TRANSIENT = {False: 0.8, True: 0.3}
-"""The shares of the sky's brightness that errors of gain may scatter into a false finding, by
-whether the phases have been corrected. A single dump averages fewer of them away."""
+"""The shares of the sky's brightness that errors of gain may scatter into a false source, by
+whether the phases have been corrected."""
 
 _ABOVE_WHAT_IS_LEFT = 4.0
 """A finding must be this many times the highest peak that all the points leave, or it may belong to
@@ -28,12 +28,10 @@ def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
     """Survey a sample of the data. The points inside are listed only beside other findings."""
     search, loud = Search(sky, _LEAST_SOURCE[is_corrected]), transients.are_loud(sky)
     lone = transients.outliers_are_lone(sky)
-    sky.ignore(loud)
-    for _ in range(ROUNDS):
-        if not search.go_deeper(thorough=bool(loud.any() or search.outside)):
-            break
-        search.refit()
-    varying = transients.find_transients(sky, _LEAST_TRANSIENT[is_corrected])
+    _subtract_steady_points(sky, search, loud)
+    if not loud.any() and (bared := transients.are_loud(sky)).any():  # by the brightest points
+        _subtract_steady_points(sky, search, bared)
+    varying = transients.find_transients(sky, is_corrected)
     if not (varying or search.outside):
         return SurveyedSky(sky.band, lone_outliers=lone)
     sky.ignore(False)
@@ -46,6 +44,15 @@ def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
         tuple(each for each in varying if max(each.fluxes) > least),
         lone,
     )
+
+
+def _subtract_steady_points(sky: Pursuit, search: Search, loud: NDArray[np.bool_]) -> None:
+    """Search without the `loud` samples. If there are any, a finding needs all the steady sky."""
+    sky.ignore(loud)
+    for _ in range(ROUNDS):
+        if not search.go_deeper(thorough=bool(loud.any() or search.outside)):
+            break
+        search.refit()
 
 
 def visibilities_of(sky: SurveyedSky, sampling: Sampling, steady: bool) -> Visibilities:

@@ -6,13 +6,14 @@ of times or channels in which most of a sample is louder than usual, and which o
 
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.science.calibration.chain import Floats
-from skyfacet.science.calibration.directions import Axis, Transient
+from skyfacet.science.calibration.chain import Floats, Visibilities
+from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
 
@@ -23,6 +24,10 @@ _LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's 
 _MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
 _PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
 _MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
+_LEAST = {False: 0.8, True: 0.3}
+"""The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
+whether errors of phase are ruled out. A single dump averages few of them away."""
+
 _STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
 _LONE = 0.1  # of the samples of one time and channel
 _ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
@@ -37,10 +42,10 @@ def are_loud(sky: Pursuit) -> NDArray[np.bool_]:
     return loud
 
 
-def find_transients(sky: Pursuit, share: float) -> list[Transient]:
-    """Find and subtract the lines and flares that have this share of the data's usual amplitude."""
-    least = share * float(np.median(np.abs(sky.samples["value"])))
-    tried = (_fit(sky, axis, edges, least) for axis in _AXES for edges in _loud_runs(sky, axis))
+def find_transients(sky: Pursuit, is_corrected: bool) -> list[Transient]:
+    """Find and subtract the lines and flares, in data whose phases may have been corrected."""
+    runs = ((axis, edges) for axis in _AXES for edges in _loud_runs(sky, axis))
+    tried = (_fit(sky, axis, edges, is_corrected) for axis, edges in runs)
     return [each for each in tried if each]
 
 
@@ -91,17 +96,22 @@ def _loud_runs(sky: Pursuit, axis: Axis) -> Iterator[tuple[float, ...]]:
         yield tuple(edges[run.start : run.stop + 1].tolist())
 
 
-def _fit(sky: Pursuit, axis: Axis, edges: tuple[float, ...], least: float) -> Transient | None:
+def _fit(
+    sky: Pursuit, axis: Axis, edges: tuple[float, ...], is_corrected: bool
+) -> Transient | None:
     """Subtract the point that best explains a loud run of bins, if it explains most of it."""
     part = _part_of(sky, axis, edges)
     if not part:
         return None
     fitted = (part.fit(each.l, each.m, each.pixel) for each in part.peaks(1, 0)[:_PEAKS_TRIED])
-    point = max(filter(None, fitted), key=part.flux_of, default=None)
+    others = ~_within(sky, axis, edges)
+    data = sky.samples["value"][~others]
+    point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)
     if not (point and part.is_compact(point)):
         return None
+    share = _LEAST[is_corrected or _shows_in_power(part, data, point)]
+    least = share * float(np.median(np.abs(sky.samples["value"])))
     found = _measured(part, Transient(point.l, point.m, axis, edges, ()))
-    others = ~_within(sky, axis, edges)
     seen = (sky.samples["value"] * sky.wave(point.l, point.m).conj()).real
     usual, before = np.median(sky.sizes()[others]) ** 2, np.median(part.sizes()) ** 2
     subtract(part, found)
@@ -113,6 +123,28 @@ def _fit(sky: Pursuit, axis: Axis, edges: tuple[float, ...], least: float) -> Tr
         return None
     subtract(sky, found)
     return found
+
+
+def _misfit(part: Pursuit, data: Visibilities, point: PointSource) -> float:
+    """Return how badly a point and the steady sky fit a run's `data`, by Gaussian likelihood.
+
+    Errors of phase can raise a snapshot's sidelobe above its source. But they leave the amplitudes,
+    in which the source beats with the steady sky, so those have a variance of their own.
+    """
+    model = data - part.left + part.flux_of(point) * part.wave(point.l, point.m)
+    along = np.abs(data) - np.abs(model)
+    across = np.abs(data - model) ** 2 - along**2
+    along -= np.average(along, weights=part.weights)  # the errors have dimmed the model
+    return float((part.weights @ along**2) * (part.weights @ across))
+
+
+def _shows_in_power(part: Pursuit, data: Visibilities, point: PointSource) -> bool:
+    """Return whether a run's power, which no phase changes, has a point's beats with the sky."""
+    steady = data - part.left
+    whole = steady + part.flux_of(point) * part.wave(point.l, point.m)
+    misfits = [np.abs(data) ** 2 - np.abs(each) ** 2 for each in (steady, whole)]
+    without, with_it = np.cov(misfits, aweights=part.weights).diagonal()
+    return bool(with_it < without)
 
 
 def _flux_beside(sky: Pursuit, run: NDArray[np.bool_], towards: Transient) -> float:
