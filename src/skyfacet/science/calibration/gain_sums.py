@@ -27,6 +27,11 @@ BLOCK_SAMPLES = 2**15
 
 _MAX_OCTAVES = 50  # between 1 and the mean weight in a solve
 
+_TAPER_FOR_PHASES, _TAPER_FOR_AMPLITUDES = 0.5, 0.7
+"""The shares of the width of the image's taper that a solve uses. The whole would tie each antenna
+only to its neighbours, and a model's slight errors would add up across the array. Amplitudes need
+more of it, since they take up the flux that the model cannot know on long baselines."""
+
 Terms = NDArray[np.void]
 
 
@@ -126,7 +131,7 @@ def weights_for_solving(
 def tapered_weights(
     solving: GainSolveSetup, weights: NDArray[np.float32], sampling: Sampling
 ) -> NDArray[np.float32]:
-    """Apply a solve's uv limits and taper alone."""
+    """Apply a solve's uv limits and its milder taper alone."""
     imaging, (least, most) = solving.imaging, solving.imaging.uvw_range
     if (least, most) != (0, math.inf):
         metres = np.linalg.norm(sampling.uvw, axis=1, keepdims=True)
@@ -135,7 +140,9 @@ def tapered_weights(
     if (least, most) == (0, math.inf) and not imaging.taper:
         return weights
     lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
-    taper = np.exp(-((math.pi * (imaging.taper or 0) * lengths) ** 2) / HALF_POWER)
+    share = _TAPER_FOR_PHASES if solving.calibration.mode == "phase" else _TAPER_FOR_AMPLITUDES
+    width = share * (imaging.taper or 0)
+    taper = np.exp(-((math.pi * width * lengths) ** 2) / HALF_POWER)
     return weights * np.where((least <= lengths) & (lengths <= most), taper, 0).astype(np.float32)
 
 
