@@ -129,6 +129,17 @@ def test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost(seed):
     assert case.errors(case.service.selfcal(**case.request)).image < 1.2  # or 11 and 22 without
 
 
+@pytest.mark.parametrize(
+    ("seed", "most"),
+    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6)],  # or 1.46, 2.13, 37 and 15 without
+    ids=["as deep as its rival", "ghosts of steady errors", "taper and diffuse", "taper and few"],
+)
+def test_good_gains_are_not_given_up(seed, most):
+    case = Case.random(seed)
+    run = case.service.selfcal(**case.request)
+    assert run.has_gains and case.errors(run).image < most
+
+
 def test_true_gains_are_kept_though_they_brighten_the_artefacts_of_a_flare():
     case = Case.random(50251)
     trial = case.trial(case.service.selfcal(**case.request))
@@ -166,13 +177,24 @@ def test_interference_does_not_double_the_error(case):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(800213, marks=open_bug("lower-residual-worse-image")),
         pytest.param(898087, marks=open_bug("interference-on-few-antennas-gives-false-gains")),
     ],
 )
 def test_it_does_no_harm_that_the_true_gains_do_not(seed):
     case = Case.random(seed)
     assert not case.trial(case.service.selfcal(**case.request)).own_harms
+
+
+def test_gains_beside_a_bright_line_do_the_steady_sky_no_harm():
+    """The final image's error is all the line's artefacts, which each draw of the noise changes."""
+    case = Case.random(800213)
+    run, steady = case.service.selfcal(**case.request), replace(case, sources=case.sources[:-1])
+    images = {each.name: each.result for each in run.history.outcomes}
+    calibrated, cleaned = (
+        steady.errors(replace(run, image=case.service.pixels(images[name])))
+        for name in ("steady-image", "uncalibrated-image")
+    )
+    assert calibrated.image < 1.5 and not harms(calibrated, cleaned)
 
 
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
@@ -295,6 +317,14 @@ def test_a_branch_gives_up_gains_that_had_not_settled_in_its_parent(monkeypatch)
     run = branch_of(monkeypatch, case, parent, count=0, cycle=3)
     [verdict] = (each for each in run.history.warnings if "left the data as they are" in each)
     assert not run.has_gains and "did not settle" in verdict
+
+
+def test_a_branch_that_gives_up_its_gains_still_subtracts_the_surveyed_sources(monkeypatch):
+    case = Case(13, (*FAINT, Source(300, 170, 1)), degrees=4)
+    parent = case.service.unfinished("image", **case.request)
+    monkeypatch.setattr(judge, "objection", lambda _: "it was told to")
+    run = branch_of(monkeypatch, case, parent, count=1, cycle=3)
+    assert not run.has_gains and case.errors(run).image < 2.5  # or 5.8, with that source
 
 
 @pytest.mark.parametrize(("degrees", "doubted"), [(2, True), (20, False)])

@@ -59,6 +59,22 @@ def test_a_run_ends_without_gains_if_the_first_major_cycle_of_cleaning_alone_div
     assert ["diverged" in each for each in state.run.warnings] == [True, True]
 
 
+@pytest.mark.parametrize(
+    ("degrees", "lost", "quiet", "kept"),
+    [
+        (15, 0.09, True, True),
+        (15, 0.09, False, False),
+        (5, 0.05, True, False),
+        (30, 0.11, True, False),
+    ],
+)
+def test_reaching_the_noise_excuses_only_the_ghosts_that_phases_make(degrees, lost, quiet, kept):
+    image = {"rms": 0.9, "deepest_negative": -4, "flux_lost": lost}
+    solve = {"phase_rms": degrees, "phase_significance": 3}
+    evidence = Evidence(image=image, solve=solve, alone=image | {"rms": 1}, is_quiet=quiet)
+    assert (objection(evidence) is None) == kept
+
+
 @each_kind
 def test_clear_errors_that_leave_the_sources_in_place_need_no_deep_clean_without_gains(kind):
     state = finished(kind, {})

@@ -25,7 +25,7 @@ DECISIVE_NOISE = 0.5
 MAX_FLUX_LOST = 0.03
 """The share of the sources' brightness that gains may lose, or invent, with no excuse."""
 
-_MAX_FLUX_LOST_TO_AMPLITUDES = 0.1
+_MAX_FLUX_LOST_TO_ERRORS = 0.1
 _MAX_FLUX_LOST_TO_NOISE = 0.2  # one sigma of the faintest source that is cleaned
 _REPLACED = 0.1  # of the sources' brightness: gains that caught a far source lost and invented 0.2
 _FALLING = 0.9  # of the rms: about what one round leaves of sky that no model can hold
@@ -49,6 +49,7 @@ class Evidence:
     cycles_came_first: bool = False  # and cleaning alone only afterwards
     cycles_were_noisy: bool = False  # they ended above the noise, even without their outliers
     is_noisy: bool = False  # the final clean ended by itself, above the noise
+    is_quiet: bool = False  # the residual is known to be at the noise
 
     @property
     def lost(self) -> float:
@@ -156,10 +157,15 @@ def _sources_stay_bright(run: Evidence) -> str | None:
     Errors of amplitude may have brightened them, and so may interference, by its own level. Errors
     of phase scatter a share of each into false peaks, half of which are positive. Any of them may
     have been an artefact of a source outside.
+
+    With few antennas, cleaning alone can make sources of all the power that phases scatter, and
+    leave no residual to halve. So reaching the noise excuses that power, up to the same limit.
     """
     most, solve = MAX_FLUX_LOST, run.solve
+    if run.is_quiet:
+        most = max(most, min(1 - coherence(solve) ** 2, _MAX_FLUX_LOST_TO_ERRORS))
     if run.has_halved(run.image):
-        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_AMPLITUDES)
+        brightened = min(solve.get("amplitude_rms", 1), _MAX_FLUX_LOST_TO_ERRORS)
         brightest = run.image.get("dynamic_range", 0) * run.image.get("noise", 0)
         by_noise = (
             min(run.rival["rms"] / brightest, _MAX_FLUX_LOST_TO_NOISE) if brightest > 0 else 0

@@ -122,7 +122,9 @@ def is_at_the_noise(residual: Figures, thermal: float | None) -> bool:
 
 def errors_are_large(solve: Figures) -> bool:
     """Return whether a model that was made without these gains holds false components."""
-    phases = solve["phase_significance"] > SIGNIFICANT and solve["phase_rms"] > LARGE_PHASE_DEGREES
+    # A refinement keeps only what is significant, as steady errors may be in no single interval.
+    are_real = "change" in solve or solve["phase_significance"] > SIGNIFICANT
+    phases = are_real and solve["phase_rms"] > LARGE_PHASE_DEGREES
     amplitudes = solve["amplitudes_applied"] and solve["amplitude_rms"] > LARGE_AMPLITUDE
     return bool(phases or amplitudes)
 

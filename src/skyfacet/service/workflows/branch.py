@@ -20,7 +20,9 @@ from skyfacet.state.records import THIN_DIRTY, Run, Step
 from skyfacet.workflows import Clean, SelfCalibrate, workflow_of
 from skyfacet.workflows.base import COARSE
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
+from skyfacet.workflows.selfcal.attempt import SURVEY
 from skyfacet.workflows.selfcal.comparison import has_doubted
+from skyfacet.workflows.selfcal.settings import SURVEYED_SOURCES
 
 
 class Legacy(NamedTuple):
@@ -34,6 +36,7 @@ class Legacy(NamedTuple):
     solves: tuple[dict[str, float], ...] = ()
     doubted: bool = False
     noise: float = 0.0
+    sources: int = 0
 
 
 def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfcal) -> Legacy:
@@ -60,6 +63,9 @@ def legacy_of(builder: WorkflowBuilder, parent: Run, series: str, new: NewSelfca
     noise = round.statistics.get("noise", workflow.inherited_noise) if round else 0.0
     id = parent.provenance.settings.get("model") or workflow.given_model_id
     legacy = Legacy(figures, model_id=id, solves=last, doubted=doubted, noise=noise)
+    dirty = (each.statistics for each in parent.accepted_steps if not each.series)
+    counts = (each["outside_sources"] for each in dirty if "outside_sources" in each)
+    legacy = legacy._replace(sources=int(next(counts, workflow.inherited_sources)))
     if parent.state == "complete" or not all(each.calibration.cautious for each in new.cycles):
         return legacy._replace(anchored=workflow.anchored or bool(workflow.model))
     model = None
@@ -152,6 +158,8 @@ def steps_copied_from_parent(
     copies = {f"model-{series}": copy(model, "image", "model")}
     if gains := _last_gains(parent, series):
         copies[f"gains-{series}"] = copy(gains, "gains", "solve")
+    if new.strategy.outside and (sources := _surveyed_sources(parent)):
+        copies[SURVEYED_SOURCES] = copy(sources, "gains", "survey")
     earlier = workflow_of(builder.context.store, parent)
     assert isinstance(earlier, SelfCalibrate)
     same = {"density": before.weighting == new.weighting}
@@ -169,6 +177,14 @@ def steps_copied_from_parent(
         if same.get(step.name):
             copies[step.name] = copy(step, step.makes[0], step.kind)
     return copies
+
+
+def _surveyed_sources(run: Run) -> Step | None:
+    """Return the step that subtracts a run's surveyed sources, unless they proved to be false."""
+    steps = {each.name: each for each in run.accepted_steps}
+    sources, again = steps.get(SURVEYED_SOURCES), steps.get(SURVEY)
+    were_false = again and not again.statistics["outside_sources"]
+    return sources if sources and not (sources.series or were_false) else None
 
 
 def _back_from(run: Run, series: str) -> list[Step]:

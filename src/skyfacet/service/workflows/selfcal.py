@@ -138,6 +138,7 @@ def selfcal_workflow(
         inherited_solves=legacy.solves,
         inherits_doubt=legacy.doubted,
         inherited_noise=legacy.noise,
+        inherited_sources=legacy.sources,
         unjudged=legacy.unjudged,
         given_model=given_model,
         given_model_id=legacy.model_id,

@@ -55,7 +55,10 @@ def begin_from_cleaning_alone(imager: Imager, attempt: Attempt) -> Attempt:
     solver = solving.solver_for(settings, attempt, major_cycle)
     solved = solving.solve(imager, attempt, major_cycle, solver, name)
     attempt = replace(solving.with_longer_intervals(solved, stage), alone=solved)
-    found, rms = solving.as_evidence(solved, solved.last.statistics), rounds[-1].statistics["rms"]
+    found, rms = (
+        solving.as_evidence(settings, solved, solved.last.statistics),
+        rounds[-1].statistics["rms"],
+    )
     if not has_enough_unflagged_gains(found):
         if attempt.pooling == solved.pooling:
             return attempt.without_gains(describe_flagging(found))
@@ -173,7 +176,8 @@ def figures_of_gains(imager: Imager, attempt: Attempt) -> Figures:
     """Return the statistics of the solve whose gains corrected the present residual, if any."""
     gains = gains_of(attempt.residual)
     solves = (each.statistics for each in attempt.solves if each.result == gains)
-    return next(solves, imager.settings.inherited_figures if gains else {})
+    is_solved = gains not in (None, attempt.outside)
+    return next(solves, imager.settings.inherited_figures if is_solved else {})
 
 
 def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
@@ -204,9 +208,10 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
     steps_alone = attempt.alone.steps if attempt.alone else ()
     depth = sum(isinstance(each.operation, Residual) for each in steps_alone)
     ended_freely = not settings.judges_sample and len(final) < settings.cleaning.nmiter
+    thermal = imager.thermal_noise(attempt)
     return judge.Evidence(
         image=image,
-        solve=solve and solving.as_evidence(attempt, solve),
+        solve=solve and solving.as_evidence(settings, attempt, solve),
         alone=_figures_of_alone(imager, attempt),
         as_deep=final[depth] if depth < len(final) else None,
         solves=(*settings.inherited_solves, *(each.statistics for each in attempt.solves)),
@@ -217,7 +222,8 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
         doubted=settings.inherits_doubt or has_doubted(names),
         cycles_came_first=_FIRST_IMAGE in names,
         cycles_were_noisy=not _reached_the_noise(imager, attempt),
-        is_noisy=ended_freely and not is_at_the_noise(image, imager.thermal_noise(attempt)),
+        is_noisy=ended_freely and not is_at_the_noise(image, thermal),
+        is_quiet=bool(thermal) and is_at_the_noise(image, thermal),
     )
 
 

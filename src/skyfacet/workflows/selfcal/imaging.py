@@ -12,7 +12,7 @@ from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of
 from skyfacet.workflows.clean import DIVERGED, NEARLY, Cleaner
-from skyfacet.workflows.selfcal.attempt import Attempt
+from skyfacet.workflows.selfcal.attempt import Attempt, Verdict
 from skyfacet.workflows.selfcal.settings import SelfcalSettings, SelfcalStage
 from skyfacet.workflows.selfcal.storage import expire_old_images
 
@@ -94,6 +94,9 @@ class Imager(Cleaner[Attempt]):
             return None
         if residual.name in (UNREJECTED, CORRECTED_DIRTY):  # it holds sources anew
             return None
+        has_rival = candidate.alone and candidate.verdict is Verdict.PENDING
+        if has_rival and any(each.name == CORRECTED_DIRTY for each in candidate.steps):
+            return None  # a clean that has begun again must go as deep as cleaning alone did
         applied = {each.series for each in candidate.solves if each is not residual}
         wanted = [series] if solves else [each.series for each in candidate.solves[-1:]]
         before, earlier = rounds[-1], cleaning_of(rounds[-1])

@@ -9,6 +9,9 @@ from skyfacet.operations.solve import Solver
 from skyfacet.science.calibration.selfcal import Cycle
 from skyfacet.workflows.clean import Clean
 
+SURVEYED_SOURCES = "survey-sources"
+"""The step whose gains of 1 subtract the sources that the survey found outside the image."""
+
 FULL_READS = 3
 """The reads of all the data that thinned cycles leave room for: two solve, and one applies."""
 
@@ -53,6 +56,7 @@ class SelfcalSettings(Clean):
     """Those of the last two solves that led to them, which show whether the gains had settled."""
     inherits_doubt: bool = False  # its parent's first solves showed no clear errors
     inherited_noise: float = 0.0  # Jy/beam, that the round whose model a branch copies had found
+    inherited_sources: int = 0  # outside the image, that its parent's first survey had found
     unjudged: bool = False
     """Whether a branch must hold those gains against cleaning alone, as its parent had yet to."""
     given_model: Input | None = None  # the user's, with which such a parent began

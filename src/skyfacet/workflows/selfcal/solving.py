@@ -173,14 +173,15 @@ def is_centred(settings: SelfcalSettings, attempt: Attempt) -> bool:
     return any(each.get("moved_sky") for each in solves)
 
 
-def as_evidence(attempt: Attempt, solve: Figures) -> Figures:
+def as_evidence(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> Figures:
     """Return a solve's statistics as the safeguards want them.
 
     They gain the PSF's highest sidelobe. The sources outside that the survey found are counted
     apart, since no gains had a part in finding them, and cleaning alone subtracts them too.
     """
     last = attempt.rounds[-1].statistics if attempt.rounds else {}
-    first = attempt.dirty_image.statistics["outside_sources"] if attempt.outside else 0
+    surveyed = attempt.dirty_image.statistics.get("outside_sources", settings.inherited_sources)
+    first = surveyed if attempt.outside else 0
     later = max(solve.get("outside_sources", 0) - first, 0)
     counts = {"surveyed_sources": first, "outside_sources": later}
     return {**solve, **counts, "sidelobe": last.get("sidelobe", 0)}
@@ -188,7 +189,7 @@ def as_evidence(attempt: Attempt, solve: Figures) -> Figures:
 
 def doubt_of_positions(settings: SelfcalSettings, attempt: Attempt, solve: Figures) -> str | None:
     centred = is_centred(settings, attempt)
-    return safeguards.reason_to_doubt_positions(as_evidence(attempt, solve), centred)
+    return safeguards.reason_to_doubt_positions(as_evidence(settings, attempt, solve), centred)
 
 
 def _is_promising(attempt: Attempt) -> bool:

@@ -13,7 +13,7 @@ from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, Verdict
 from skyfacet.workflows.selfcal.comparison import SKY_AMONG_OUTLIERS
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
+from skyfacet.workflows.selfcal.settings import FULL_READS, SURVEYED_SOURCES, SelfcalStage
 
 HAS_TRANSIENTS = (
     "The sky seems to have a spectral line or a flare. The image and its model have that source's "
@@ -23,6 +23,9 @@ HAS_TRANSIENTS = (
 
 def with_surveyed_sky(imager: Imager, dirty: Attempt) -> Attempt:
     """Use what the dirty image's survey found: solve against it, and survey the corrected data."""
+    if copy := imager.settings.copies.get(SURVEYED_SOURCES):  # a branch has its parent's findings
+        attempt = imager.run(dirty, SURVEYED_SOURCES, *copy)
+        return replace(attempt, gains=attempt.last.result, outside=attempt.last.result)
     if not imager.settings.surveys:
         return dirty
     stage, sky = dirty.stages[0], dirty.last.result
@@ -84,7 +87,7 @@ def _with_findings(imager: Imager, attempt: Attempt, series: str) -> Attempt:
     if not found.get("outside_sources"):
         return attempt
     chain = AddSources(found=sky, solver=attempt.stages[0].solver, gains=attempt.gains)
-    name = imager.history.unused(f"{SURVEY}-sources")
+    name = imager.history.unused(SURVEYED_SOURCES)
     attempt = imager.run(attempt, name, chain, attempt.last.data, series)
     return replace(attempt, gains=attempt.last.result)
 
