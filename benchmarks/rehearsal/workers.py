@@ -28,6 +28,7 @@ from skyfacet.scheduler.messages import (
     UnitPredictedReport,
     WorkAbandonedError,
 )
+from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.state.artifacts import ChunkIndex, Receipt
 from skyfacet.state.checkpoints import COPIES
 from skyfacet.state.records import encode
@@ -227,7 +228,7 @@ class _FacetWorker(_Worker):
         super().__init__(runtime, machine)
         self._workloads: dict[str, Workload] = {}  # by job, like the rest
         self._ledgers = defaultdict[str, dict[FacetIncarnation, NDArray[np.bool_]]](dict)
-        self._pulls = defaultdict[str, deque[tuple[float, int, UnitOffer]]](deque)
+        self._pulls = defaultdict[str, deque[tuple[float, UnitOffer]]](deque)
         self._cleaned_at: dict[tuple[str, FacetIncarnation], float] = {}
 
     time_test_calculation = _answering(0.02)
@@ -281,20 +282,18 @@ class _FacetWorker(_Worker):
         self._ledgers[job.id][incarnation] = saved.copy()
         self.answer(reply, saved, self.read(size, size))
 
-    def collect(
-        self, reply: Reply, job: str, fence: int, offers: dict[int, UnitOffer], linger: float
-    ) -> None:
+    def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
         workload, machine, now = self._workloads[job], self.machine, self.now()
         pulls, last = self._pulls[job], workload.plan.layout.facet_count - 1
         folds = workload.fold_seconds_of_unit * ("image" in workload.step.makes)
-        for ticket, offer in offers.items():
+        for offer in offers:
             size = offer.contribution_bytes * len(offer.facets)
             size += workload.costs.last_facet_bytes * (offer.facets[-1].facet == last)
             calls, folding = workload.exchange_seconds(size), folds * len(offer.facets)
             machine.owed += calls + folding
             added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
             arrived = machine.link_in.serve_first(now, size / self.runtime.link)
-            pulls.append((max(added, arrived), ticket, offer))
+            pulls.append((max(added, arrived), offer))
         lingered = min(pulls[-1][0], now + linger) if offers else now
         first = pulls[0][0] if pulls else np.inf
         due = max(lingered, min(first, lingered + POLL_SECONDS))
@@ -302,14 +301,13 @@ class _FacetWorker(_Worker):
 
     def _report_deliveries(self, reply: Reply, job: str) -> None:
         pulls, ledgers, now = self._pulls[job], self._ledgers[job], self.now()
-        reports: dict[int, DeliveryReport | None] = {}
+        reports = Deliveries()
         while pulls and pulls[0][0] <= now:
-            _, ticket, offer = pulls.popleft()
+            _, offer = pulls.popleft()
             resident = [each for each in offer.facets if each in ledgers]
             for incarnation in resident:
                 ledgers[incarnation][offer.unit] = True
-            is_flawless = len(resident) == len(offer.facets)
-            reports[ticket] = None if is_flawless else DeliveryReport(offer, resident)
+            reports.add(DeliveryReport(offer, resident))
         self.answer(reply, reports)
 
     def save(self, reply: Reply, job: str, incarnation: FacetIncarnation) -> None:

@@ -146,7 +146,7 @@ class TestUnitLogs:
         assert feed(schedule, G2) is None
         for offer in schedule.take_offers(A):
             schedule.on_offer_delivered(A, DeliveryReport(offer), 0.0)
-        assert schedule.take_offers(A) == [] and feed(schedule, G2).unit == attempt.unit
+        assert not schedule.take_offers(A) and feed(schedule, G2).unit == attempt.unit
 
     @pytest.mark.parametrize("logged", [True, False])
     def test_logged_units_stream_on_while_a_facet_is_away(self, logged: bool) -> None:

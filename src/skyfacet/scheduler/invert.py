@@ -9,8 +9,9 @@ fails is it gridded again.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -22,9 +23,9 @@ from skyfacet.scheduler.messages import (
     DeliveryReport,
     FacetIncarnation,
     UnitGriddedReport,
-    UnitOffer,
     Worker,
 )
+from skyfacet.scheduler.offers import Deliveries, OfferedUnit, Offers, Takers, offered_unit
 from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder, Schedule, UnitAttempt
 from skyfacet.state.records import Checkpoint
 from skyfacet.store import Ref
@@ -103,22 +104,22 @@ class InvertSchedule(Schedule):
         self._has = np.zeros((plan.unit_count, facet_count), bool)
         self._has[:, list(checkpointed)] = True
         self._lacking = facet_count - self._has.sum(axis=1)  # [unit]: how many facets lack it
-        self._units_in = [0] * facet_count
+        self._units_in = np.zeros(facet_count, int)
         self._shares = plan.costs / plan.costs.sum()
-        self._shares_in = [0.0] * facet_count
+        self._shares_in = np.zeros(facet_count)
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
         self._logged: dict[int, tuple[UnitAttempt, UnitGriddedReport]] = {}  # by unit
         self._durable = np.zeros_like(self._has)  # as far as we know
         self._adopted: set[FacetIncarnation] = set()
-        self._unsent: defaultdict[Worker, list[UnitOffer]] = defaultdict(list)
+        self._unsent: defaultdict[Worker, Offers] = defaultdict(Offers)
         self._interval = checkpoint_seconds
         stagger = np.linspace(0.5, 1, facet_count)
         self._save_due: list[float] = (now + checkpoint_seconds * stagger).tolist()
         self._began, self._faults, self._last_fault = now, 0, -math.inf
         self._save_seconds = 0.5 + plan.facet_bytes / 1e8  # a guess, until one has been timed
         self._saved_at = [now] * facet_count
-        self._units_saved = [0] * facet_count
+        self._units_saved = np.zeros(facet_count, int)
         self._saving: dict[FacetIncarnation, float] = {}  # since when
         self._written: set[FacetIncarnation] = set()  # those of them that only await a commit
         self._is_saving_finished = False
@@ -143,7 +144,8 @@ class InvertSchedule(Schedule):
     @property
     def fraction_added_by_facet(self) -> list[float]:
         away = self.facets.away
-        return [0.0 if facet in away else share for facet, share in enumerate(self._shares_in)]
+        shares = enumerate(self._shares_in.tolist())
+        return [0.0 if facet in away else share for facet, share in shares]
 
     def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
         return self._lacking[units] == 0
@@ -177,7 +179,7 @@ class InvertSchedule(Schedule):
         for unit in units:
             if unit in self._logged and self._is_open(unit):
                 gridding = self._griddings[unit] = _Gridding(*self._logged[unit], replayed=True)
-                self._offer(gridding, sorted(self.facets.current.values()))
+                self._offer(gridding)
             else:
                 super()._enqueue([unit])
 
@@ -213,55 +215,76 @@ class InvertSchedule(Schedule):
         if result.logged:
             self._logged[attempt.unit] = attempt, result
         gridding = self._griddings[attempt.unit] = _Gridding(attempt, result)
-        self._offer(gridding, sorted(self.facets.current.values()))
+        self._offer(gridding)
 
-    def take_offers(self, host: Worker) -> list[UnitOffer]:
-        return self._unsent.pop(host, [])
+    def take_offers(self, host: Worker) -> Offers:
+        return self._unsent.pop(host, None) or Offers()
+
+    def on_offers_answered(self, host: Worker, deliveries: Deliveries, now: float) -> None:
+        for takers, units in deliveries.taken.units.items():
+            self._on_answered(host, units, takers, takers)
+        for delivery in deliveries.flawed:
+            self.on_offer_delivered(host, delivery, now)
 
     def on_offer_delivered(self, host: Worker, delivery: DeliveryReport, now: float) -> None:
         offer = delivery.offer
-        self.backlog[host] -= 1
-        self.pace.record(host, size=offer.contribution_bytes * len(delivery.applied))
         for incarnation, reason in delivery.broken.items():
             self.on_facet_error(incarnation, reason, now)
-        for incarnation in filter(self.facets.is_serving, delivery.applied):
-            self._note(offer.unit, incarnation)
         gridding = self._griddings.get(offer.unit)
-        if gridding and gridding.attempt.id == offer.gridding:
-            answered = {each.facet for each in offer.facets if self.facets.is_current(each)}
-            if delivery.unreachable and answered:
-                self.cuts.report(offer.gridder, host, now)
-            self.counts["exchanged_bytes"] += offer.contribution_bytes * len(delivery.applied)
-            self.counts["contributions"] += gridding.result.subgrids * len(delivery.applied)
-            gridding.awaited -= answered
-            self._free_unit_if_added(gridding)
+        is_wanted = gridding and gridding.attempt.id == offer.gridding
+        if delivery.unreachable and is_wanted and any(map(self.facets.is_current, offer.facets)):
+            self.cuts.report(offer.gridder, host, now)
+        self._on_answered(host, [offered_unit(offer)], offer.facets, delivery.applied)
 
-    def _offer(self, gridding: _Gridding, facets: Iterable[FacetIncarnation]) -> None:
-        attempt = gridding.attempt
-        has = self._has[attempt.unit].tolist()
-        lacking: defaultdict[Worker, list[FacetIncarnation]] = defaultdict(list)
-        for incarnation in facets:
-            if not has[incarnation.facet] and incarnation.facet not in self.facets.away:
-                lacking[incarnation.host].append(incarnation)
-                gridding.awaited.add(incarnation.facet)
-        size = gridding.result.contribution_bytes
-        for host, takers in lacking.items():
-            offer = UnitOffer(
-                attempt.id, attempt.unit, attempt.gridder, size, tuple(takers), gridding.replayed
-            )
-            self._unsent[host].append(offer)
+    def _on_answered(
+        self,
+        host: Worker,
+        units: list[OfferedUnit],
+        takers: Takers,
+        applied: Sequence[FacetIncarnation],
+    ) -> None:
+        """Note that some units were offered to these `takers`, and `applied` to some of them."""
+        self.backlog[host] -= len(units)
+        self._note({each.unit for each in units}, list(filter(self.facets.is_serving, applied)))
+        answered = {each.facet for each in takers if self.facets.is_current(each)}
+        size = subgrids = 0
+        for each in units:
+            gridding = self._griddings.get(each.unit)
+            if gridding and gridding.attempt.id == each.gridding:
+                size, subgrids = size + each.contribution_bytes, subgrids + gridding.result.subgrids
+                gridding.awaited -= answered
+                self._free_unit_if_added(gridding)
+        self.pace.record(host, size=len(applied) * sum(each.contribution_bytes for each in units))
+        self.counts["exchanged_bytes"] += size * len(applied)
+        self.counts["contributions"] += subgrids * len(applied)
+
+    def _offer(self, gridding: _Gridding, only: int | None = None) -> None:
+        """Offer a unit to the serving facets that lack it, or to `only` one of them."""
+        attempt, size = gridding.attempt, gridding.result.contribution_bytes
+        offered = OfferedUnit(attempt.id, attempt.unit, attempt.gridder, size, gridding.replayed)
+        if only is None:
+            lacking = set(np.flatnonzero(~self._has[attempt.unit]).tolist())
+        else:
+            lacking = set() if self._has[attempt.unit, only] else {only}
+        takers = frozenset(lacking - self.facets.away)
+        gridding.awaited |= takers
+        for host, own in self.facets.hosts_of(takers).items():
+            self._unsent[host].units[own].append(offered)
             self.backlog[host] += 1
             if self.backlog[host] == 1:
                 self.actions.append(SendOffersOrder(host))
         self._free_unit_if_added(gridding)
 
-    def _note(self, unit: int, incarnation: FacetIncarnation) -> None:
-        facet = incarnation.facet
-        if not self._has[unit, facet]:
-            self._has[unit, facet] = True
-            self._lacking[unit] -= 1
-            self._units_in[facet] += 1
-            self._shares_in[facet] += self._shares.item(unit)
+    def _note(self, units: Collection[int], takers: list[FacetIncarnation]) -> None:
+        """Enter in the table that each of these facets has each of these units."""
+        rows, facets = np.fromiter(units, int), np.array([each.facet for each in takers], int)
+        new = ~self._has[rows[:, None], facets]
+        self._has[rows[:, None], facets] = True
+        gained = new.sum(axis=0)
+        self._lacking[rows] -= new.sum(axis=1)
+        self._units_in[facets] += gained
+        self._shares_in[facets] += self._shares[rows] @ new
+        for incarnation in compress(takers, gained.tolist()):
             self._finish_if_whole(incarnation)
 
     def _free_unit_if_added(self, gridding: _Gridding) -> None:
@@ -324,7 +347,7 @@ class InvertSchedule(Schedule):
             self._units_saved[facet] = self._units_in[facet]
         for gridding in list(self._griddings.values()):
             gridding.awaited.discard(facet)
-            self._offer(gridding, [incarnation])
+            self._offer(gridding, only=facet)
         self._enqueue(forgotten.tolist())
         self._finish_if_whole(incarnation)
 
@@ -388,10 +411,10 @@ class InvertSchedule(Schedule):
             self.actions.append(FinishFacetOrder(incarnation))
 
     def _is_whole(self, facet: int) -> bool:
-        return self._units_in[facet] == self.plan.unit_count
+        return bool(self._units_in[facet] == self.plan.unit_count)
 
     def _is_unsaved(self, facet: int) -> bool:
-        return self._units_in[facet] > self._units_saved[facet]
+        return bool(self._units_in[facet] > self._units_saved[facet])
 
     def move_facets_off_workers(self, incarnations: Iterable[FacetIncarnation], now: float) -> None:
         """Move facets off their workers, once they have a fresh checkpoint.
@@ -412,7 +435,7 @@ class InvertSchedule(Schedule):
         A facet that has fallen behind has only a part of what was gridded since it was saved.
         """
         age, saved = now - self._saved_at[facet], self._units_saved[facet]
-        share = (self._units_in[facet] - saved) / max(max(self._units_in) - saved, 1)
+        share = float((self._units_in[facet] - saved) / max(self._units_in.max() - saved, 1))
         return min(age, max(MIN_REPLAY_SECONDS, share * age))
 
     def _leave(self, incarnation: FacetIncarnation, now: float) -> None:

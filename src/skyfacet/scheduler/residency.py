@@ -1,9 +1,13 @@
 """Tracking which worker holds each facet of a run."""
 
 from collections import Counter
+from collections.abc import Iterable
+from functools import lru_cache
 from itertools import count
 
 from skyfacet.scheduler.messages import FacetIncarnation, Worker
+
+KNOWN_SETS = 64
 
 
 class FacetLocations:
@@ -22,12 +26,15 @@ class FacetLocations:
         self.most_on_one_host = 0
         """The most facets that any worker has held at once, which grows when facets move."""
         self._numbers = count()
+        self.hosts_of = lru_cache(KNOWN_SETS)(self._hosts_of)
+        """`_hosts_of`, remembered until a facet moves, since unit after unit asks the same."""
 
     def start_numbering_from(self, first: int) -> None:
         self._numbers = count(first)
 
     def adopt(self, incarnation: FacetIncarnation) -> None:
         self.homeless.remove(incarnation.facet)
+        self.hosts_of.cache_clear()
         self.current[incarnation.facet] = incarnation
         self._on.setdefault(incarnation.host, {})[incarnation.facet] = incarnation
         self.most_on_one_host = max(self.most_on_one_host, self.count_on(incarnation.host))
@@ -57,6 +64,13 @@ class FacetLocations:
             hosts.setdefault(incarnation.host, []).append(incarnation)
         return hosts
 
+    def _hosts_of(self, facets: Iterable[int]) -> dict[Worker, tuple[FacetIncarnation, ...]]:
+        """Group these facets, which must all have a worker, by that worker."""
+        hosts: dict[Worker, tuple[FacetIncarnation, ...]] = {}
+        for incarnation in (self.current[facet] for facet in sorted(facets)):
+            hosts[incarnation.host] = (*hosts.get(incarnation.host, ()), incarnation)
+        return hosts
+
     def on(self, host: Worker) -> list[FacetIncarnation]:
         held = self._on.get(host, {})
         return [held[facet] for facet in sorted(held)]
@@ -69,6 +83,7 @@ class FacetLocations:
 
     def _remove(self, facet: int) -> None:
         host = self.current.pop(facet).host
+        self.hosts_of.cache_clear()
         del self._on[host][facet]
         if not self._on[host]:
             del self._on[host]

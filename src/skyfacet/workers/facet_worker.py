@@ -35,6 +35,7 @@ from skyfacet.scheduler.messages import (
     WorkerHoldings,
     describe_error,
 )
+from skyfacet.scheduler.offers import Deliveries, Offers
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.checkpoints import Ledger, write_finished_checkpoint
 from skyfacet.state.images import Region
@@ -75,7 +76,6 @@ class FinishedResult(NamedTuple):
 
 
 ModelTerm = tuple[FacetModel, threading.Lock]
-Deliveries = Queue[tuple[int, DeliveryReport]]
 
 
 @dataclass
@@ -97,7 +97,7 @@ class _State:
     )
     threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(PULLS))
     replay_threads: ThreadPoolExecutor = field(default_factory=lambda: ThreadPoolExecutor(REPLAYS))
-    deliveries: dict[int, Deliveries] = field(default_factory=dict)
+    deliveries: dict[int, Queue[DeliveryReport]] = field(default_factory=dict)
     """The finished deliveries, by the fence of the coordinator that offered them and alone may take
     them."""
 
@@ -213,27 +213,22 @@ class FacetWorker(WorkerActor[_State]):
         return facet.ledger.units.copy()
 
     @served_by_thread_pool("collect")
-    def collect(
-        self, job: str, fence: int, offers: dict[int, UnitOffer], linger: float
-    ) -> dict[int, DeliveryReport | None]:
+    def collect(self, job: str, fence: int, offers: Offers, linger: float) -> Deliveries:
         """Start pulling the offered units from gridders, and report on all offers that have
         finished.
 
         Waits up to `linger` seconds for all the new ones, if the next call is not coming soon.
-        The coordinator handles thousands a second, so each is named by a ticket, and a flawless
-        delivery is reported as None.
         """
         state = self._state(job)
-        tickets = offers.items()
-        done = state.deliveries.setdefault(fence, Deliveries())
+        done = state.deliveries.setdefault(fence, Queue())
         pools = {False: state.threads, True: state.replay_threads}
-        wait([pools[o.logged].submit(self._take, state, fence, n, o) for n, o in tickets], linger)
-        deliveries = []
+        wait([pools[each.logged].submit(self._take, state, fence, each) for each in offers], linger)
+        deliveries = Deliveries()
         with suppress(Empty):
-            deliveries.append(done.get(timeout=POLL_SECONDS))
+            deliveries.add(done.get(timeout=POLL_SECONDS))
             while True:
-                deliveries.append(done.get_nowait())
-        return {ticket: None if each.flawless else each for ticket, each in deliveries}
+                deliveries.add(done.get_nowait())
+        return deliveries
 
     def save(
         self, job: str, incarnation: FacetIncarnation
@@ -253,7 +248,7 @@ class FacetWorker(WorkerActor[_State]):
                 raise WorkAbandonedError from None
         return result
 
-    def _take(self, state: _State, fence: int, ticket: int, offer: UnitOffer) -> None:
+    def _take(self, state: _State, fence: int, offer: UnitOffer) -> None:
         """Pull a unit's contributions from its gridder, and add them to the offered facets.
 
         It takes a few facets at a time, so that several pulls fit in the allowance of memory.
@@ -277,7 +272,7 @@ class FacetWorker(WorkerActor[_State]):
                 delivery.broken |= dict.fromkeys(group, describe_error(error))
             finally:
                 state.credit.give(size)
-        state.deliveries[fence].put((ticket, delivery))
+        state.deliveries[fence].put(delivery)
 
     # Operations on each facet. These calls return None if they need longer: `poll` for the result.
 

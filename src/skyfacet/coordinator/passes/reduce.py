@@ -5,7 +5,7 @@ import random
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
-from itertools import compress, count, starmap
+from itertools import compress, starmap
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,12 +35,7 @@ from skyfacet.scheduler.invert import (
     TrimLogOrder,
 )
 from skyfacet.scheduler.locality import ChunkHolders
-from skyfacet.scheduler.messages import (
-    DeliveryReport,
-    FacetIncarnation,
-    UnitOffer,
-    Worker,
-)
+from skyfacet.scheduler.messages import FacetIncarnation, Worker
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import STORE_PAUSE, UnitAttempt
 from skyfacet.state.artifacts import StoredImage, refs_in
@@ -57,6 +52,9 @@ PERIOD_PER_HOST = 0.04
 """Seconds between calls to a facet worker, for each host beyond those, so that calls stay few.
 Among very many gridders, every host counts.
 Nothing is held back while no unit is being gridded, as at the end of a pass."""
+
+LONGEST_PERIOD = 2.5
+"""With any longer, the outboxes of gridders whose units are short would be full."""
 
 BACKLOG_SECONDS = 0.25
 """Even then, a host that is far behind is asked only so often, and not once for each unit."""
@@ -157,28 +155,22 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         if host in self._collecting:
             return
         self._collecting.add(host)
-        tickets, unanswered = count(), dict[int, UnitOffer]()
         with suppress(WorkerLostError):
             while self.schedule.backlog[host]:
                 unpaced = UNPACED_HOSTS if len(self._fleet.gridders) <= UNHURRIED_GRIDDERS else 0
                 period = max(0, len(self._collecting) - unpaced) * PERIOD_PER_HOST
+                period = min(period, LONGEST_PERIOD)
                 due = asyncio.get_running_loop().time() + period
-                offers = {next(tickets): offer for offer in self.schedule.take_offers(host)}
-                unanswered |= offers
+                offers = self.schedule.take_offers(host)
                 arguments = self.job.id, self._fleet.fence, offers, period / 2
                 call = self._fleet.command(host, CONTROL_SECONDS, FacetWorker.collect, *arguments)
-                answers = await call
-                unreachable = (each for each in answers.values() if each and each.unreachable)
+                deliveries = await call
+                unreachable = (each for each in deliveries.flawed if each.unreachable)
                 for suspect in sorted({(one.offer.gridder, one.forgotten) for one in unreachable}):
                     await self._fleet.check_on(*suspect)
                     if host not in self._fleet.facet_workers:
                         raise WorkerLostError
-                now = self._now()
-                for ticket, flawed in answers.items():
-                    offer = unanswered.pop(ticket)
-                    self.schedule.on_offer_delivered(
-                        host, flawed or DeliveryReport(offer, [*offer.facets]), now
-                    )
+                self.schedule.on_offers_answered(host, deliveries, self._now())
                 self.start_scheduled_calls()
                 with suppress(TimeoutError):
                     if period:
