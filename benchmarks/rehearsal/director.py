@@ -23,6 +23,7 @@ from benchmarks.rehearsal.workers import StandInRuntime
 from benchmarks.rehearsal.workload import Workload
 from skyfacet.coordinator import fleet
 from skyfacet.coordinator.loop import Coordinator
+from skyfacet.operations import shards_of
 from skyfacet.planning import Plan
 from skyfacet.state.records import Leader, Run, SimulationSpec, Step, decode, encode
 from skyfacet.state.runs import Runs
@@ -162,7 +163,8 @@ class Director:
             write(self._store, ref.key, document)
         plan = self._whole_plan(step.plan)
         costs = self._settings.measure(step, plan, table, self._store)
-        workload = Workload(step, plan, plan.unit_count, costs, self._hardware, is_cached=True)
+        shards = shards_of(step, plan, self._store)
+        workload = Workload(step, plan, plan.unit_count, costs, self._hardware, shards, True)
 
         def submit() -> None:
             if self._id not in self._unfinished:
@@ -195,7 +197,8 @@ class Director:
     def _new_workload(self, step: Step) -> Workload:
         """A step of a kind that has been rehearsed is gone through with one unit and no work."""
         plan, hardware, kind = self._whole_plan(step.plan), self._hardware, self._kind_of(step)
-        workload = Workload(step, plan, 1, PassCosts(), hardware, kind.is_cached)
+        shards = shards_of(step, plan, self._store)
+        workload = Workload(step, plan, 1, PassCosts(), hardware, shards, kind.is_cached)
         if kind in self._estimates:
             return workload
         found = Counter(self._statistics(workload))

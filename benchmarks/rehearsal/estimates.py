@@ -37,6 +37,7 @@ class StepEstimate:
         needs: How long its work would take if only the `cores`, the `disks` or the `links` were
             the limit, and were evenly used; or only the busiest `host` of facets, or the
             `coordinator`.
+        receiving: For how long each machine's link brings it data.
     """
 
     name: str
@@ -45,6 +46,7 @@ class StepEstimate:
     rehearsed: float
     coordinator_busy: float
     needs: dict[str, float]
+    receiving: NDArray[np.float64]
 
     @property
     def roofline(self) -> float:
@@ -66,7 +68,7 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
         "cores": used.gridders / hardware.gridders,
         "disks": used.disks.mean(),
         "links": links.mean(),
-        "host": max(used.facet_workers.max(), links[used.facet_workers.argmax()]),
+        "host": max(used.facet_workers.max(), links.max()),
         "coordinator": for_units / (1 - idle_share),
     }
     more = (scale - 1) * max(needs.values())
@@ -82,4 +84,5 @@ def extrapolate(workload: Workload, used: Reading, idle_share: float) -> StepEst
         rehearsed=1 / scale,
         coordinator_busy=scale * for_units + idle_share * seconds,
         needs={name: scale * float(each) for name, each in needs.items()},
+        receiving=scale * used.links_in,
     )

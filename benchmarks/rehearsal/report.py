@@ -21,11 +21,18 @@ def print_stages(outcome: Outcome) -> None:
     for step in outcome.steps:
         stages[step.stage].append(step)
     columns = "in all", "roofline", *outcome.steps[0].needs
-    print(f"\n{'estimated hours':24}steps", *(f"{name:>11}" for name in columns))
+    print(f"\n{'estimated hours':24}steps", *(f"{name:>11}" for name in columns), "most/mean")
     print(f"{'planning':29}", f"{outcome.planning_seconds / HOUR:11.2f}")
     for stage, steps in (stages | {"all the steps": outcome.steps}).items():
         rows = [(step.seconds, step.roofline, *step.needs.values()) for step in steps]
-        print(f"{stage:24}{len(steps):5}", *(f"{each:11.2f}" for each in np.sum(rows, 0) / HOUR))
+        hours = (f"{each:11.2f}" for each in np.sum(rows, 0) / HOUR)
+        print(f"{stage:24}{len(steps):5}", *hours, f"{_most_over_mean(steps):9.1f}")
+
+
+def _most_over_mean(steps: list[StepEstimate]) -> float:
+    """Return how many times the mean of all nodes the busiest one receives in these steps."""
+    received = np.sum([step.receiving for step in steps], axis=0)
+    return float(received.max() / (received.mean() or 1))
 
 
 def summary(outcome: Outcome) -> dict[str, object]:
@@ -38,6 +45,7 @@ def summary(outcome: Outcome) -> dict[str, object]:
         "roofline_hours": sum(step.roofline for step in steps) / HOUR,
         "coordinator_busy": sum(step.coordinator_busy for step in steps) / running,
         "gridders_busy": sum(step.needs["cores"] for step in steps) / running,
+        "most_received_over_mean": _most_over_mean(steps),
         "longest_heartbeat_gap_seconds": outcome.longest_silence,
         "retired_workers": outcome.retired_workers,
         "small_runs": len(small),

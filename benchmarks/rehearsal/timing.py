@@ -19,6 +19,7 @@ from skyfacet.operations.base import Gridding, Job, Map, Reduce, Visibilities
 from skyfacet.planning import Plan
 from skyfacet.planning.boxes import UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.costs import CostModel
+from skyfacet.planning.shards import WHOLE_FACET
 from skyfacet.state import packing
 from skyfacet.state.records import Step
 from skyfacet.state.sources import ChunkSource
@@ -48,9 +49,11 @@ class PassCosts:
 
     transform_seconds: float = 0.0  # shared among the units as the plan's estimates are
     other_seconds: float = 0.0  # for weights, gains and outliers: shared as their visibilities are
-    sent_bytes: float = 0.0  # from the gridders to the facets
-    model_bytes: float = 0.0  # the other way
-    last_facet_bytes: float = 0.0  # that each unit sends to the last facet alone, in a solve
+    model_bytes: float = 0.0  # from the facets to the gridders
+    model_subgrids: float = 0.0  # in which those come
+    sent_bytes: float = 0.0  # the other way
+    term_bytes: float = 0.0  # likewise, besides the subgrids: of a density, or of a solver
+    slow_bytes: float = 0.0  # that each unit adds to those, if it refines a bandpass
     written_bytes: float = 0.0  # of a prediction
     fold_seconds: float = 0.0  # of one core, for one w-plane of one facet
 
@@ -65,8 +68,9 @@ class _Sample(NamedTuple):
     other_seconds: float
     image_bytes: float
     model_bytes: float
+    model_subgrids: float
     term_bytes: float
-    last_facet_bytes: float
+    slow_bytes: float
     written_bytes: float
 
 
@@ -91,10 +95,12 @@ class _TimedUnit(GridderUnit):
     in_transform: _Stopwatch = field(default_factory=_Stopwatch)
     image_bytes: int = 0
     model_bytes: int = 0
+    model_subgrids: int = 0
 
     def predictions(self, transform: Unit) -> Iterator[Visibilities]:
         layout, subgrids = self.job.layout, transform.model_subgrids
         self.model_bytes = layout.facet_count * sum(map(layout.contribution_bytes, subgrids))
+        self.model_subgrids = len(subgrids)
         images = (
             join_contributions(
                 layout, e, [np.full((e.y.bins, e.x.bins), 1e-9j)] * layout.facet_count
@@ -112,21 +118,20 @@ class _TimedUnit(GridderUnit):
     def invert(self, chunks: Iterable[Chunk]) -> Gridding:
         preparing, began = _Stopwatch(), time.thread_time()
         gridding = super().invert(preparing.timing(chunks))
-        self.image_bytes = sum(_bytes_by_facet(gridding, self.job.layout.facet_count))
+        self.image_bytes = sum(map(_bytes_in, _contributions(gridding, self.job)))
         self.in_transform.seconds += time.thread_time() - began - preparing.seconds
         return Gridding.empty(gridding.tally)
 
 
-def _bytes_by_facet(gridding: Gridding, facets: int) -> list[int]:
-    """Cut a unit's result as the facets would pull it, and return the bytes for each."""
-    sizes, start = [0] * facets, 0
+def _contributions(gridding: Gridding, job: Job) -> Iterator[Any]:
+    """Cut a unit's result as the facets would pull it."""
+    start = 0
     while True:
-        message = gridding.cut(range(facets), start)
+        message = gridding.cut(range(job.layout.facet_count), start, WHOLE_FACET)
         start += len(message.subgrids)
-        for facet in range(facets):
-            sizes[facet] += sum(_bytes_in(each[facet]) for each in message.contributions)
+        yield from (each for stack in message.contributions for each in stack)
         if message.last:
-            return sizes
+            return
 
 
 def _bytes_in(value: Any) -> int:
@@ -173,7 +178,8 @@ class _Sampler:
             np.concatenate([footprints(e.uvw, [e.frequencies]) for e in unit.samplings])
         )
         whole = self._box(np.array([self._footprint(each) for each in plan.unit(number).tolist()]))
-        for_last = max(terms[-1] - np.mean(terms), 0) if "gains" in self._operation.makes else 0
+        slow = [each.slow for each in terms if hasattr(each, "slow")]
+        in_full = sum(65 * each.present.size for each in slow)  # as if none were zero
         return _Sample(
             visibilities=float(own.visibilities[0]),
             planned_seconds=plan.costs[number]
@@ -183,21 +189,22 @@ class _Sampler:
             other_seconds=seconds - unit.in_transform.seconds,
             image_bytes=unit.image_bytes,
             model_bytes=unit.model_bytes,
-            term_bytes=sum(terms) - for_last,
-            last_facet_bytes=for_last,
+            model_subgrids=unit.model_subgrids,
+            term_bytes=_bytes_in(terms) - _bytes_in(slow),
+            slow_bytes=min(_bytes_in(slow) * len(members) / count, in_full),
             written_bytes=written,
         )
 
-    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, list[int], int]:
-        """Return the unit, its seconds, its terms' bytes for each facet, and the bytes to write."""
+    def _run(self, members: list[ChunkOrPart]) -> tuple[_TimedUnit, float, list[Any], int]:
+        """Return the unit, its seconds, its terms for the facets, and the bytes to write."""
         job, operation = self._job, self._operation
         chunks = list(map(self._source.chunk, members))
         samplings, hosts = [each.sampling for each in chunks], {None: []} if operation.model else {}
         means = self._workspace, lambda: None, self._store, self._cache
         unit = _TimedUnit(job, iter(chunks), samplings, hosts, *means)
-        terms, written, began = [0], 0, time.thread_time()
+        terms, written, began = [], 0, time.thread_time()
         if isinstance(operation, Reduce):
-            terms = _bytes_by_facet(operation.grid(unit), job.layout.facet_count)
+            terms = list(_contributions(operation.grid(unit), job))
         else:
             written = self._predict(unit, operation)
         return unit, time.thread_time() - began, terms, written
@@ -245,10 +252,11 @@ def measure(step: Step, plan: Plan, table: SimulatedTable, store: Store) -> Pass
     return PassCosts(
         transform_seconds=mean.transform_seconds * float(plan.costs.sum()) / mean.planned_seconds,
         other_seconds=mean.other_seconds * by_size,
-        sent_bytes=mean.image_bytes * by_area
-        + mean.term_bytes * (by_size if "gains" in step.makes else by_area),
+        sent_bytes=mean.image_bytes * by_area,
+        term_bytes=mean.term_bytes * (by_size if "gains" in step.makes else by_area),
         model_bytes=mean.model_bytes * by_area,
-        last_facet_bytes=mean.last_facet_bytes,
+        model_subgrids=mean.model_subgrids * by_area,
+        slow_bytes=mean.slow_bytes,
         written_bytes=mean.written_bytes * by_size,
         fold_seconds=fold_seconds,
     )

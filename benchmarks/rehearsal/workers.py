@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from benchmarks.rehearsal.clock import VirtualClock
 from benchmarks.rehearsal.hardware import Hardware, Machine, Queue
-from benchmarks.rehearsal.workload import Workload
+from benchmarks.rehearsal.workload import UnitWork, Workload
 from skyfacet.data.chunks import Tally
 from skyfacet.operations.base import Job
 from skyfacet.scheduler.messages import (
@@ -36,7 +36,7 @@ from skyfacet.store import Ref, Store, write
 from skyfacet.workers.errands import CHECKING_THREADS, FindLosses, ReadBack
 from skyfacet.workers.facet_worker import POLL_SECONDS, FinishedResult
 from skyfacet.workers.gridder import Gridder
-from skyfacet.workers.unit import Hosts
+from skyfacet.workers.model_reader import Hosts
 
 MACHINE_SPREAD, UNIT_SPREAD = 0.1, 0.15
 """The standard deviations of the logarithms of machines' speeds, and of units' times."""
@@ -186,7 +186,7 @@ class _Gridder(_Worker):
         seconds = (seconds + work.overhead_seconds) * machine.slowness
         taken = min(machine.owed, seconds)
         machine.owed -= taken
-        has_model = self._pull_model(attempt, work.model_bytes)
+        has_model = self._pull_model(attempt, work)
         computed = has_model + seconds + taken
         stored = self.read(work.read_bytes, work.fetched_bytes), self.write(work.written_bytes)
         ends = max(computed, *stored)
@@ -197,19 +197,22 @@ class _Gridder(_Worker):
             self._receipts[attempt.job.id, attempt.id] = receipt, durable
             report: object = UnitPredictedReport(spent, 0, {})
         else:
-            held = work.sent_bytes * attempt.job.layout.facet_count
-            held = min(int(held), workload.plan.unit_image_bytes)
-            report = UnitGriddedReport(held, int(work.sent_bytes), 1, size, spent)
+            to_each = int(work.image_bytes + work.term_bytes)
+            sent = to_each * attempt.job.layout.facet_count
+            machine.link_out.serve_first(now, sent / self.runtime.link)
+            held = min(sent, workload.plan.unit_image_bytes)
+            report = UnitGriddedReport(held, to_each, 1, size, spent)
         self.runtime.clock.at(ends, self._leave_core, attempt, report, seconds)
 
-    def _pull_model(self, attempt: _Attempt, from_each: float) -> float:
+    def _pull_model(self, attempt: _Attempt, work: UnitWork) -> float:
         """Return when every facet will have sent its part of the model."""
         workload, runtime = attempt.workload, self.runtime
-        ready = now = self.now()
+        now, received = self.now(), work.model_bytes * sum(map(len, attempt.hosts.values()))
+        ready = self.machine.link_in.serve_first(now, received / runtime.link) if received else now
+        folds = workload.fold_seconds_of_unit / max(workload.shards.terms, 1)
         for host, facets in attempt.hosts.items():
-            machine, size = runtime.machines[host.node], from_each * len(facets)
-            folding = workload.fold_seconds_of_unit * len(facets)
-            calls = workload.exchange_seconds(size)
+            machine, size = runtime.machines[host.node], work.model_bytes * len(facets)
+            calls, folding = workload.exchange_seconds(size, work.model_calls), folds * len(facets)
             machine.owed += calls + folding
             served = machine.facet_worker.serve_first(now, calls + folding / workload.fold_threads)
             ready = max(ready, served, machine.link_out.serve_first(now, size / runtime.link))
@@ -263,8 +266,9 @@ class _FacetWorker(_Worker):
         seconds = workload.resident_fold_seconds / workload.fold_threads
         return self.machine.facet_worker.serve_first(self.now(), seconds) - self.now()
 
-    def _fold_sums(self, workload: Workload) -> float:
-        return self._fold_all(workload) if "image" in workload.step.makes else 0.0
+    def _fold_sums(self, workload: Workload, shard: FacetIncarnation) -> float:
+        has_spectra = "image" in workload.step.makes and workload.pixel_bytes(shard.facet)
+        return self._fold_all(workload) if has_spectra else 0.0
 
     def load(self, reply: Reply, job: Job, *_: object) -> None:
         workload = self._open(job)
@@ -275,7 +279,7 @@ class _FacetWorker(_Worker):
     def restore(
         self, reply: Reply, job: Job, incarnation: FacetIncarnation, checkpoint: Ref | None
     ) -> None:
-        size = 2 * self._open(job).tile_bytes * bool(checkpoint)
+        size = 2 * self._open(job).pixel_bytes(incarnation.facet) * bool(checkpoint)
         saved = (
             self.runtime.checkpoints[checkpoint] if checkpoint else np.zeros(job.unit_count, bool)
         )
@@ -284,12 +288,15 @@ class _FacetWorker(_Worker):
 
     def collect(self, reply: Reply, job: str, fence: int, offers: Offers, linger: float) -> None:
         workload, machine, now = self._workloads[job], self.machine, self.now()
-        pulls, last = self._pulls[job], workload.plan.layout.facet_count - 1
+        pulls, facets = self._pulls[job], workload.shards.facets
         folds = workload.fold_seconds_of_unit * ("image" in workload.step.makes)
         for offer in offers:
-            size = offer.contribution_bytes * len(offer.facets)
-            size += workload.costs.last_facet_bytes * (offer.facets[-1].facet == last)
-            calls, folding = workload.exchange_seconds(size), folds * len(offer.facets)
+            work, size, calls, folding = workload.units[offer.unit], 0.0, 0.0, 0.0
+            for layer, count in Counter(each.facet // facets for each in offer.facets).items():
+                share = bool(layer) / work.sub_bands if work.sub_bands else 1.0  # of the image
+                pulled = count * (share * work.image_bytes + (not layer) * work.term_bytes)
+                size, calls = size + pulled, calls + workload.exchange_seconds(pulled)
+                folding += count * share * folds
             machine.owed += calls + folding
             added = machine.facet_worker.serve(now, calls + folding / workload.fold_threads)
             arrived = machine.link_in.serve_first(now, size / self.runtime.link)
@@ -319,13 +326,18 @@ class _FacetWorker(_Worker):
         keys = (f"stand-ins/checkpoints/{first + copy}" for copy in range(COPIES))
         copies = tuple(write(runtime.store, key, b"0") for key in keys)
         runtime.checkpoints |= dict.fromkeys(copies, ledger)
-        written = self._fold_sums(workload) + self.write(COPIES * 2 * workload.tile_bytes)
+        size = COPIES * 2 * workload.pixel_bytes(incarnation.facet)
+        written = self._fold_sums(workload, incarnation) + self.write(size)
         self.answer(reply, (copies, ledger), written)
 
-    def finish(self, reply: Reply, job: str, incarnation: FacetIncarnation) -> None:
-        assert self._ledgers[job][incarnation].all(), "A facet was finished without some units."
-        workload = self._workloads[job]
-        seconds = self._fold_sums(workload) + workload.finishing_seconds
+    def finish(self, reply: Reply, job: str, incarnation: FacetIncarnation, _: object) -> None:
+        workload, shard = self._workloads[job], incarnation.facet
+        reach = workload.reach[:, shard // workload.shards.facets]
+        assert self._ledgers[job][incarnation][reach].all(), "A facet finished without some units."
+        seconds = self._fold_sums(workload, incarnation)
+        if workload.shards.holding(shard).is_main:
+            sub_bands = workload.shards.sub_bands * workload.tile_bytes
+            seconds += workload.finishing_seconds + self.read(sub_bands, sub_bands) - self.now()
         self.machine.owed = 0.0  # the gridders have no units left
         self.answer(reply, (None, Tally()), seconds + self.write(workload.tile_bytes))
 

@@ -5,13 +5,16 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import NDArray
 
 from benchmarks.rehearsal.hardware import Hardware
 from benchmarks.rehearsal.timing import PassCosts
 from skyfacet.planning import Plan
 from skyfacet.planning.costs import fold_seconds
 from skyfacet.planning.memory import FOLD_THREADS
+from skyfacet.planning.shards import Shards
 from skyfacet.state.records import VISIBILITY_BYTES, Step
+from skyfacet.workers.model_reader import batch_bytes
 from skyfacet.workers.peers import LARGEST_MESSAGE
 
 _COORDINATE_BYTES = 0.2  # for each visibility
@@ -25,8 +28,11 @@ class UnitWork:
     overhead_seconds: float  # of cores, for the store and the exchange
     read_bytes: float
     fetched_bytes: float  # those of them that come from the store
-    model_bytes: float  # from each facet
-    sent_bytes: float  # to each facet
+    model_bytes: float  # from each shard that serves the model
+    model_calls: int  # to each of their hosts
+    image_bytes: float  # to each facet
+    term_bytes: float  # likewise
+    sub_bands: int  # among whose shards the image's bytes are shared, if there are any
     written_bytes: float
 
 
@@ -46,6 +52,7 @@ class Workload:
     most_units: int
     costs: PassCosts
     hardware: Hardware
+    shards: Shards
     is_cached: bool = False
     finishing_seconds: float = 0.0
 
@@ -70,22 +77,40 @@ class Workload:
         return self.whole.unit_count / self.plan.unit_count if self.step.reads_data else 1.0
 
     @cached_property
+    def reach(self) -> NDArray[np.bool_]:
+        """The layers of shards that each unit of the sample adds to."""
+        return self.shards.reach(self.plan.unit_count)
+
+    @cached_property
     def units(self) -> list[UnitWork]:
         shares = self.plan.costs / self.whole.costs.sum()
-        return list(map(self._unit, shares.tolist(), self.plan.sizes.tolist()))
+        reach = self.reach[:, 1:].sum(axis=1)
+        return list(map(self._unit, shares.tolist(), self.plan.sizes.tolist(), reach.tolist()))
 
-    def _unit(self, share: float, visibilities: int) -> UnitWork:
+    def _unit(self, share: float, visibilities: int, sub_bands: int) -> UnitWork:
         costs, hardware, facets = self.costs, self.hardware, self.whole.layout.facet_count
         size = visibilities / self.whole.visibilities
         read, written = visibilities * self._bytes_read_of_each, size * costs.written_bytes
         fetched = read * hardware.is_remote * (1 - self.is_cached * hardware.cache_hits)
-        model, sent = (share * each / facets for each in (costs.model_bytes, costs.sent_bytes))
+        layers = max(self.shards.terms, 1)  # that serve the model
+        model, image = (
+            share * costs.model_bytes / facets / layers,
+            share * costs.sent_bytes / facets,
+        )
+        terms = (size * costs.term_bytes + costs.slow_bytes) / facets
         overhead = read * hardware.cached_cost + fetched * hardware.fetch_cost
         overhead += written * hardware.write_cost
         hosts = min(facets, hardware.nodes)
-        overhead += hosts * sum(self.exchange_seconds(e * facets / hosts) for e in (model, sent))
+        calls = math.ceil(model * facets / batch_bytes(self.whole.credit_bytes, hosts))
+        calls = min(calls, math.ceil(share * costs.model_subgrids / layers))  # none is divided
+        overhead += layers * hosts * self.exchange_seconds(model * facets / hosts, calls)
+        pulls = [terms, *[image / sub_bands] * sub_bands] if sub_bands else [terms + image]
+        if "visibilities" not in self.step.makes:
+            overhead += hosts * sum(self.exchange_seconds(each * facets / hosts) for each in pulls)
         seconds = share * costs.transform_seconds + size * costs.other_seconds
-        return UnitWork(seconds, overhead, read, fetched, model, sent, written)
+        return UnitWork(
+            seconds, overhead, read, fetched, model, calls, image, terms, sub_bands, written
+        )
 
     @cached_property
     def _bytes_read_of_each(self) -> float:
@@ -97,9 +122,10 @@ class Workload:
         unread = 0 if self.step.reads_visibilities else VISIBILITY_BYTES
         return stored.chunk_bytes / stored.accepted.visibilities - unread
 
-    def exchange_seconds(self, size: float) -> float:
+    def exchange_seconds(self, size: float, calls: int | None = None) -> float:
         """Return what it costs each of two workers that one pulls so many bytes from the other."""
-        calls, hardware = math.ceil(size / LARGEST_MESSAGE), self.hardware
+        hardware = self.hardware
+        calls = max(math.ceil(size / LARGEST_MESSAGE), 1) if calls is None else calls
         return calls * hardware.exchange_call_seconds + size * hardware.exchange_cost
 
     @cached_property
@@ -112,18 +138,30 @@ class Workload:
         return max(len(self.step.operation.get("band_edges", ())) - 1, 1)
 
     @cached_property
+    def shard_planes(self) -> int:
+        """The number that each shard holds."""
+        return 1 if self.shards.sub_bands or self.shards.terms else self.planes
+
+    @cached_property
     def resident_fold_seconds(self) -> float:
-        """The core-seconds in which a facet transforms all the w-planes that it holds at once."""
-        return self.whole.slots * self.planes * self.costs.fold_seconds
+        """The core-seconds in which a shard transforms all the w-planes that it holds at once."""
+        return self.whole.slots * self.shard_planes * self.costs.fold_seconds
 
     @cached_property
     def fold_seconds_of_unit(self) -> float:
         """A unit's share of a facet's other FFTs, in one direction, by the plan's count of them."""
         folds = self.whole.fold_seconds / fold_seconds(self.whole.layout)
-        others = max(folds * self.costs.fold_seconds - self.resident_fold_seconds, 0)
+        others = max(folds - self.whole.slots * self.planes, 0) * self.costs.fold_seconds
         return others / self.whole.unit_count
 
     @cached_property
     def tile_bytes(self) -> int:
-        """The bytes of one facet's result."""
-        return 4 * self.planes * self.whole.layout.facet_size**2
+        """The bytes of one shard's result."""
+        return 4 * self.shard_planes * self.whole.layout.facet_size**2
+
+    def pixel_bytes(self, shard: int) -> int:
+        """Return the same, or 0 for a shard that sums neither pixels nor cells."""
+        has_pixels = {"image", "density"} & {*self.step.makes} and self.shards.holding(
+            shard
+        ).sub_bands
+        return self.tile_bytes if has_pixels else 0

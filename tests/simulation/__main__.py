@@ -20,6 +20,7 @@ def main() -> int:
     from tests.simulation.commands import DEFENCES
     from tests.simulation.episode import Episode, play
     from tests.simulation.faults import BY_KIND
+    from tests.simulation.shards import BUGS_OF_SHARDS
     from tests.simulation.sickness import BUGS_OF_BLAME, SICKNESSES
 
     parser = argparse.ArgumentParser(prog="python -m tests.simulation", description=__doc__)
@@ -29,7 +30,9 @@ def main() -> int:
     parser.add_argument("--nodes", type=int, help="in each episode; by default from 2 to 5")
     parser.add_argument("--cores", type=int, help="gridders on each node; by default 1 or 2")
     parser.add_argument(
-        "--bug", choices=[*BUGS, *BUGS_OF_BLAME], help="plant this bug, which must be caught"
+        "--bug",
+        choices=[*BUGS, *BUGS_OF_BLAME, *BUGS_OF_SHARDS],
+        help="plant this bug, which must be caught",
     )
     parser.add_argument(
         "--by-kind", choices=BY_KIND, default="requests", help="what else goes wrong, by its kind"
@@ -47,6 +50,7 @@ def main() -> int:
         choices=["any", *SICKNESSES],
         help="unequal nodes, some with this or any fault that never heals",
     )
+    parser.add_argument("--shards", action="store_true", help="make each plane of a facet a shard")
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
@@ -55,9 +59,7 @@ def main() -> int:
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
     settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind, flags.unconfirmed
     episodes = [
-        Episode(
-            flags.seed, number, size, *settings, late_commands=flags.late_commands, sick=flags.sick
-        )
+        Episode(flags.seed, number, size, *settings, flags.late_commands, flags.sick, flags.shards)
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]

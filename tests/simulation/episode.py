@@ -23,6 +23,7 @@ from tests.simulation.cluster import Cluster, LogToTrace
 from tests.simulation.commands import Commander, weaken
 from tests.simulation.faults import Faults, kind_of_object
 from tests.simulation.judge import Judge, require
+from tests.simulation.shards import BUGS_OF_SHARDS, shard_as_if_large
 from tests.simulation.sickness import BUGS_OF_BLAME, Sickness, make_unequal
 from tests.simulation.users import User
 
@@ -47,6 +48,7 @@ class Episode:
     unconfirmed: str | None = None  # a kind of object that is not read back, as a planted bug
     late_commands: str | None = None  # one of `DEFENCES`, to add an admin whose commands come late
     sick: str | None = None  # one of `SICKNESSES`, or "any"; the nodes are then unequal too
+    shards: bool = False  # plan as for a vast cluster, with a shard for each plane
 
 
 @dataclass(frozen=True)
@@ -68,8 +70,12 @@ def play(episode: Episode) -> Outcome:
         os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # radler prints from native code
     if episode.bug in BUGS_OF_BLAME:
         BUGS_OF_BLAME[episode.bug]()
+    elif episode.bug in BUGS_OF_SHARDS:
+        BUGS_OF_SHARDS[episode.bug]()
     elif episode.bug:
         BUGS[episode.bug](SimulatedStore)
+    if episode.shards:
+        shard_as_if_large()
     if episode.unconfirmed:
         _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:

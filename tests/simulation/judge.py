@@ -17,6 +17,7 @@ from dataclasses import fields, is_dataclass
 import numpy as np
 
 from skyfacet.errors import DamagedError
+from skyfacet.operations import shards_of
 from skyfacet.runtime.simulated.backends import Write
 from skyfacet.runtime.simulated.world import Process
 from skyfacet.service.views import run_status
@@ -196,12 +197,12 @@ class Judge:
         if not (receipts or run.checkpoints):
             return 0.0
         plan = self.runs.plan(run)
-        shares = plan.costs / plan.costs.sum()
+        shares, shards = plan.costs / plan.costs.sum(), shards_of(run.step, plan, self.runs.store)
         copies = [checkpoint.copies[0] for checkpoint in run.checkpoints.values()]
         for copy in copies:
             if copy not in self._ledgers:
                 self._ledgers[copy] = shares[read_checkpoint(self.runs.store, copy)[0].units].sum()
-        in_facets = sum(self._ledgers[copy] for copy in copies) / plan.layout.facet_count
+        in_facets = sum(self._ledgers[copy] for copy in copies) / max(shards.summing, 1)
         return float(in_facets + shares[np.array(receipts, int)].sum())
 
 

@@ -23,6 +23,7 @@ from skyfacet.transform import FacetModel, Workspace, join_contributions
 from skyfacet.transform.sub_bands import SubBandUnit
 from skyfacet.workers.facet import WorkerFacet
 from skyfacet.workers.resident import ResidentFacet
+from skyfacet.workers.tile_cache import TileCache
 from skyfacet.workers.unit import GridderUnit
 from tests.support.plans import observe, plan_of, simulation_of
 
@@ -77,6 +78,7 @@ class InlineWorkers:
             0,
             0,
             operation,
+            by_plane=plan.shards_per_facet > 1,
         )
         if isinstance(operation, Reduce):
             terms = operation.model.image(self.store).terms if operation.model else None
@@ -109,7 +111,11 @@ class InlineWorkers:
                     f.read(image, layout.facet_region(f.index), "model", plane) for f in facets
                 )
                 models.append([FacetModel(layout, *each, job.slots) for each in enumerate(tiles)])
-        resident = [ResidentFacet(each, None) for each in facets]
+        shards = [
+            WorkerFacet.of_shard(self.store, job, shard, TileCache())
+            for shard in range(job.shards.summing)
+        ]
+        resident = [ResidentFacet(each, None) for each in shards]
         for index in range(job.unit_count):
             chunks = self._chunks_of(index, job.operation.rejects_outliers)
             samplings, hosts = [each.sampling for each in chunks], {None: []} if models else {}
@@ -118,17 +124,21 @@ class InlineWorkers:
             gridding = job.operation.grid(
                 _Unit(job, iter(chunks), samplings, hosts, *means, bundles, models=models)
             )
-            for facet, own in enumerate(resident):
-                pieces = [gridding.cut([facet], 0)]
-                while not pieces[-1].last:
-                    pieces.append(gridding.cut([facet], sum(len(p.subgrids) for p in pieces)))
+            for number, (shard, own) in enumerate(zip(shards, resident, strict=True)):
+                pieces = []
+                while not (pieces and pieces[-1].last):
+                    start = sum(len(each.subgrids) for each in pieces)
+                    pieces.append(gridding.cut([shard.index], start, shard.holding))
                 subgrids = [each for piece in pieces for each in piece.subgrids]
                 terms = [each[0] for piece in pieces for each in piece.contributions]
                 own.apply(index, gridding.tally, subgrids, terms)
                 if restarts:
-                    resident[facet] = ResidentFacet(facets[facet], own.snapshot().save()[0][0])
-        parts, tallies = zip(*(each.finish() for each in resident), strict=True)
-        return PassResults(job, self.store, list(parts), [], tallies)
+                    resident[number] = ResidentFacet(shard, own.snapshot().save()[0][0])
+        awaited, finished = job.operation.awaited_by(job, self.store), {}
+        for number in [*range(len(facets), len(shards)), *range(len(facets))]:
+            others = {each: finished[each][0] for each in awaited.get(number, ())}
+            finished[number] = resident[number].finish(others)
+        return PassResults.of_shards(job, self.store, [finished[n] for n in sorted(finished)])
 
     def _chunks_of(self, unit: int, compared: bool = False) -> list[Chunk]:
         source = open_source(self.store, self.observation)

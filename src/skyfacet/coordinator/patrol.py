@@ -10,6 +10,7 @@ from contextlib import suppress
 from skyfacet.coordinator.passes.base import PassContext, retry_until_available
 from skyfacet.coordinator.store_watch import CALL_SECONDS, SLOWEST_READ
 from skyfacet.errors import DamagedError, NotFoundError
+from skyfacet.operations import shards_of
 from skyfacet.state.commits import FencedRun, RunEndedError, StepEndedError
 from skyfacet.state.probes import is_damaged
 from skyfacet.state.runs import Runs
@@ -59,6 +60,7 @@ class CheckpointPatrol:
         run = await retry_until_available(self._runs.get, id)
         is_named = facet in run.checkpoints and copy in run.checkpoints[facet].copies
         if is_named and await self._watch.confirm_damage(copy, self._node, can_wait=True):
-            count = (await retry_until_available(self._runs.plan, run)).layout.facet_count
+            plan = await retry_until_available(self._runs.plan_header, run)
+            shards = await retry_until_available(shards_of, run.step, plan, self._runs.store)
             fenced = FencedRun(self._runs, run, self._fence)
-            await retry_until_available(fenced.discard_copy, facet, copy, count)
+            await retry_until_available(fenced.discard_copy, facet, copy, shards.summing)

@@ -32,6 +32,7 @@ from skyfacet.errors import (
     NotFoundError,
     SkyfacetError,
 )
+from skyfacet.operations import shards_of
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.scheduler.messages import describe_error
 from skyfacet.scheduler.placement import (
@@ -190,7 +191,7 @@ class StepRunner:
         The whole plan is read only on admission, because a long queue's plans would fill memory.
         """
         plan = self._runs.plan_header(run)
-        facets = self._watch.facet_order(run.id, plan.layout.facet_count)
+        facets = self._watch.facet_order(run.id, shards_of(run.step, plan, self._runs.store).count)
         demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
         return demand, plan.gridder_bytes
 

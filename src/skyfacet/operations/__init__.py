@@ -10,7 +10,7 @@ import msgspec
 
 from skyfacet.errors import UnreadableError
 from skyfacet.operations.average import Average
-from skyfacet.operations.base import Operation
+from skyfacet.operations.base import Map, Operation, Reduce
 from skyfacet.operations.copy import Copy
 from skyfacet.operations.density import Density
 from skyfacet.operations.invert import Invert, Psf
@@ -22,7 +22,10 @@ from skyfacet.operations.residual import Residual
 from skyfacet.operations.restore import Restore
 from skyfacet.operations.sky_survey import AddSources, InvertAndSurvey, SkySurvey
 from skyfacet.operations.solve import ResidualAndSolve, Solve
+from skyfacet.planning import Plan
+from skyfacet.planning.shards import Shards
 from skyfacet.state.records import Step
+from skyfacet.store import Store
 
 OPERATIONS: list[type[Operation]] = [
     AddSources,
@@ -58,3 +61,12 @@ def operation_of(step: Step) -> Operation:
         if kind.__name__ == step.operation["type"]:
             return msgspec.convert(step.operation, kind)
     raise UnreadableError(f"The step {step.name} needs another version of Skyfacet: use that one.")
+
+
+def shards_of(step: Step, plan: Plan, store: Store) -> Shards:
+    """Return the shards that a step will have, before it has a job."""
+    if plan.shards_per_facet == 1:
+        return Shards(plan.layout.facet_count)
+    operation = operation_of(step)
+    model = operation.model if isinstance(operation, Map | Reduce) else None
+    return operation.shards(plan.layout.facet_count, model.image(store).terms if model else None)

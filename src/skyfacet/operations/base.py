@@ -6,10 +6,10 @@ to be called again, so they change nothing but memory and newly named objects.
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, fields, replace
-from typing import Any, ClassVar, Literal, NamedTuple, Protocol, TypeVar
+from typing import Any, ClassVar, Literal, NamedTuple, Protocol, Self, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.faceting import FINEST_ACCURACY
+from skyfacet.planning.shards import Holding, Shards
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage
 from skyfacet.state.images import Region
 from skyfacet.state.records import Observation, decode
@@ -104,6 +105,12 @@ class Job:
     sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
+    by_plane: bool = False  # the plan makes a shard of each sub-band and each term
+
+    @property
+    def shards(self) -> Shards:
+        whole = Shards(self.layout.facet_count)
+        return self.operation.shards(whole.facets, self.terms) if self.by_plane else whole
 
 
 @dataclass(frozen=True)
@@ -116,6 +123,15 @@ class PassResults:
     reports: list[Any]  # each facet's, from `survey`
     counted: tuple[Tally, ...] = ()  # by each facet of a reduction, or in all by a map
     materials: Any = None  # what `PerFacet.prepare` returned
+    sub_band_parts: Sequence[Sequence[Any]] = ()  # [sub-band][facet], of those that were shards
+
+    @classmethod
+    def of_shards(cls, job: Job, store: Store, finished: Sequence[tuple[Any, Tally]]) -> Self:
+        """Gather a reduction's results, from the result and the tally of each summing shard."""
+        facets, parts = job.layout.facet_count, [part for part, _ in finished]
+        main, *sub_bands = (parts[first : first + facets] for first in range(0, len(parts), facets))
+        tallies = tuple(tally for _, tally in finished[:facets])
+        return cls(job, store, main, [], tallies, sub_band_parts=sub_bands)
 
     def manifest(self, **artifacts: Any) -> Manifest:
         """Return a manifest of these artifacts, with the counts of this pass."""
@@ -177,6 +193,10 @@ class Operation(ABC):
         values = ((each.name, getattr(self, each.name)) for each in fields(self))
         return {role: each.step for role, each in values if isinstance(each, Input) and each.step}
 
+    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
+        """Return its shards in a plan that keeps planes apart, given the `terms` of any model."""
+        return Shards(facets)
+
     def effort(self, data: Dataset) -> float:
         """Estimate the operation's cost in core-seconds.
 
@@ -208,6 +228,8 @@ class Facet(Protocol):
     store: Store
     tiles_read: int
     """How many tiles `read` has had to fetch from the store."""
+    awaited: Mapping[int, Any]
+    """While a reduction finishes: the results of the shards that `Reduce.awaited_by` names."""
 
     @property
     def spread(self) -> Spread:
@@ -266,9 +288,9 @@ class Gridding:
     has its part.
     """
 
-    cut: Callable[[Sequence[int], int], ContributionMessage]
-    """A function that cuts about one message of contributions, given some facets and a first
-    subgrid."""
+    cut: Callable[[Sequence[int], int, Holding], ContributionMessage]
+    """A function that cuts about one message of contributions, given some facets, how many
+    subgrids they have had, and what their shards hold."""
     tally: Tally
     size: int  # bytes that it holds
     facet_bytes: int  # the most that one facet pulls
@@ -280,9 +302,9 @@ class Gridding:
         all.
         """
 
-        def cut(facets: Sequence[int], start: int) -> ContributionMessage:
-            piece = self.cut(facets, start)
-            if piece.last:
+        def cut(facets: Sequence[int], start: int, holding: Holding) -> ContributionMessage:
+            piece = self.cut(facets, start, holding)
+            if piece.last and holding.is_main:
                 piece.contributions.append(list(map(terms, facets)))
             return piece
 
@@ -355,6 +377,21 @@ class Reduce(Operation):
         """Whether it does, for which a part of a chunk needs the `levels` of the whole."""
         return False
 
+    @property
+    def sub_band_count(self) -> int:
+        """How many planes of pixels it sums."""
+        return 0
+
+    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
+        return Shards(facets, self.sub_band_count, _term_count(terms) if self.model else 0)
+
+    def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
+        """Return, for each facet, the shards that must finish before it, and give it their results.
+
+        Runs on the coordinator.
+        """
+        return {facet: list(job.shards.sub_bands_of(facet)) for facet in range(job.shards.facets)}
+
     @abstractmethod
     def grid(self, unit: Unit) -> Gridding:
         """Turn one work unit into its contributions to the facets. Runs on a gridder."""
@@ -362,6 +399,12 @@ class Reduce(Operation):
     @abstractmethod
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         """Create a facet's running sums, empty or from a checkpoint. Runs on a facet worker."""
+
+    def sub_band_accumulator(
+        self, facet: Facet, band: int, sums: NDArray[np.float64] | None
+    ) -> Accumulator:
+        """Do the same for a shard that holds one sub-band, if the operation has any."""
+        raise NotImplementedError
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -374,6 +417,9 @@ class Map(Operation):
 
     model: Input
     accuracy: float = FINEST_ACCURACY  # which bounds the error of storing them in fewer bytes
+
+    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
+        return Shards(facets, terms=_term_count(terms), has_sums=False)
 
     @abstractmethod
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:
@@ -464,3 +510,7 @@ class PerFacet(Operation):
     @abstractmethod
     def finish(self, facet: Facet, state: Any, orders: Any) -> Any:
         """Write one facet's part of the result, and describe it. Runs on a facet worker."""
+
+
+def _term_count(terms: TaylorTerms | None) -> int:
+    return terms.count if terms else 1

@@ -60,6 +60,7 @@ def for_cleaning(
         plan,
         layout=layout,
         slots=slots,
+        shards_per_facet=1,
         facet_bytes=facet,
         overhead_bytes=overhead,
         facet_worker_bytes=memory.facet_worker_bytes(

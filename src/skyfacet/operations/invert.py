@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.sky import Beam, ImageGeometry
 from skyfacet.data.spectra import imaged_bands, piece_edges, weight_shares
-from skyfacet.errors import BadInputError
+from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.operations.base import (
     Accumulator,
     CachedAs,
@@ -44,7 +44,7 @@ from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.science.weighting.factors import SMALLEST_MEAN
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.gains import GAIN_CACHE_BYTES
-from skyfacet.state.images import read_region
+from skyfacet.state.images import read_region, read_tile
 from skyfacet.store import Ref, Store
 from skyfacet.transform import FacetAccumulator, Subgrid
 from skyfacet.transform.facets import by_image_plane
@@ -52,6 +52,9 @@ from skyfacet.transform.sub_bands import band_sums_of
 
 INTERVAL_AXES_BYTES = 32 * MIB
 """The memory for the axes of a table's solution intervals, if there are as many as may be."""
+
+SAME_WEIGHT = 1e-10
+"""Sums of the same units' weights, added in another order, differ by less than this share."""
 
 Tiles = tuple[Ref | None, ...]
 """One facet's tile of each plane of an image."""
@@ -62,6 +65,13 @@ class ImagePart(NamedTuple):
 
     tiles: Tiles
     peak: float  # the largest absolute value that the user sees of the whole band
+
+
+class SubBandPart(NamedTuple):
+    """What the shard of one facet's sub-band has made."""
+
+    tile: Ref | None
+    weight: float  # by which its pixels have been divided
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -150,6 +160,16 @@ class Invert(Reduce):
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
         return (_SumsWithPeak if self.precision else ImageSums)(facet, sums, self)
 
+    def sub_band_accumulator(
+        self, facet: Facet, band: int, sums: NDArray[np.float64] | None
+    ) -> Accumulator:
+        return _SubBandSums(facet, sums, self, band)
+
+    def sub_band_weights(self, tally: Tally) -> list[float]:
+        if not self.band_edges:
+            return [float(tally.gridded_weight)]
+        return [each.weight for each in imaged_bands(self.band_edges, tally.band_sums)]
+
     def result(self, gathered: PassResults) -> Result:
         unscaled = self._unscaled(gathered)
         if not self.precision:
@@ -190,7 +210,9 @@ class Invert(Reduce):
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:
         """Return the image of each facet's tiles, with its beam unless it is blank."""
-        image = gathered.image(*zip(*tiles, strict=True))
+        apart = gathered.sub_band_parts if self.band_edges else ()
+        sub_bands = ([part.tile for part in band] for band in apart)
+        image = gathered.image(*zip(*tiles, strict=True), *sub_bands)
         tally = gathered.counted[0]
         bands = imaged_bands(self.band_edges or piece_edges(image.pointing), tally.band_sums)
         if self.band_edges:
@@ -238,12 +260,14 @@ class CorrectingMemory(OperationMemory):
 class ImageSums:
     """The running sums of one facet's pixels during an invert, in each sub-band.
 
-    A checkpoint holds the sub-bands one below the other.
+    A checkpoint holds the sub-bands one below the other. If they are shards of their own, it has
+    none, and only makes their mean.
     """
 
     def __init__(self, facet: Facet, sums: NDArray[np.float64] | None, invert: Invert) -> None:
-        self._facet, self._invert, job, count = facet, invert, facet.job, invert.sub_band_count
-        shape = [side.stop - side.start for side in job.layout.facet_region(facet.index)]
+        self._facet, self._invert, job = facet, invert, facet.job
+        self._shape = shape = [e.stop - e.start for e in job.layout.facet_region(facet.index)]
+        count = invert.sub_band_count - job.shards.sub_bands
         self._bands = [
             FacetAccumulator(job.layout, facet.index, job.slots, own, facet.spread)
             for own in ([None] * count if sums is None else sums.reshape(count, *shape))
@@ -254,7 +278,8 @@ class ImageSums:
             self._bands[band].add([subgrids[i] for i in own], [contributions[i] for i in own])
 
     def snapshot(self) -> NDArray[np.float64]:
-        return np.concatenate([band.current_pixels() for band in self._bands])
+        none = np.zeros((0, self._shape[1]))
+        return np.concatenate([none, *(band.current_pixels() for band in self._bands)])
 
     def finish(self, tally: Tally) -> Any:
         return self._write(tally)[0]
@@ -270,6 +295,10 @@ class ImageSums:
                 "higher robustness, or rescale the data's weights."
             )
         write = self._facet.write_tile
+        if not self._bands:
+            mean, [first, *_] = self._mean_of_shards(tally), self._shards_parts()
+            is_written = first.tile and not self._invert.band_edges
+            return (first.tile if is_written else write(mean),), mean
         if not self._invert.band_edges:
             pixels = self._bands[0].finish(float(tally.gridded_weight or 1))
             return (write(pixels),), pixels
@@ -284,6 +313,46 @@ class ImageSums:
             for total, row in zip(whole, pixels, strict=True):
                 total += share * row
         return (write(whole), *tiles), whole
+
+    def _shards_parts(self) -> list[SubBandPart]:
+        facet = self._facet
+        return [facet.awaited[shard] for shard in facet.job.shards.sub_bands_of(facet.index)]
+
+    def _mean_of_shards(self, tally: Tally) -> Pixels:
+        """Average the tiles of the sub-bands, which must have all the weight that was counted."""
+        facet, weights = self._facet, self._invert.sub_band_weights(tally)
+        mean = np.zeros(self._shape)
+        for part, weight in zip(self._shards_parts(), weights, strict=True):
+            if not math.isclose(part.weight, weight, rel_tol=SAME_WEIGHT):
+                raise SkyfacetError(f"A sub-band has a weight of {part.weight}, and not {weight}.")
+            if part.tile:
+                tile = read_tile(facet.store, part.tile, facet.job.layout.facet_size, "float32")
+                share = np.float64(weight / sum(weights))
+                for total, row in zip(mean, tile.pixels, strict=False):  # a tile may be padded
+                    total += share * row[: len(total)]
+                del tile, row
+        return mean
+
+
+class _SubBandSums:
+    """The running sums of one sub-band of one facet."""
+
+    def __init__(
+        self, facet: Facet, sums: NDArray[np.float64] | None, invert: Invert, band: int
+    ) -> None:
+        self._facet, self._invert, self._band, job = facet, invert, band, facet.job
+        self._sums = FacetAccumulator(job.layout, facet.index, job.slots, sums, facet.spread)
+
+    def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
+        self._sums.add(subgrids, contributions)
+
+    def snapshot(self) -> NDArray[np.float64]:
+        return self._sums.current_pixels().copy()
+
+    def finish(self, tally: Tally) -> SubBandPart:
+        weight = self._invert.sub_band_weights(tally)[self._band]
+        tile = self._facet.write_tile(self._sums.finish(weight)) if weight else None
+        return SubBandPart(tile, weight)
 
 
 class _SumsWithPeak(ImageSums):
@@ -308,7 +377,8 @@ class ImageAndOtherSums:
         if saved is None:
             return None, None
         rows, columns = (e.stop - e.start for e in facet.job.layout.facet_region(facet.index))
-        pixels, other = np.split(saved.ravel(), [sub_bands * rows * columns])
+        own = sub_bands - facet.job.shards.sub_bands
+        pixels, other = np.split(saved.ravel(), [own * rows * columns])
         return pixels.reshape(-1, columns), other
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:

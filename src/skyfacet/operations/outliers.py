@@ -49,7 +49,7 @@ class MeasureOutliers(Residual):
 class _MeasuredSums(ImageSums):
     def finish(self, tally: Tally) -> tuple[float, float, float]:
         """Return the peak, the clear peak and the noise of the whole band's image, in Jy/beam."""
-        pixels = np.zeros(self._bands[0].shape, np.float32)
+        pixels = np.zeros(self._shape, np.float32) if self._bands else self._mean_of_shards(tally)
         for band in self._bands:
             pixels += band.finish(float(tally.gridded_weight or 1))
         layout = self._facet.job.layout

@@ -1,8 +1,8 @@
 """The refinement of a chain of gains, as part of a `Solve` or a `ResidualAndSolve`.
 
 Gridders sum the residuals for each antenna. Blocks of intervals are dealt out among the facets,
-from the first on, and each fits its own. The last facet has whatever spans all times: the bandpass,
-the spectra of sources outside the image, and the sample in which those are looked for. Every facet
+from the first on, and each fits its own. The last facet fits whatever spans all times: the
+bandpass, and the sources outside the image. `slow_sums` says how its sums reach it. Every facet
 also fits the bright patches of its own part of the model. See docs/calibration.md.
 """
 
@@ -24,6 +24,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.imaging import invert
 from skyfacet.operations.base import Facet, Job, Visibilities
 from skyfacet.operations.refine_memory import SEARCH_BYTES
+from skyfacet.operations.slow_sums import SparseFloats, shares_of, shares_slow_sums
 from skyfacet.planning import PlanOptions
 from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.science.calibration import (
@@ -95,7 +96,7 @@ class _Terms(NamedTuple):
     """What one unit adds to one facet."""
 
     fast: FastTerms
-    slow: Floats | None = None
+    slow: SparseFloats  # its share of them
     sample: Samples | None = None
 
 
@@ -111,6 +112,7 @@ class _RefinedShard(NamedTuple):
     outside: tuple[Direction, ...] = ()
     bandpass_change: Floats = np.zeros(0)  # [bin], of the antennas' mean log amplitude
     levels: Floats = np.zeros(0)  # as in `SlowSums`
+    slow: Floats = np.zeros(0)  # its share of the slow sums, for the last facet
 
 
 class ChainRefinement:
@@ -158,6 +160,7 @@ class ChainRefinement:
         """The gains that the step starts from, by which its sums must therefore be corrected."""
         self.bins = BandpassBins(solving.bins)
         self.solved_bins = self.bins if settings.bandpass else BandpassBins(())
+        self.shares_sums = shares_slow_sums(settings, solving)
         names = {each.name for each in self.table.directions}
         self.new_regions = [each for each in settings.regions if each.name not in names]
         chosen = sum(each.is_automatic for each in self.table.directions)
@@ -336,16 +339,17 @@ class _UnitSums:
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:
         fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
-        count, terms = self._refinement.job.layout.facet_count, []
-        for facet in range(count):
+        count, terms, slow = self._refinement.job.layout.facet_count, [], self._sums.slow.flat
+        for facet, share in enumerate(shares_of(len(slow), count, self._refinement.shares_sums)):
             own = _times_of(blocks_of_shard(intervals, facet, count))
             first, stop = np.multiply([own.start, own.stop], len(intervals.antennas))
             part = slice(*fast.solutions.searchsorted([first, stop]))
-            terms.append(_Terms(FastTerms(fast.solutions[part] - first, fast.sums[part])))
-        slow, sample = self._sums.slow.flat, np.concatenate(self._samples)
-        terms[-1] = terms[-1]._replace(slow=slow, sample=sample)
-        sizes = [each.fast.solutions.nbytes + each.fast.sums.nbytes for each in terms]
-        sizes[-1] += slow.nbytes + sample.nbytes
+            own_fast = FastTerms(fast.solutions[part] - first, fast.sums[part])
+            terms.append(_Terms(own_fast, SparseFloats.of(slow[share])))
+        sample = np.concatenate(self._samples)
+        terms[-1] = terms[-1]._replace(sample=sample)
+        sizes = [sum(array.nbytes for array in (*each.fast, *each.slow)) for each in terms]
+        sizes[-1] += sample.nbytes
         return terms.__getitem__, sizes
 
 
@@ -374,23 +378,25 @@ class _FacetSums:
         self._is_last = facet.index == count - 1
         antennas, directions = len(intervals.antennas), len(self._table.directions)
         self._fast = np.zeros((len(_times_of(self._blocks)), antennas, columns_for(directions)))
-        self._slow = SlowSums(antennas * self._is_last, len(refinement.solved_bins), directions)
+        self._slow_shape = antennas, len(refinement.solved_bins), directions
+        shares = shares_of(SlowSums(*self._slow_shape).flat.size, count, refinement.shares_sums)
+        self._share = np.zeros(shares[facet.index].stop - shares[facet.index].start)
         sample = None
         if sums is not None:
-            ends = np.cumsum([self._fast.size, self._slow.flat.size])
-            fast, self._slow.flat[:], sample = np.split(sums.ravel(), ends)
+            ends = np.cumsum([self._fast.size, self._share.size])
+            fast, self._share[:], sample = np.split(sums.ravel(), ends)
             self._fast[:] = fast.reshape(self._fast.shape)
         self._reservoir = Reservoir(facet.job.layout.image, sample)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
         terms: _Terms = contributions[-1]
         self._fast.reshape(-1, self._fast.shape[-1])[terms.fast.solutions] += terms.fast.in_full()
-        if terms.slow is not None and terms.sample is not None:
-            self._slow.flat += terms.slow
+        terms.slow.add_to(self._share)
+        if terms.sample is not None:
             self._reservoir.add(terms.sample)
 
     def snapshot(self) -> Floats:
-        parts = self._fast.ravel(), self._slow.flat, self._reservoir.saved()
+        parts = self._fast.ravel(), self._share, self._reservoir.saved()
         return np.concatenate(parts)[None]
 
     def finish(self, tally: Tally) -> _RefinedShard:
@@ -403,14 +409,22 @@ class _FacetSums:
             statistics.append(found)
         shard = _RefinedShard(tiles, statistics, *self._patches())
         if not self._is_last:
-            return shard
+            return shard._replace(slow=self._share)
+        slow = self._whole_slow_sums()
         with self._turn_to_fit():
-            bandpasses, sources = self._bandpasses(), self._outside_sources()
+            bandpasses, sources = self._bandpasses(slow), self._outside_sources(slow)
         written = (self._facet.write("gains", each.astype("<c8").tobytes()) for each in bandpasses)
         changes = (bandpasses[-1] - bandpasses[0]).real
         change = changes.sum(axis=0, dtype=float) / np.count_nonzero(changes, axis=0).clip(1)
         shard = shard._replace(bandpasses=tuple(written), bandpass_change=change)
-        return shard._replace(outside=sources, levels=self._slow.levels)
+        return shard._replace(outside=sources, levels=slow.levels)
+
+    def _whole_slow_sums(self) -> SlowSums:
+        """Join the other facets' shares to our own. A result may have an image's part first."""
+        facets = range(self._facet.index if self._refinement.shares_sums else 0)
+        results = (self._facet.awaited[facet] for facet in facets)
+        shares = ((each if isinstance(each, _RefinedShard) else each[-1]).slow for each in results)
+        return SlowSums(*self._slow_shape, np.concatenate([*shares, self._share]))
 
     @contextmanager
     def _turn_to_fit(self) -> Iterator[None]:
@@ -442,7 +456,7 @@ class _FacetSums:
                 cautious,
             )
 
-    def _bandpasses(self) -> list[NDArray[np.complex64]]:
+    def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:
         """Return the old bandpass, and then the new one if it is being solved."""
         refinement, table = self._refinement, self._table
         shape = len(table.intervals.antennas), len(refinement.bins)
@@ -451,13 +465,13 @@ class _FacetSums:
             return [old]
         calibration = refinement.solving.calibration
         freedoms = refinement.amplitudes, calibration.normalise, calibration.cautious
-        new = refine_bandpass(self._slow, old, refinement.bins, table.band, *freedoms)
+        new = refine_bandpass(slow, old, refinement.bins, table.band, *freedoms)
         return [old, old + np.float32(refinement.settings.step) * (new - old)]
 
-    def _outside_sources(self) -> tuple[Direction, ...]:
+    def _outside_sources(self, slow: SlowSums) -> tuple[Direction, ...]:
         """Return the known sources outside the image with better spectra, and then any new ones."""
         refinement, known = self._refinement, self._table.directions
-        pairs = zip(known, self._slow.spectra, strict=True)
+        pairs = zip(known, slow.spectra, strict=True)
         sources = [refine_spectrum(each, sums) for each, sums in pairs if not each.inside]
         if refinement.searches:
             image, band = self._facet.job.layout.image, self._table.band

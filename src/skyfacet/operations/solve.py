@@ -31,6 +31,7 @@ from skyfacet.operations.density import gain_table
 from skyfacet.operations.invert import INTERVAL_AXES_BYTES, ImageAndOtherSums
 from skyfacet.operations.refine import ONE_FIT, ChainRefinement
 from skyfacet.operations.residual import Residual
+from skyfacet.operations.slow_sums import shares_slow_sums
 from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import LargestChunk, OperationMemory
@@ -97,6 +98,15 @@ class Solver:
             job, store, self.refinement, solving, old, sky, amplitudes, imaging, *known, lines
         )
 
+    def with_awaited(
+        self, awaited: dict[int, list[int]], job: Job, store: Store
+    ) -> dict[int, list[int]]:
+        """Add to a `Reduce.awaited_by` the facets whose sums the last one must gather."""
+        if not (self.refinement and shares_slow_sums(self.refinement, self.read(job, store))):
+            return awaited
+        *others, last = range(job.layout.facet_count)
+        return awaited | {last: awaited[last] + others}
+
     def applies_amplitudes(self, calibration: Calibration, summary: GainSummary) -> bool:
         """Return whether gains with this summary correct amplitudes, and not only phases."""
         evidence = summary, self.model_complete, self.amplitudes_in_use
@@ -122,6 +132,9 @@ class Solve(Reduce):
 
     def result_bytes(self, data: Dataset) -> int:
         return self.solver.table_bytes
+
+    def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
+        return self.solver.with_awaited(super().awaited_by(job, store), job, store)
 
     def grid(self, unit: Unit) -> Gridding:
         subtraction, tally = unit.cached(self._subtraction), Tally()
@@ -159,6 +172,9 @@ class ResidualAndSolve(Residual):
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
         return replace(super().subtraction(job, store), min_uv=self.min_uv)
+
+    def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
+        return self.solver.with_awaited(super().awaited_by(job, store), job, store)
 
     def grid(self, unit: Unit) -> Gridding:
         sums = unit.cached(self._method).unit_sums(unit.cached(self.subtraction), unit.bundles)

@@ -36,6 +36,9 @@ SLACK = 0.92
 COMFORTABLE_SHARE = 0.75
 """Of that share, for facets. The rest is for other runs, and for the facets of a lost worker."""
 
+LARGE_SHARE = 0.125
+"""A facet that takes less of a worker's memory stays whole, which saves calls between workers."""
+
 MIN_HOSTS = 4
 """The leader is spared facets only if so many other nodes can share them."""
 
@@ -116,26 +119,45 @@ def duty_bytes(image: ImageGeometry, chunk: LargestChunk, duties: ExtraPassWork)
 
 
 def facet_bytes(layout: Layout, slots: int, duties: ExtraPassWork) -> int:
-    """Return the bytes of one facet with `slots` spectra for each sub-band, and for each term of
-    its model if the pass subtracts.
+    """Return the bytes of one facet, or of the largest of its shards, with `slots` spectra for each
+    sub-band, and for each term of its model if the pass subtracts.
     """
-    planes = planes_bytes(layout, duties, slots * spectrum_bytes(layout))
-    shard = max((each.shard_bytes(layout.facet_count) for each in duties.needs), default=0)
-    return planes + 2 * shard  # with the copy that is being saved or loaded
+    sums = max((each.shard_bytes(layout.facet_count) for each in duties.needs), default=0)
+    others = 2 * sums  # with the copy that is being saved or loaded
+    return planes_bytes(layout, duties, slots * spectrum_bytes(layout), others)
 
 
-def planes_bytes(faceting: Faceting, duties: ExtraPassWork, spectra: int | None = None) -> int:
-    """Return the bytes of a facet's sub-bands and terms, given those of each one's `spectra`.
+def planes_bytes(
+    faceting: Faceting, duties: ExtraPassWork, spectra: int | None = None, others: int = 0
+) -> int:
+    """Return the same, given the bytes of each plane's `spectra` and of the facet's `others` sums.
 
-    By default those are two w-planes of the whole grid, of which half is used.
+    By default the spectra are two w-planes of the whole grid, of which half is used.
     """
     spare = 8 * faceting.facet_size**2  # for the copy that is being saved or loaded
     plane = spare + (16 * faceting.padded_size**2 if spectra is None else spectra)
+    mean = 2 * spare  # of the whole band
+    others += duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * faceting.facet_size**2
+    if duties.by_plane:
+        return max(plane + spare, mean + spare + others)
     sums = duties.sub_bands * (plane + spare) if duties.imaging else spare
-    sums += (duties.sub_bands > 1) * 2 * spare  # for the whole band's mean
-    model = duties.subtracting * duties.terms * plane
-    kept = duties.keeping * (duties.terms + (duties.terms > 1)) * 4 * faceting.facet_size**2
-    return sums + model + kept
+    return sums + (duties.sub_bands > 1) * mean + duties.subtracting * duties.terms * plane + others
+
+
+def most_slots(layout: Layout, duties: ExtraPassWork, room: float) -> float:
+    """Return the most `slots` with which the planes of a facet, or of a shard, fit in `room`."""
+    if duties.by_plane:
+        return (room - 16 * layout.facet_size**2) // spectrum_bytes(layout)
+    bare, one = (facet_bytes(layout, slots, duties) for slots in (0, 1))
+    return (room - bare) // (one - bare)
+
+
+def is_worth_sharding(
+    faceting: Faceting, duties: ExtraPassWork, resources: WorkerResources
+) -> bool:
+    """Return whether whole facets would be large for their workers, while others had none."""
+    is_large = planes_bytes(faceting, duties) > LARGE_SHARE * resources.facet_memory
+    return is_large and duties.planes > 1 and resources.facet_workers > faceting.facet_count
 
 
 def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: int) -> bool:

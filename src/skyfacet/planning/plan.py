@@ -35,7 +35,7 @@ class Plan:
     outbox_bytes: int  # the subgrid images that one gridder holds
     credit_bytes: int  # contributions in flight at a gridder
     facet_credit_bytes: int  # and at a facet worker
-    facet_bytes: int  # one resident facet
+    facet_bytes: int  # one resident facet, or one of its shards
     overhead_bytes: int  # a facet worker's messages and scratch
     gridder_bytes: int  # whole processes, on the resources that the plan was made for
     facet_worker_bytes: int  # with facets spread evenly; each one more adds `facet_bytes`
@@ -51,6 +51,13 @@ class Plan:
 
     bundles: NDArray[np.uint32] = field(default_factory=NO_BUNDLES.copy)
     """The first chunk of each chunk's bundle, as in `planning.bundles`, if the plan has any."""
+
+    shards_per_facet: int = 1
+    """The most that any of the plan's passes has, as in `planning.shards`."""
+
+    @property
+    def shard_count(self) -> int:
+        return self.layout.facet_count * self.shards_per_facet
 
     @property
     def unit_count(self) -> int:
@@ -93,6 +100,7 @@ class Plan:
             "chunk_parts": len(self.parts),
             "units": self.unit_count,
             "facets": layout.facet_count,
+            "shards": self.shard_count,
             "facet_pixels": layout.facet_size,
             "padded_facet_pixels": layout.padded_size,
             "window_bins": layout.window_bins,

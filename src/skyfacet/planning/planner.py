@@ -150,7 +150,7 @@ def _refuse_if_more_slots_help(
 ) -> None:
     """Raise if larger facet workers would spare a plan its refolding, and say how large."""
     threads, usual = _folding_threads(plan, given), _seconds_without_refolding(plan)
-    facets_each = math.ceil(plan.layout.facet_count / given.facet_workers)
+    facets_each = math.ceil(plan.shard_count / given.facet_workers)
     step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout)
     step /= memory.COMFORTABLE_SHARE * memory.SLACK
     for slots in (1, 2, 3, 4, 6, 8, 12):
@@ -166,7 +166,7 @@ def _refuse_if_more_slots_help(
 
 
 def _folding_threads(plan: Plan, resources: WorkerResources) -> int:
-    hosts = min(resources.facet_workers, plan.layout.facet_count)
+    hosts = min(resources.facet_workers, plan.shard_count)
     return hosts * min(memory.FOLD_THREADS, math.ceil(resources.gridders / resources.facet_workers))
 
 
@@ -190,10 +190,11 @@ def _nearest_fit(
         folding = plan.fold_seconds / _folding_threads(plan, resources)
         return max(_memory_overrun(plan, resources), 1), folding
 
-    for faceting in _with_room_for_planes(image, resources, options):
-        plan = _plan_on(faceting, groups, bundles, options, resources, oversampling)
+    for faceting, duties in _with_room_for_planes(image, resources, options):
+        own = replace(options, duties=duties)
+        plan = _plan_on(faceting, groups, bundles, own, resources, oversampling)
         if oversampling and rank(plan)[0] > 1:  # which is no reason to refuse a run
-            plan = _plan_on(faceting, groups, bundles, options, resources)
+            plan = _plan_on(faceting, groups, bundles, own, resources)
         overrun, folding = rank(plan)
         if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
             break
@@ -213,18 +214,23 @@ def _is_hurried(groups: ChunkGroups, options: PlanOptions) -> bool:
 
 def _with_room_for_planes(
     image: ImageGeometry, resources: WorkerResources, options: PlanOptions
-) -> list[Faceting]:
+) -> list[tuple[Faceting, ExtraPassWork]]:
     """List the ways to cut facets, from the first whose sub-bands and terms fit comfortably.
 
-    A facet holds all its planes, so a spectrum is shared among more workers by smaller facets.
+    Each comes with the duties, which say whether its planes are shards of their own.
     """
-    found, duties = list(candidate_facetings(image, resources, options)), options.duties
+    duties = options.duties
+    found = [
+        (each, replace(duties, by_plane=memory.is_worth_sharding(each, duties, resources)))
+        for each in candidate_facetings(image, resources, options)
+    ]
     if duties.sub_bands == duties.terms == 1:
         return found
     room = memory.COMFORTABLE_SHARE * (memory.SLACK * resources.facet_memory - memory.PROCESS_BYTES)
     needs = [
-        math.ceil(each.facet_count / resources.facet_workers) * memory.planes_bytes(each, duties)
-        for each in found
+        math.ceil(each.facet_count * own.shards_per_facet / resources.facet_workers)
+        * memory.planes_bytes(each, own)
+        for each, own in found
     ]
     enough = max(room, _NEARLY_LEAST * min(needs))
     return found[next(place for place, need in enumerate(needs) if need <= enough) :]
@@ -317,7 +323,7 @@ class _LayoutSearch:
         self._members = UnitPartition(numbers, np.diff(starts, append=len(chunks)))
         self._undivided = self._members.boxes(chunks) if len(starts) < len(chunks) else chunks
         self._widest = _chunks_with_largest_subgrids(self._undivided, 256)
-        self._facets_each = math.ceil(faceting.facet_count / resources.facet_workers)
+        self._shards = faceting.facet_count * options.duties.shards_per_facet
         self._duties = options.duties
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
         self._fixed += memory.duty_bytes(faceting.image, groups.largest, self._duties)
@@ -415,13 +421,14 @@ class _LayoutSearch:
             overhead_bytes=overhead,
             gridder_bytes=int(self._fixed + working + outbox),
             facet_worker_bytes=memory.facet_worker_bytes(
-                layout.facet_count, self._resources, facet, overhead
+                self._shards, self._resources, facet, overhead
             ),
             chunks=self._reading_order(units, model.batches(boxes) > 1),
             edges=units.edges,
             costs=model.seconds(boxes),
             sizes=boxes.visibilities.astype(np.int64),
             bundles=self._bundles,
+            shards_per_facet=self._duties.shards_per_facet,
         )
 
     def _reading_order(
@@ -532,9 +539,9 @@ class _LayoutSearch:
         A quarter of the room is left for other runs, and for the facets of a lost worker.
         """
         spare = memory.SLACK * self._resources.facet_memory - memory.PROCESS_BYTES
-        bare, one = (memory.facet_bytes(layout, slots, self._duties) for slots in (0, 1))
         room = min(memory.COMFORTABLE_SHARE * spare, spare - overhead)
-        return (room / self._facets_each - bare) // (one - bare)
+        each = math.ceil(self._shards / self._resources.facet_workers)
+        return memory.most_slots(layout, self._duties, room / each)
 
     def _slots_and_folds(
         self, layout: Layout, units: UvBoundingBoxes, overhead: int = 0

@@ -93,11 +93,21 @@ class ExtraPassWork:
     terms: int = 1  # of the model's spectrum
     sub_bands: int = 1  # that it images apart
     sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
+    by_plane: bool = False  # each of those is a shard of its own, as the planner decides
     # It took the error from a faint source outside from 4.1e-6 to 1.4e-7. It is off because it
     # makes a pass 3 to 20% longer, by the planner's estimates, and only an image of the data needs
     # it. Plans for those turn it on. See journal/bugs/source-outside-the-image.md.
     antialiasing: bool = False  # outside sources that are too faint for it to notice
     finer_accuracy: float = 1.0  # for which to choose its kernel, if its result all but cancels
+
+    @property
+    def planes(self) -> int:
+        """How many sub-bands and terms a facet holds."""
+        return self.imaging * self.sub_bands + self.subtracting * self.terms
+
+    @property
+    def shards_per_facet(self) -> int:
+        return 1 + self.by_plane * self.planes
 
     def needing(self, *needs: OperationMemory | None) -> Self:
         """Return the same with these needs too, each in place of any other of its class."""

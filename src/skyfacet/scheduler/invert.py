@@ -9,7 +9,7 @@ fails is it gridded again.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import compress
 from typing import Any
@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
+from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import (
     DeliveryReport,
     FacetIncarnation,
@@ -61,7 +62,7 @@ class SaveCheckpointOrder:
 
 @dataclass(frozen=True)
 class FinishFacetOrder:
-    """An order to write a facet's final result, now that it has every unit."""
+    """An order to write a facet's final result, now that it has all that it needs."""
 
     incarnation: FacetIncarnation
 
@@ -84,6 +85,7 @@ class TrimLogOrder:
 class _Gridding:
     attempt: UnitAttempt
     result: UnitGriddedReport
+    layers: int  # of shards, among which its contributions to a facet are shared
     awaited: set[int] = field(default_factory=set)  # facets that have been offered it
     replayed: bool = False  # it is in the gridder's log, and takes no room in its outbox
 
@@ -92,16 +94,29 @@ class InvertSchedule(Schedule):
     """The state machine of an invert: which units to grid, and which facets to save or finish."""
 
     def __init__(
-        self, plan: Plan, checkpointed: Collection[int], checkpoint_seconds: float, now: float
+        self,
+        plan: Plan,
+        checkpointed: Collection[int],
+        checkpoint_seconds: float,
+        now: float,
+        shards: Shards | None = None,
+        awaited: Mapping[int, Sequence[int]] | None = None,
     ) -> None:
-        super().__init__(plan, now)
-        facet_count = plan.layout.facet_count
-        self.tiles: dict[int, tuple[Any, Tally]] = {}
-        """What each finished facet has written: an image's tile, or a shard's tiles."""
+        """`awaited` are the shards whose results each facet needs before it can finish."""
+        super().__init__(plan, now, shards)
+        facet_count, summing = self.shards.count, self.shards.summing
+        self.awaited = awaited or {}
+        self.tiles: dict[int, tuple[Any, Tally]] = dict.fromkeys(
+            range(summing, facet_count), (None, Tally())
+        )
+        """What each finished facet has written. A term of the model has nothing to write."""
         self.backlog: Counter[Worker] = Counter()
         """Offers that each facet worker has not answered yet."""
         # Until a checkpoint has been read, we grid nothing on its account.
-        self._has = np.zeros((plan.unit_count, facet_count), bool)
+        self._reach = self.shards.reach(plan.unit_count)
+        self._has = np.repeat(~self._reach, self.shards.facets, axis=1)
+        self._units_due = np.repeat(self._reach.sum(axis=0), self.shards.facets)
+        self._durable = self._has.copy()  # as far as we know
         self._has[:, list(checkpointed)] = True
         self._lacking = facet_count - self._has.sum(axis=1)  # [unit]: how many facets lack it
         self._units_in = np.zeros(facet_count, int)
@@ -110,7 +125,6 @@ class InvertSchedule(Schedule):
         self._gridded_before = np.zeros(plan.unit_count, bool)
         self._griddings: dict[int, _Gridding] = {}  # by unit
         self._logged: dict[int, tuple[UnitAttempt, UnitGriddedReport]] = {}  # by unit
-        self._durable = np.zeros_like(self._has)  # as far as we know
         self._adopted: set[FacetIncarnation] = set()
         self._unsent: defaultdict[Worker, Offers] = defaultdict(Offers)
         self._interval = checkpoint_seconds
@@ -144,7 +158,7 @@ class InvertSchedule(Schedule):
     @property
     def fraction_added_by_facet(self) -> list[float]:
         away = self.facets.away
-        shares = enumerate(self._shares_in.tolist())
+        shares = enumerate(self._shares_in[: self.shards.facets].tolist())
         return [0.0 if facet in away else share for facet, share in shares]
 
     def processed_units_mask(self, units: NDArray[np.intp]) -> NDArray[np.bool_]:
@@ -152,7 +166,7 @@ class InvertSchedule(Schedule):
 
     @property
     def done(self) -> bool:
-        return len(self.tiles) == self.plan.layout.facet_count
+        return len(self.tiles) == self.shards.count
 
     @property
     def can_suspend_without_loss(self) -> bool:
@@ -162,10 +176,10 @@ class InvertSchedule(Schedule):
     def _is_at_rest(self) -> bool:
         """Tell whether nothing is under way, and all sums are saved.
 
-        A facet that has every unit is not saved, but is about to be finished.
+        A facet that has all that it needs is not saved, but is about to be finished.
         """
         serving = self.facets.current.keys() - self.facets.away - self.tiles.keys()
-        busy = self._saving or any(self._is_unsaved(f) or self._is_whole(f) for f in serving)
+        busy = self._saving or any(self._is_unsaved(f) or self._is_ready(f) for f in serving)
         return self._is_drained() and not (busy or self._is_saving_finished or self.done)
 
     def _is_drained(self) -> bool:
@@ -178,8 +192,7 @@ class InvertSchedule(Schedule):
     def _enqueue(self, units: Iterable[int]) -> None:
         for unit in units:
             if unit in self._logged and self._is_open(unit):
-                gridding = self._griddings[unit] = _Gridding(*self._logged[unit], replayed=True)
-                self._offer(gridding)
+                self._offer(self._new_gridding(*self._logged[unit], replayed=True))
             else:
                 super()._enqueue([unit])
 
@@ -214,8 +227,14 @@ class InvertSchedule(Schedule):
         self.held[attempt.gridder] += result.image_bytes
         if result.logged:
             self._logged[attempt.unit] = attempt, result
-        gridding = self._griddings[attempt.unit] = _Gridding(attempt, result)
-        self._offer(gridding)
+        self._offer(self._new_gridding(attempt, result))
+
+    def _new_gridding(
+        self, attempt: UnitAttempt, result: UnitGriddedReport, replayed: bool = False
+    ) -> _Gridding:
+        layers = np.count_nonzero(self._reach[attempt.unit])
+        self._griddings[attempt.unit] = _Gridding(attempt, result, int(layers), replayed=replayed)
+        return self._griddings[attempt.unit]
 
     def take_offers(self, host: Worker) -> Offers:
         return self._unsent.pop(host, None) or Offers()
@@ -247,16 +266,17 @@ class InvertSchedule(Schedule):
         self.backlog[host] -= len(units)
         self._note({each.unit for each in units}, list(filter(self.facets.is_serving, applied)))
         answered = {each.facet for each in takers if self.facets.is_current(each)}
-        size = subgrids = 0
+        size, subgrids = 0, 0.0
         for each in units:
             gridding = self._griddings.get(each.unit)
             if gridding and gridding.attempt.id == each.gridding:
-                size, subgrids = size + each.contribution_bytes, subgrids + gridding.result.subgrids
+                size += each.contribution_bytes // gridding.layers
+                subgrids += gridding.result.subgrids / gridding.layers
                 gridding.awaited -= answered
                 self._free_unit_if_added(gridding)
         self.pace.record(host, size=len(applied) * sum(each.contribution_bytes for each in units))
         self.counts["exchanged_bytes"] += size * len(applied)
-        self.counts["contributions"] += subgrids * len(applied)
+        self.counts["contributions"] += round(subgrids * len(applied))
 
     def _offer(self, gridding: _Gridding, only: int | None = None) -> None:
         """Offer a unit to the serving facets that lack it, or to `only` one of them."""
@@ -285,7 +305,7 @@ class InvertSchedule(Schedule):
         self._units_in[facets] += gained
         self._shares_in[facets] += self._shares[rows] @ new
         for incarnation in compress(takers, gained.tolist()):
-            self._finish_if_whole(incarnation)
+            self._finish_if_ready(incarnation)
 
     def _free_unit_if_added(self, gridding: _Gridding) -> None:
         """Let the gridder free a unit's result, if every facet has added it.
@@ -307,7 +327,7 @@ class InvertSchedule(Schedule):
             self.actions.append(ReleaseAttemptOrder(attempt))
 
     def _most_facets_serve(self) -> bool:
-        return 2 * len(self.facets.away) <= self.plan.layout.facet_count
+        return 2 * len(self.facets.away) <= self.shards.count
 
     def _forget(self, gridding: _Gridding) -> None:
         unit = gridding.attempt.unit
@@ -336,9 +356,11 @@ class InvertSchedule(Schedule):
         self.facets.away.remove(facet)
         self.counts["facets_restored"] += bool(ledger.any()) and facet not in self._moved
         self._moved.discard(facet)
-        forgotten = np.flatnonzero(self._has[:, facet] & ~ledger)
-        self._lacking += self._has[:, facet].astype(int) - ledger
-        self._has[:, facet] = ledger
+        reach = self._reach_of(facet)
+        ledger, has = ledger & reach, ledger | ~reach
+        forgotten = np.flatnonzero(self._has[:, facet] & ~has)
+        self._lacking += self._has[:, facet].astype(int) - has
+        self._has[:, facet] = has
         self._units_in[facet] = int(ledger.sum())
         self._shares_in[facet] = float(self._shares[ledger].sum())
         if incarnation in self._adopted:  # what it holds may be in no checkpoint
@@ -349,7 +371,7 @@ class InvertSchedule(Schedule):
             gridding.awaited.discard(facet)
             self._offer(gridding, only=facet)
         self._enqueue(forgotten.tolist())
-        self._finish_if_whole(incarnation)
+        self._finish_if_ready(incarnation)
 
     def checkpoint_to_commit(
         self, incarnation: FacetIncarnation, copies: tuple[Ref, ...], ledger: NDArray[np.bool_]
@@ -361,7 +383,11 @@ class InvertSchedule(Schedule):
             return None
         self._units_saved[incarnation.facet] = int(ledger.sum())
         self._note_durable(incarnation.facet, ledger)
-        return Checkpoint(copies, int(ledger.sum()), float(self._shares[ledger].sum()))
+        done = self._shares[ledger].sum() / self._shares[self._reach_of(incarnation.facet)].sum()
+        return Checkpoint(copies, int(ledger.sum()), float(done))
+
+    def _reach_of(self, facet: int) -> NDArray[np.bool_]:
+        return self._reach[:, facet // self.shards.facets]
 
     @property
     def saves_under_way(self) -> int:
@@ -389,12 +415,22 @@ class InvertSchedule(Schedule):
     def on_facet_finished(self, incarnation: FacetIncarnation, tile: object, tally: Tally) -> None:
         """Note that a facet's final tile is durable, so that its worker may now die at no cost."""
         if self.facets.is_serving(incarnation):
+            is_new = incarnation.facet not in self.tiles
             self.tiles[incarnation.facet] = tile, tally
             self._durable[:, incarnation.facet] = True
             self._retire(incarnation)
             for gridding in list(self._griddings.values()):
                 gridding.awaited.discard(incarnation.facet)
                 self._free_unit_if_added(gridding)
+            for facet, others in self.awaited.items():
+                waiting = self.facets.current.get(facet)
+                if (
+                    is_new
+                    and incarnation.facet in others
+                    and waiting
+                    and self.facets.is_serving(waiting)
+                ):
+                    self._finish_if_ready(waiting)
 
     def on_finished_facets_saved(self, facets: Iterable[int]) -> None:
         """Note that a `SaveFinishedOrder` has ended, and that these facets need no other."""
@@ -406,12 +442,14 @@ class InvertSchedule(Schedule):
         self.facets.finish(incarnation.facet)
         self.actions.append(DropFacetOrder(incarnation, keep_result=True))
 
-    def _finish_if_whole(self, incarnation: FacetIncarnation) -> None:
-        if self._is_whole(incarnation.facet) and incarnation.facet not in self.tiles:
+    def _finish_if_ready(self, incarnation: FacetIncarnation) -> None:
+        if self._is_ready(incarnation.facet) and incarnation.facet not in self.tiles:
             self.actions.append(FinishFacetOrder(incarnation))
 
-    def _is_whole(self, facet: int) -> bool:
-        return bool(self._units_in[facet] == self.plan.unit_count)
+    def _is_ready(self, facet: int) -> bool:
+        """Tell whether a facet has all its units, and every result that it awaits."""
+        is_whole = self._units_in[facet] == self._units_due[facet]
+        return bool(is_whole) and all(each in self.tiles for each in self.awaited.get(facet, ()))
 
     def _is_unsaved(self, facet: int) -> bool:
         return bool(self._units_in[facet] > self._units_saved[facet])
@@ -422,7 +460,7 @@ class InvertSchedule(Schedule):
         The wait for that is no longer than it would take to replay their units instead.
         """
         for incarnation in incarnations:
-            if not self._is_whole(incarnation.facet):
+            if not self._is_ready(incarnation.facet):
                 self.counts["facets_moved"] += 1
                 self._moved.add(incarnation.facet)
                 self.facets.away.add(incarnation.facet)
@@ -474,7 +512,7 @@ class InvertSchedule(Schedule):
             if len(self._saving) >= most and not self.winding_down:
                 break
             incarnation = self.facets.current[facet]
-            wanted = self._is_unsaved(facet) and not self._is_whole(facet)
+            wanted = self._is_unsaved(facet) and not self._is_ready(facet)
             wanted = wanted and incarnation not in self._saving
             if wanted and now >= self._due(facet) and incarnation.host not in occupied:
                 occupied.add(incarnation.host)

@@ -1,7 +1,7 @@
 """Offers of gridded units to a facet worker, in batches.
 
 Every unit is offered to up to hundreds of workers. So the coordinator describes it once, and makes
-no object for each of them. A worker answers with a batch too: that of the offers which it has taken.
+no object for each of them. A worker answers with a batch too, of the offers that it has taken.
 """
 
 from collections import defaultdict

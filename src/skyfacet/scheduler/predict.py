@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Tally
 from skyfacet.planning import Plan
+from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.messages import MAX_WRITING, FacetIncarnation, UnitPredictedReport, Worker
 from skyfacet.scheduler.schedule import Schedule, UnitAttempt
 from skyfacet.state.artifacts import Receipt
@@ -26,9 +27,10 @@ class PredictSchedule(Schedule):
         committed: Iterable[tuple[int, Receipt]],
         now: float,
         store_is_the_limit: bool = False,
+        shards: Shards | None = None,
     ) -> None:
         self._store_is_the_limit = store_is_the_limit
-        super().__init__(plan, now)
+        super().__init__(plan, now, shards)
         self.tally = Tally()
         """The total of the chunks whose receipts have been committed."""
         self.uncommitted: dict[int, Receipt] = {}

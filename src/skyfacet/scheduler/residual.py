@@ -31,4 +31,6 @@ class ResidualSchedule(InvertSchedule):
                 super().move_facets_off_workers([incarnation], now)
 
     def _retire(self, incarnation: FacetIncarnation) -> None:
-        """Keep a finished facet in memory, because other facets' units still need its model."""
+        """Keep a finished facet in memory, if other facets' units still need its model."""
+        if incarnation.facet not in self.shards.serving:
+            super()._retire(incarnation)

@@ -1,13 +1,14 @@
 """What all passes have in common: units to hand out, and facets to keep resident.
 
 A schedule is told what happened, through its methods, and leaves what must be done in `actions`.
+What it calls a facet may be one shard of a facet: see `planning.shards`.
 """
 
 import heapq
 import math
 from abc import ABC, abstractmethod
 from collections import Counter, defaultdict, deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from itertools import count
 
@@ -16,6 +17,7 @@ from numpy.typing import NDArray
 
 from skyfacet.planning import Plan
 from skyfacet.planning.memory import PROCESS_BYTES
+from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.failures.rows import Outcome, Part, Row, Rows, Weight, Work
 from skyfacet.scheduler.failures.table import FailureTable
 from skyfacet.scheduler.failures.verdict import Quorum, Verdict, facet_due, unit_due, verdict
@@ -93,10 +95,10 @@ class FailRunOrder:
 class Schedule(ABC):
     """The base of the state machines that hand out a pass's units and keep its facets in memory."""
 
-    def __init__(self, plan: Plan, now: float) -> None:
-        self.plan = plan
+    def __init__(self, plan: Plan, now: float, shards: Shards | None = None) -> None:
+        self.plan, self.shards = plan, shards or Shards(plan.layout.facet_count)
         self.actions: deque[object] = deque()
-        self.facets = FacetLocations(plan.layout.facet_count)
+        self.facets = FacetLocations(self.shards.count)
         self.failures, self._name = FailureTable(), Work("", Part.UNIT)  # until `report_to`
         self.quarantined: int | None = None
         """The unit that is being tried alone, while the rest of the pass waits."""
@@ -452,6 +454,10 @@ class Schedule(ABC):
         return None
 
     # Keeping facets resident
+
+    def model_hosts(self) -> Mapping[Worker, Sequence[FacetIncarnation]]:
+        """Return the shards that serve the model, by their hosts. None of them may be away."""
+        return self.facets.hosts_of(self.shards.serving)
 
     def demand(self, now: float, leaving: Collection[FacetIncarnation] = ()) -> FacetMemoryDemand:
         """Return the run's need for facet memory, as it is now or once the facets `leaving` have

@@ -3,13 +3,14 @@
 import secrets
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from typing import Any, Self
 
 import numpy as np
 
 from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations.base import CachedAs, Job, Pixels, T, U
+from skyfacet.planning.shards import Holding
 from skyfacet.scheduler.messages import PeerUnreachableError, WorkAbandonedError, Worker
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, Tile, assemble, padded, read_tile, write_tile
@@ -34,7 +35,22 @@ class WorkerFacet:
     threads: Callable[..., Iterable[Any]] = map
     is_wanted: Callable[[], bool] = lambda: True
     tiles_read: int = 0
+    shard: int | None = None  # by default, the facet's main one
+    awaited: Mapping[int, Any] = field(default_factory=dict)
     _written: list[Ref] = field(default_factory=list, init=False)
+
+    @classmethod
+    def of_shard(
+        cls, store: Store, job: Job, shard: int, cache: TileCache, spread: Spread = map
+    ) -> Self:
+        """Return the facet as one of its shards sees it. Only a main one has room to keep tiles."""
+        is_main = job.shards.holding(shard).is_main
+        job = job if is_main else replace(job, caches_tiles=False)
+        return cls(store, job, job.shards.facet_of(shard), cache, spread, shard=shard)
+
+    @property
+    def holding(self) -> Holding:
+        return self.job.shards.holding(self.index if self.shard is None else self.shard)
 
     def read(
         self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0

@@ -8,11 +8,12 @@ import logging
 import random
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
+from itertools import groupby
 from queue import Empty, Queue
 from typing import Any, ClassVar, NamedTuple, TypeVar
 from weakref import WeakValueDictionary
@@ -89,7 +90,7 @@ class _State:
     results: dict[FacetIncarnation, tuple[Any, Tally]] = field(default_factory=dict)
     """What finished facets have written. The catalog names none of it until the pass ends or
     stops, so without this a new coordinator would have to make them again."""
-    models: dict[FacetIncarnation, list[ModelTerm]] = field(default_factory=dict)
+    models: dict[FacetIncarnation, dict[int, ModelTerm]] = field(default_factory=dict)
     surveyed: dict[FacetIncarnation, tuple[WorkerFacet, Any]] = field(default_factory=dict)
     outcomes: dict[FacetIncarnation, Future[Any]] = field(default_factory=dict)  # of per-facet work
     facet_threads: ThreadPoolExecutor = field(
@@ -144,7 +145,7 @@ class FacetWorker(WorkerActor[_State]):
         return WorkerHoldings(job, tuple(state.stays | state.results))
 
     def _facet(self, job: Job, incarnation: FacetIncarnation) -> WorkerFacet:
-        return WorkerFacet(self._store, job, incarnation.facet, self._cache, self._spread)
+        return WorkerFacet.of_shard(self._store, job, incarnation.facet, self._cache, self._spread)
 
     @served_by_thread_pool("control")
     def drop(self, job: str, incarnation: FacetIncarnation, keep_result: bool = False) -> None:
@@ -202,7 +203,12 @@ class FacetWorker(WorkerActor[_State]):
         state = self._open(job)
         if incarnation in state.results:
             return np.ones(job.unit_count, bool)
-        replaced = job.run, incarnation.facet, job.operation.CACHED_AS
+        # A main shard has no room for a residual, which the minor cycles may have left here.
+        replaced = (
+            job.run,
+            incarnation.facet,
+            "residual" if job.by_plane else job.operation.CACHED_AS,
+        )
         self._cache.give_up(lambda cache_key: cache_key[:3] == replaced)
         with state.stays.setdefault(incarnation, threading.Lock()):
             if (facet := state.facets.get(incarnation)) is None:
@@ -239,11 +245,15 @@ class FacetWorker(WorkerActor[_State]):
         """Write the checkpoint of a facet that has finished, here or on another worker."""
         return write_finished_checkpoint(self._store, run, facet, ledger, result)
 
-    def finish(self, job: str, incarnation: FacetIncarnation) -> tuple[Any, Tally]:
+    def finish(
+        self, job: str, incarnation: FacetIncarnation, awaited: Mapping[int, Any] | None = None
+    ) -> tuple[Any, Tally]:
+        """Write a facet's result, given those of the shards that it has `awaited`."""
         state = self._state(job)
         if (result := state.results.get(incarnation)) is None:
             try:
-                result = state.results[incarnation] = _resident(state.facets, incarnation).finish()
+                facet = _resident(state.facets, incarnation)
+                result = state.results[incarnation] = facet.finish(awaited)
             except StoppedError:
                 raise WorkAbandonedError from None
         return result
@@ -255,8 +265,8 @@ class FacetWorker(WorkerActor[_State]):
         """
         delivery = DeliveryReport(offer)
         at_once = max(1, state.job.facet_credit_bytes // PULLS // max(1, offer.contribution_bytes))
-        for start in range(0, len(offer.facets), at_once):
-            group = [each for each in offer.facets[start : start + at_once] if each in state.facets]
+        for some in _in_groups(offer.facets, state.job.layout.facet_count, at_once):
+            group = [each for each in some if each in state.facets]
             size = offer.contribution_bytes * len(group)
             state.credit.take(size)
             try:
@@ -335,16 +345,18 @@ class FacetWorker(WorkerActor[_State]):
 
     def load(self, job: Job, incarnation: FacetIncarnation, model: StoredImage) -> None:
         state = self._open(job)
-        region = job.layout.facet_region(incarnation.facet)
+        facet = self._facet(job, incarnation)
+        region = job.layout.facet_region(facet.index)
         with state.stays.setdefault(incarnation, threading.Lock()):
             if incarnation in state.models and state.model == model:
                 return  # an earlier coordinator had it loaded
             state.model = model
-            terms = []
-            for plane in model.term_planes:
-                pixels = self._facet(job, incarnation).read(model, region, "model", plane)
-                term = FacetModel(job.layout, incarnation.facet, pixels, job.slots, self._spread)
-                terms.append((term, threading.Lock()))
+            terms = {}
+            for number, plane in enumerate(model.term_planes):
+                if number in facet.holding.terms:
+                    pixels = facet.read(model, region, "model", plane)
+                    term = FacetModel(job.layout, facet.index, pixels, job.slots, self._spread)
+                    terms[number] = term, threading.Lock()
             _keep_loaded_facet(state, state.models, incarnation, terms)
         state.threads.submit(self._precompute_first_w_plane, job, incarnation)
 
@@ -352,7 +364,7 @@ class FacetWorker(WorkerActor[_State]):
         """Compute the model's first w-plane while the gridders are still sorting their
         first units.
         """
-        for model, lock in _resident(self._state(job.id).models, incarnation):
+        for model, lock in _resident(self._state(job.id).models, incarnation).values():
             with lock:
                 model.prepare(0)
 
@@ -360,7 +372,10 @@ class FacetWorker(WorkerActor[_State]):
     def extract(
         self, job: str, facets: list[FacetIncarnation], subgrids: list[Subgrid]
     ) -> list[NDArray[np.complex128]]:
-        """Cut these facets' model contributions to each subgrid, as [facet, ky, kx]."""
+        """Cut these facets' model contributions to each subgrid, as [facet, ky, kx].
+
+        Each of them must hold the terms of all these subgrids.
+        """
         out = [np.empty((len(facets), s.y.bins, s.x.bins), np.complex128) for s in subgrids]
         by_term = by_image_plane(subgrids).items()
         for index, incarnation in _shuffled(list(enumerate(facets))):
@@ -384,6 +399,15 @@ def _keep_loaded_facet(
     home[incarnation] = value
     if incarnation not in state.stays:
         home.pop(incarnation, None)
+
+
+def _in_groups(
+    shards: Sequence[FacetIncarnation], facets: int, most: int
+) -> Iterator[list[FacetIncarnation]]:
+    """Yield the shards in groups of at most so many, each from one layer."""
+    for _, in_layer in groupby(shards, lambda each: each.facet // facets):
+        layer = list(in_layer)
+        yield from (layer[start : start + most] for start in range(0, len(layer), most))
 
 
 def _shuffled(facets: list[T]) -> list[T]:

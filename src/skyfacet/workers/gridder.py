@@ -29,6 +29,7 @@ from skyfacet.operations.base import (
     Visibilities,
 )
 from skyfacet.planning.memory import IO_BYTES
+from skyfacet.planning.shards import Shards
 from skyfacet.runtime import served_by_thread_pool
 from skyfacet.scheduler.messages import (
     MAX_WRITING,
@@ -55,10 +56,10 @@ from skyfacet.transform import (
 )
 from skyfacet.transform.direct import add_sources
 from skyfacet.workers.actor import WorkerActor
-from skyfacet.workers.model_reader import ModelReader
+from skyfacet.workers.model_reader import Hosts, ModelReader
 from skyfacet.workers.read_ahead import ChunkPrefetcher
 from skyfacet.workers.reserve import GridderMemoryReserve
-from skyfacet.workers.unit import GridderUnit, Hosts
+from skyfacet.workers.unit import GridderUnit
 from skyfacet.workers.unit_log import UnitLog
 from skyfacet.workers.write_behind import BackgroundWriter, UnitWriter, WrittenChunksObject
 
@@ -89,6 +90,7 @@ class _State:
     source: ChunkSource
     reader: CountingReader
     log: UnitLog
+    shards: Shards
     attempts: dict[int, _Attempt] = field(default_factory=dict)  # until they fail or are released
     logged: dict[int, tuple[int, UnitGriddedReport]] = field(
         default_factory=dict
@@ -98,6 +100,12 @@ class _State:
     outbox: dict[int, Gridding] = field(default_factory=dict)
     """The gridded units, by attempt. The coordinator hands out no unit without room for it here."""
     writing: dict[int, _PendingWrites] = field(default_factory=dict)  # by attempt
+
+    def cut(
+        self, cut: Callable[..., ContributionMessage], shards: list[int], start: int
+    ) -> ContributionMessage:
+        """Call a function like `Gridding.cut` for the facets of these shards."""
+        return cut(list(map(self.shards.facet_of, shards)), start, self.shards.holding(shards[0]))
 
     def keep_result(self, attempt: int, result: T) -> T:
         """Keep an attempt's result for a coordinator that adopts it, and return it."""
@@ -173,7 +181,7 @@ class Gridder(WorkerActor[_State]):
         # A rewrite reads its input once, and later passes read what it has written.
         reader = CountingReader(None if isinstance(job.operation, Rewrite) else self._chunk_cache)
         source = open_source(self._store, job.observation, reader)
-        return _State(source, reader, UnitLog(self._log_writer))
+        return _State(source, reader, UnitLog(self._log_writer), job.shards)
 
     def _holding(self, job: str, state: _State) -> WorkerHoldings:
         attempts = {id: each.unit for id, each in list(state.attempts.items())}
@@ -243,23 +251,26 @@ class Gridder(WorkerActor[_State]):
         return [first, *each(open_member, chunks[1:-1]), last]
 
     @served_by_thread_pool("serve")
-    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> ContributionMessage:
-        if (gridding := self._state(job).outbox.get(attempt)) is None:
+    def cut(self, job: str, attempt: int, shards: list[int], start: int) -> ContributionMessage:
+        """Cut a message of a unit's contributions to some shards, which are all of one layer."""
+        state = self._state(job)
+        if (gridding := state.outbox.get(attempt)) is None:
             raise WorkAbandonedError
-        return gridding.cut(facets, start)
+        return state.cut(gridding.cut, shards, start)
 
     @served_by_thread_pool("log")
     def cut_logged(
-        self, job: str, attempt: int, facets: list[int], start: int
+        self, job: str, attempt: int, shards: list[int], start: int
     ) -> ContributionMessage:
         """Cut contributions from a unit's images in the log on disk.
 
         It has its own threads, so that a slow disk delays no other pull.
         """
         state = self._state(job)
-        if (gridding := state.outbox.get(attempt)) is not None:
-            return gridding.cut(facets, start)
-        return state.log.cut(attempt, facets, start)
+        gridding = state.outbox.get(attempt)
+        return state.cut(
+            gridding.cut if gridding else partial(state.log.cut, attempt), shards, start
+        )
 
     @served_by_thread_pool("control")
     def release(self, job: str, attempt: int) -> None:

@@ -42,10 +42,10 @@ SLOWEST_LINK = 1e5  # bytes/s
 class GridderPeerMethods(Protocol):
     """The methods of a gridder that facet workers may call, to fetch contributions."""
 
-    def cut(self, job: str, attempt: int, facets: list[int], start: int) -> ContributionMessage: ...
+    def cut(self, job: str, attempt: int, shards: list[int], start: int) -> ContributionMessage: ...
 
     def cut_logged(
-        self, job: str, attempt: int, facets: list[int], start: int
+        self, job: str, attempt: int, shards: list[int], start: int
     ) -> ContributionMessage: ...
 
 

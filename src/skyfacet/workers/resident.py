@@ -1,7 +1,7 @@
 """A facet in memory while a pass sums into it: an accumulator, and the ledger of what is in it."""
 
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from typing import Any
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Tally
 from skyfacet.errors import SkyfacetError
 from skyfacet.operations.base import Accumulator, Reduce
+from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.state.checkpoints import FinishedFacet, Ledger, read_checkpoint, write_checkpoint
 from skyfacet.store import Ref, Store, mend
 from skyfacet.transform import Subgrid
@@ -44,7 +45,7 @@ class _FinishedSums:
         raise RuntimeError("A finished facet takes no more units.")
 
     def snapshot(self) -> NDArray[np.float64]:
-        raise RuntimeError("A finished facet has no sums.")
+        raise WorkAbandonedError  # it is then loaded again, from the checkpoint that it has
 
     def finish(self, tally: Tally) -> Any:
         return self.result
@@ -57,7 +58,8 @@ class ResidentFacet:
     """
 
     def __init__(self, facet: WorkerFacet, checkpoint: Ref | None) -> None:
-        assert isinstance(facet.job.operation, Reduce)
+        operation = facet.job.operation
+        assert isinstance(operation, Reduce)
         self.ledger, sums = Ledger.empty(facet.job.unit_count), None
         if checkpoint:
             self.ledger, sums = read_checkpoint(facet.store, checkpoint)
@@ -67,8 +69,11 @@ class ResidentFacet:
             for ref, data in sums.objects.items():
                 mend(facet.store, ref, data)
             self._accumulator = _FinishedSums(sums.result)
+        elif facet.holding.is_main:
+            self._accumulator = operation.accumulator(facet, sums)
         else:
-            self._accumulator = facet.job.operation.accumulator(facet, sums)
+            [band] = facet.holding.sub_bands
+            self._accumulator = operation.sub_band_accumulator(facet, band, sums)
         self._lock = threading.Lock()
         self._poisoned = False
 
@@ -90,10 +95,10 @@ class ResidentFacet:
             self._facet.store, self._facet.job.run, self._facet.index, ledger, sums
         )
 
-    def finish(self) -> tuple[Any, Tally]:
+    def finish(self, awaited: Mapping[int, Any] | None = None) -> tuple[Any, Tally]:
         """Write the facet's part of the result. This may be repeated if the store fails."""
         with self._locked_for_change(harmless=SkyfacetError):
-            tally = self.ledger.tally
+            tally, self._facet.awaited = self.ledger.tally, awaited or {}
             return self._facet.write_all_or_none(lambda: self._accumulator.finish(tally)), tally
 
     @contextmanager

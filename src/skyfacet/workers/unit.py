@@ -16,17 +16,15 @@ from skyfacet.operations.base import (
     SubgridImages,
     Visibilities,
 )
-from skyfacet.scheduler.messages import FacetIncarnation, Worker
+from skyfacet.planning.shards import WHOLE_FACET, Holding
 from skyfacet.store import Store
 from skyfacet.transform import Unit, Workspace, cut_contributions
 from skyfacet.transform.direct import add_sources
 from skyfacet.transform.sub_bands import SubBandUnit
-from skyfacet.workers.model_reader import ModelReader
+from skyfacet.workers.model_reader import Hosts, ModelReader
 from skyfacet.workers.peers import LARGEST_MESSAGE, MESSAGE_BYTES, PULLS
 
 T = TypeVar("T")
-
-Hosts = dict[Worker, list[FacetIncarnation]]
 
 
 @dataclass
@@ -87,17 +85,21 @@ def extract_contributions(
     image: Callable[[int], NDArray[Any]],
     facets: Sequence[int],
     start: int,
+    holding: Holding = WHOLE_FACET,
     message_bytes: int = MESSAGE_BYTES,
 ) -> ContributionMessage:
-    """Cut about one message of contributions for these facets, from the subgrid `start` onwards.
+    """Cut about one message of contributions for these facets' shards.
 
-    `image` gives the [y, x] image of the subgrid with some index.
+    It leaves out the first `start` of the subgrids in their sub-bands. `image` gives the [y, x]
+    image of the subgrid with some index.
     """
-    contributions, size, stop, subgrids = [], 0, start, unit.subgrids
-    while stop < len(subgrids) and size < message_bytes:
-        contributions.append(cut_contributions(unit.layout, subgrids[stop], image(stop), facets))
-        size += contributions[-1].nbytes
-        stop += 1
+    own = [i for i, each in enumerate(unit.subgrids) if each.image_plane in holding.sub_bands]
+    subgrids, contributions, size = [], [], 0
+    for index in own[start:]:
+        subgrids.append(unit.subgrids[index])
+        contributions.append(cut_contributions(unit.layout, subgrids[-1], image(index), facets))
+        if (size := size + contributions[-1].nbytes) >= message_bytes:
+            break
     return ContributionMessage(
-        subgrids[start:stop], contributions, unit.tally, last=stop == len(subgrids)
+        subgrids, contributions, unit.tally, last=start + len(subgrids) == len(own)
     )

@@ -28,6 +28,7 @@ import psutil
 from numpy.typing import NDArray
 
 from skyfacet.operations.base import ContributionMessage, SubgridImages
+from skyfacet.planning.shards import WHOLE_FACET, Holding
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.store import checksum
 from skyfacet.system.machine import UNIT_LOG
@@ -179,7 +180,9 @@ class UnitLog:
         if entry := self._entries.pop(attempt, None):
             entry.unwritten = []
 
-    def cut(self, attempt: int, facets: list[int], start: int) -> ContributionMessage:
+    def cut(
+        self, attempt: int, facets: list[int], start: int, holding: Holding = WHOLE_FACET
+    ) -> ContributionMessage:
         """Cut a message of contributions from a logged unit, holding only one image at a time."""
         entry = self._entries.get(attempt)
         if entry is None or not entry.is_whole:
@@ -190,7 +193,7 @@ class UnitLog:
             return arrays[index].read(rows_under_facets(unit.layout, unit.subgrids[index], facets))
 
         try:
-            return extract_contributions(unit, image, facets, start)
+            return extract_contributions(unit, image, facets, start, holding)
         except OSError as error:
             log.warning("A unit cannot be read from the log, and will be gridded again: %s", error)
             self.remove(attempt)

@@ -265,7 +265,7 @@ class RunDocuments:
         if picks:
             observation = replace(observation, table=self.add("picks", picks))
         self.needs |= folders_of(observation)
-        self.max_facets = max(self.max_facets, plan.layout.facet_count)
+        self.max_facets = max(self.max_facets, plan.shard_count)
         seconds, pixels = float(plan.costs.sum()), plan.layout.image.size**2
         self.unit_counts[ref := self.add("plan", plan.encode())] = plan.unit_count
         return Dataset(observation, ref, seconds, pixels, thin)

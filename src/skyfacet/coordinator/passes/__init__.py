@@ -38,24 +38,25 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         caches_tiles=run.step.caches_tiles,
         owner=run.owner,
         sample_bytes=plan.sample_bytes,
+        by_plane=plan.shards_per_facet > 1,
     )
     if isinstance(operation, PerFacet):
         materials = await retry_until_available(operation.prepare, job, store)
         return PerFacetPass(context, fenced, job, plan, materials)
+    source = operation.model if isinstance(operation, Map | Reduce) else None
+    model = await retry_until_available(source.image, store) if source else None
+    job = replace(job, terms=model.terms, listed=model.listed) if model else job
     if isinstance(operation, Map | Rewrite):
         now = context.clock.now()
         schedule = await retry_until_available(
-            lambda: PredictSchedule(plan, runs.receipts(run), now, store.remote)
+            lambda: PredictSchedule(plan, runs.receipts(run), now, store.remote, job.shards)
         )
-        if isinstance(operation, Rewrite):
-            return RewritePass(context, fenced, job, schedule, runs)
-        served = await retry_until_available(operation.model.image, store)
-        job = replace(job, terms=served.terms, listed=served.listed)
-        return MapPass(context, fenced, job, schedule, runs, served)
+        if model:
+            return MapPass(context, fenced, job, schedule, runs, model)
+        return RewritePass(context, fenced, job, schedule, runs)
     assert isinstance(operation, Reduce)
-    model = await retry_until_available(operation.model.image, store) if operation.model else None
-    job = replace(job, terms=model.terms, listed=model.listed) if model else job
-    reduce, observation = ReducePass(context, fenced, job, plan, model), job.observation
+    awaited = await retry_until_available(operation.awaited_by, job, store)
+    reduce, observation = ReducePass(context, fenced, job, plan, model, awaited), job.observation
     if store.remote and not observation.streamed:
         await reduce.follow(context.locality.holders(observation.id, observation.accepted.chunks))
     return reduce

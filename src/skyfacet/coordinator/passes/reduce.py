@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from itertools import compress, starmap
 
@@ -81,9 +81,11 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         job: Job,
         plan: Plan,
         model: StoredImage | None,
+        awaited: Mapping[int, Sequence[int]],
     ) -> None:
         run, kind = fenced.run, ResidualSchedule if model else InvertSchedule
-        schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, context.clock.now())
+        now = context.clock.now()
+        schedule = kind(plan, run.checkpoints, run.checkpoint_seconds, now, job.shards, awaited)
         super().__init__(context, fenced, job, schedule)
         self._model = model
         self._collecting: set[Worker] = set()
@@ -133,7 +135,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             return
         else:
             self._gridders_idle.clear()
-            hosts = self.schedule.facets.by_host() if self._model else {}
+            hosts = self.schedule.model_hosts() if self._model else {}
             bundles = self.schedule.plan.unit_bundles(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
         self.schedule.counts.update(result.read)
@@ -181,15 +183,18 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         self._collecting.remove(host)
 
     async def _load_facet(self, incarnation: FacetIncarnation) -> None:
-        if self._model:
+        shards = self.schedule.shards
+        if self._model and incarnation.facet in shards.serving:
             await self._call_facet_worker(
                 incarnation, FacetWorker.load, self.job, incarnation, self._model
             )
+        if incarnation.facet >= shards.summing:
+            self.schedule.on_facet_succeeded(incarnation, self._now())  # it has no more to do
+            return self.schedule.on_facet_loaded(incarnation, np.ones(self.job.unit_count, bool))
         # Once a commit under way has ended, nothing but this incarnation can replace the
         # checkpoint, so it will not be deleted while it is read.
         async with self._committing:
             checkpoint = self._fenced.run.checkpoints.get(incarnation.facet)
-        facets = self.job.layout.facet_count
         unconfirmed: Exception | None = None
         for copy in checkpoint.copies if checkpoint else ():
             try:
@@ -208,7 +213,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
                     continue
             async with self._committing:
                 await retry_until_available(
-                    self._fenced.discard_copy, incarnation.facet, copy, facets
+                    self._fenced.discard_copy, incarnation.facet, copy, shards.summing
                 )
         if unconfirmed:  # saved work is not given up on one node's word
             raise UnavailableError(f"No other node can confirm this yet: {unconfirmed}")
@@ -253,7 +258,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             else:
                 garbage += copies
         if checkpoints:
-            name, facets = self._fenced.name_checkpoints, self.job.layout.facet_count
+            name, facets = self._fenced.name_checkpoints, self.schedule.shards.summing
             garbage += await retry_until_available(name, checkpoints, facets)
             self.schedule.counts["checkpoints"] += len(checkpoints)
         return garbage
@@ -272,7 +277,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             Dataset(self.job.observation, run.step.plan, 0, pixels)
         )
         known = (copy.size for each in run.checkpoints.values() for copy in each.copies)
-        size = max(known, default=2 * result // layout.facet_count)  # sums are in double precision
+        size = max(known, default=2 * result // self.schedule.shards.summing)  # in double precision
         wanted = COPIES * size * (self.schedule.saves_under_way + more) + ROOM_FOR_RESULT * result
         if free is None or free >= wanted:
             return True
@@ -282,8 +287,10 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         return False
 
     async def _finish_facet(self, incarnation: FacetIncarnation) -> None:
+        others = self.schedule.awaited.get(incarnation.facet, ())
+        awaited = {each: self.schedule.tiles[each][0] for each in others}
         tile, tally = await self._call_facet_worker(
-            incarnation, FacetWorker.finish, self.job.id, incarnation
+            incarnation, FacetWorker.finish, self.job.id, incarnation, awaited
         )
         await self._confirm(ref.key for ref in refs_in(tile))
         self.schedule.on_facet_succeeded(incarnation, self._now())
@@ -318,7 +325,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             self._log.warning("Facet %d was not saved on %s: %r", facet, host.name, error)
             self._failed_saves[facet] += 1
             return self._failed_saves[facet] >= SAVE_ATTEMPTS
-        saved, facets = {facet: Checkpoint(copies, units, 1.0)}, self.job.layout.facet_count
+        saved, facets = {facet: Checkpoint(copies, units, 1.0)}, self.schedule.shards.summing
         async with self._committing:
             await self._await_budget()
             garbage = await retry_until_available(self._fenced.name_checkpoints, saved, facets)
@@ -327,6 +334,5 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
         return True
 
     def _gather_results(self) -> PassResults:
-        facets = (self.schedule.tiles[facet] for facet in range(self.job.layout.facet_count))
-        parts, tallies = zip(*facets, strict=True)
-        return PassResults(self.job, self._store, list(parts), [], tallies)
+        finished = [self.schedule.tiles[shard] for shard in range(self.schedule.shards.summing)]
+        return PassResults.of_shards(self.job, self._store, finished)

@@ -54,7 +54,7 @@ class PassProgressReport:
         then, before = self._history[0]
         self._history.append((now, gridded))
         placement = {
-            host.node: [incarnation.facet for incarnation in facets]
+            host.node: [each.facet for each in facets if each.facet < schedule.shards.facets]
             for host, facets in schedule.facets.by_host().items()
         }
         rate = (gridded - before) / max(now - then, 1e-3)

@@ -119,7 +119,7 @@ def _reserve_facet_memory(plan: Plan, nodes: list[Node], free: dict[str, int]) -
 
     This is an estimate, since only the coordinator knows where it will place facets.
     """
-    wanted, taken = plan.layout.facet_count, {}
+    wanted, taken = plan.shard_count, {}
     for name, room in free.items():
         if (count := min(wanted, (room - plan.overhead_bytes) // plan.facet_bytes)) > 0:
             taken[name] = room - plan.overhead_bytes - count * plan.facet_bytes

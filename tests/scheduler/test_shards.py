@@ -1,0 +1,94 @@
+"""The schedule of a pass whose sub-bands and terms are shards of their own."""
+
+import pickle
+
+import numpy as np
+
+from skyfacet.data.chunks import Tally
+from skyfacet.planning.shards import Shards
+from skyfacet.scheduler.invert import FinishFacetOrder, SaveCheckpointOrder
+from skyfacet.scheduler.messages import DeliveryReport, Worker
+from skyfacet.scheduler.offers import Deliveries
+from skyfacet.scheduler.residual import ResidualSchedule
+from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder
+from tests.scheduler.test_schedules import G1, REF, deliver, feed, grid, plan, taken
+from tests.support.plans import GIB
+
+SHARDS = Shards(facets=4, sub_bands=2, terms=1)
+HOSTS = MAIN, LOW, HIGH, MODEL = [Worker(name, name, 4 * GIB) for name in "abcd"]
+
+
+def sharded(units: int = 1) -> ResidualSchedule:
+    awaited = {facet: SHARDS.sub_bands_of(facet) for facet in range(4)}
+    schedule = ResidualSchedule(plan(units), (), 1e6, 0.0, SHARDS, awaited)
+    schedule.place({host: range(4 * layer, 4 * layer + 4) for layer, host in enumerate(HOSTS)})
+    for incarnation in list(schedule.facets.current.values()):
+        schedule.on_facet_loaded(incarnation, np.zeros(units, bool))
+    schedule.actions.clear()
+    return schedule
+
+
+def finishing(schedule: ResidualSchedule) -> list[int]:
+    return [order.incarnation.facet for order in taken(schedule, FinishFacetOrder)]
+
+
+def test_terms_serve_the_model_and_are_offered_nothing() -> None:
+    schedule = sharded()
+    attempt = grid(schedule, G1)
+    assert list(schedule.model_hosts()) == [MODEL] and not schedule.take_offers(MODEL)
+    deliver(schedule, MAIN, LOW, HIGH)
+    assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)]
+
+
+def test_a_lost_term_costs_no_unit() -> None:
+    schedule = sharded(units=2)
+    done = grid(schedule, G1).unit
+    deliver(schedule, MAIN, LOW, HIGH)
+    schedule.worker_lost(MODEL, 0.0)
+    assert feed(schedule, G1) is None
+    schedule.place({LOW: SHARDS.serving})
+    for shard in SHARDS.serving:
+        schedule.on_facet_loaded(schedule.facets.current[shard], np.zeros(2, bool))
+    assert grid(schedule, G1).unit != done and feed(schedule, G1) is None
+
+
+def test_a_facet_finishes_after_its_sub_bands_which_then_free_their_memory() -> None:
+    schedule = sharded()
+    grid(schedule, G1)
+    deliver(schedule, MAIN, LOW, HIGH)
+    assert finishing(schedule) == list(range(4, 12))
+    low, high = (schedule.facets.current[shard] for shard in SHARDS.sub_bands_of(1))
+    schedule.on_facet_finished(low, REF, Tally())
+    assert list(schedule.actions) == [DropFacetOrder(low, keep_result=True)]
+    schedule.on_facet_finished(high, REF, Tally())
+    assert finishing(schedule) == [1]
+
+
+def test_a_pause_saves_a_facet_that_waits_for_a_sub_band_with_no_room() -> None:
+    schedule, saved = sharded(), set()
+    grid(schedule, G1)
+    deliver(schedule, MAIN)
+    for host in (LOW, HIGH):
+        schedule.worker_lost(host, 0.0)
+    schedule.winding_down = True
+    for now in range(1, 5):
+        assert not schedule.can_suspend_without_loss
+        schedule.tick(now)
+        for order in taken(schedule, SaveCheckpointOrder):
+            saved.add(order.incarnation.facet)
+            schedule.checkpoint_to_commit(order.incarnation, (REF,), np.ones(1, bool))
+            schedule.on_checkpoint_save_ended(order.incarnation, now)
+    assert saved == set(range(4)) and schedule.can_suspend_without_loss
+
+
+def test_a_batch_of_answers_frees_only_the_units_that_were_taken() -> None:
+    schedule = sharded(units=3)
+    first, failed, last = (grid(schedule, G1) for _ in range(3))
+    deliver(schedule, MAIN, LOW)
+    answers = Deliveries()
+    for offer in pickle.loads(pickle.dumps(schedule.take_offers(HIGH))):
+        answers.add(DeliveryReport(offer, [*offer.facets][: 3 if offer.unit == failed.unit else 4]))
+    schedule.on_offers_answered(HIGH, pickle.loads(pickle.dumps(answers)), 0.0)
+    assert schedule.processed_units_mask(np.array([first.unit, last.unit])).all()
+    assert not schedule.backlog[HIGH] and grid(schedule, G1).unit == failed.unit
+    assert [each.facet for offer in schedule.take_offers(HIGH) for each in offer.facets] == [11]
