@@ -53,6 +53,7 @@ nav:
       - docs/python.md
       - docs/imaging.md
       - docs/selection.md
+      - docs/cubes.md
       - docs/cleaning.md
       - docs/calibration.md
       - docs/selfcal.md

@@ -196,6 +196,12 @@ class _ChunkSlices:
         )
 
 
+def compact_chunks(whole: Chunk, image: ImageGeometry) -> tuple[list[Chunk], NDArray[np.void]]:
+    """Cut samples into chunks that a pass over this image can take, each with its footprint."""
+    pieces, footprints = _cut(whole.sampling, image, whole)
+    return [each.chunk(whole) for each in pieces], footprints
+
+
 def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
     uvw = np.atleast_1d(np.asarray(uvw, np.float64))
     return Sampling(uvw, np.atleast_1d(np.asarray(frequencies, np.float64)), np.arange(len(uvw)))

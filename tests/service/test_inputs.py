@@ -59,7 +59,7 @@ def test_what_cannot_be_imaged_together_or_selected_is_refused_and_stores_nothin
         ("obs", {"selection": Selection(dumps=(4, 5))}, "Nothing unflagged is selected"),
         ("obs", {"selection": Selection(times=(LATE, LATE))}, "Nothing unflagged is selected"),
         ("obs", {"channels_out": 129}, "128 channels cannot fill 129 sub-bands"),
-        ("obs", {"channels_out": 257}, "at most 256"),
+        ("obs", {"channels_out": 16_385}, "16,384 sub-bands"),
         (["obs", "old"], {"channels_out": 2}, "old was stored without its windows"),
     ]:
         refusals = BadInputError, ConflictError, NotFoundError, ValidationError

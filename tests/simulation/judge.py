@@ -24,6 +24,7 @@ from skyfacet.service.views import run_status
 from skyfacet.state.checkpoints import read_checkpoint
 from skyfacet.state.chunk_objects import folder
 from skyfacet.state.observations import Observations
+from skyfacet.state.planes import tiles_of_plane
 from skyfacet.state.predictions import read_index
 from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs
@@ -185,7 +186,9 @@ class Judge:
         for _, receipt in self.runs.receipts(run):
             if index := receipt.index:
                 self.require_durable(index, 3)
-                yield from ((ref, 3) for ref in (index, *read_index(self.runs.store, index).refs))
+                store, is_plane = self.runs.store, "planes" in run.step.makes
+                named = tiles_of_plane(store, index) if is_plane else read_index(store, index).refs
+                yield from ((ref, 3) for ref in (index, *named))
         for step in run.steps[: run.steps_done]:
             self.require_durable(step.manifest, 2)
             manifest = self.runs.manifest(run, step.name)

@@ -12,6 +12,7 @@ from skyfacet.data.contents import Contents
 from skyfacet.data.listed import MAX_SUMMED, ListedSource
 from skyfacet.data.merging import FileSetDescription, SourceFile
 from skyfacet.data.options import Option
+from skyfacet.data.planes import MAX_PLANES, PlaneAxes, PlaneNames
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Beam, Direction, ImageGeometry, Pointing, Stokes, check_direction
@@ -48,7 +49,7 @@ LARGEST_TILE = 2048
 CHECKPOINT_SECONDS = 300.0
 
 MAX_PORTIONS = 256
-"""The most observations times sub-bands in one run, since every commit writes their list."""
+"""The most observations in one run, times any sub-bands that are steps. Commits list them all."""
 
 _CONTROL = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 """A character that moves a terminal's cursor or reverses text."""
@@ -405,6 +406,7 @@ class PlanRequest(RequestBody):
     combined: list[str] = Field(default=[], description="More observations to image with it.")
     selection: Selection = EVERYTHING
     channels_out: int = Field(default=1, ge=1, description="Sub-bands, each imaged by itself.")
+    intervals_out: int = Field(default=1, ge=1, description="Intervals of time, likewise.")
     stokes: list[Stokes] = Field(
         default=[], description="An image for each, from the observations that hold it."
     )
@@ -416,15 +418,19 @@ class PlanRequest(RequestBody):
     def observations(self) -> list[str]:
         return [self.observation, *self.combined]
 
+    @property
+    def plane_count(self) -> int:
+        return self.channels_out * self.intervals_out
+
     @model_validator(mode="after")
     def _check(self) -> Self:
         check_direction(self.pointing)
         if len(set(self.observations)) < len(self.observations):
             raise errors.BadInputError("An observation would count twice: name each only once.")
-        if len(self.observations) * self.channels_out > MAX_PORTIONS:
+        if len(self.observations) > MAX_PORTIONS or self.plane_count > MAX_PLANES:
             raise errors.BadInputError(
-                f"Observations times sub-bands may be at most {MAX_PORTIONS}: "
-                "share them between several runs."
+                f"A run may have at most {MAX_PORTIONS} observations, and {MAX_PLANES:,} sub-bands "
+                "times intervals: share them between several runs."
             )
         if self.subtract and len(self.stokes) > 1:
             raise errors.BadInputError("A model has one Stokes parameter: subtract it from that.")
@@ -439,9 +445,14 @@ class NewInvert(PlanRequest):
 
     @model_validator(mode="after")
     def _check_cleaning(self) -> Self:
-        if self.cleaning and (self.channels_out > 1 or len(self.stokes) > 1):
+        if self.cleaning and len(self.stokes) > 1:
             raise errors.BadInputError(
-                "A run cleans one image: give each sub-band or Stokes parameter a run of its own."
+                "A run cleans one Stokes parameter: give each a run of its own."
+            )
+        spectra = (self.cleaning.spectral_terms, self.cleaning.sub_bands) if self.cleaning else ()
+        if self.plane_count > 1 and any((each or 1) > 1 for each in spectra):
+            raise errors.BadInputError(
+                "Each plane has a flat model: leave out --spectral-terms and --sub-bands."
             )
         if self.mask and not self.cleaning:
             raise errors.BadInputError("A mask is for cleaning: give --niter too.")
@@ -510,10 +521,10 @@ class NewSelfcal(PlanRequest):
 
     @model_validator(mode="after")
     def _check_cycles(self) -> Self:
-        if self.channels_out > 1 or self.stokes or self.subtract or self.gains:
+        if self.plane_count > 1 or self.stokes or self.subtract or self.gains:
             raise errors.BadInputError(
                 "Self-calibration makes one image, with its own model and gains: "
-                "leave out channels_out, stokes, subtract and gains."
+                "leave out channels_out, intervals_out, stokes, subtract and gains."
             )
         Refinement(directions=self.strategy.directions, regions=tuple(self.regions))
         if self.model and self.parent:
@@ -659,6 +670,9 @@ class RunStatus(ResponseBody):
     steps: list[StepInfo] = []
     cycles: list[CycleInfo] = Field(default=[], description="Of a run that cleans.")
     products: list[str] = Field(default=[], description="The images that can be read by now.")
+    planes: PlaneNames | None = Field(
+        default=None, description="If it makes a cube. `products` then lists up to 256 planes."
+    )
     gain_tables: list[str] = Field(default=[], description="The steps whose gains can be read.")
     chief_gains: str | None = Field(default=None, description="The one that is meant by default.")
     provenance: ProvenanceInfo = ProvenanceInfo()
@@ -680,6 +694,12 @@ class ManifestInfo(ResponseBody):
     surveyed: SurveyedSky | None = Field(
         default=None, description="The sources outside, lines and flares that its survey found."
     )
+
+
+class PlanesInfo(ResponseBody):
+    names: PlaneNames
+    axes: PlaneAxes
+    finished: list[int] = Field(description="The planes that can be read by now.")
 
 
 class GainsInfo(ResponseBody):

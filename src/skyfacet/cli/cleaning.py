@@ -8,6 +8,7 @@ import typer
 from skyfacet.api.schemas import ObservationInfo, RunObservation
 from skyfacet.cli import gains, outputs
 from skyfacet.client import Client
+from skyfacet.client.wording import split_name
 from skyfacet.data.sky import Direction
 
 PRODUCTS = ("dirty", "psf", "model", "residual")
@@ -28,7 +29,7 @@ PrimaryBeam = Annotated[
 
 def beside(image: Path, product: str, suffix: str | None = None) -> Path:
     """Return the path of another product beside an image: OUT.fits gives OUT-model.fits."""
-    stem, own = outputs.split_name(image)
+    stem, own = split_name(image)
     return image.with_name(f"{stem.removesuffix('-image')}-{product}{suffix or own}")
 
 

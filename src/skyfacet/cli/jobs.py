@@ -2,6 +2,8 @@
 
 import json as jsonlib
 import sys
+from collections.abc import Callable
+from functools import partial
 from importlib import import_module
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -12,7 +14,7 @@ from skyfacet.api.schemas import NewSelfcal, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, side_files, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
-from skyfacet.client import display
+from skyfacet.client import Client, RunStatus, display
 from skyfacet.client.options import (
     AnyCleaning,
     Centred,
@@ -22,6 +24,7 @@ from skyfacet.client.options import (
     Solving,
     Weights,
 )
+from skyfacet.client.parallel import in_daemon_thread
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
 
@@ -103,6 +106,7 @@ def invert(
     weights_from: files.WeightsFrom = None,
     selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
+    intervals_out: selecting.IntervalsOut = 1,
     stokes: selecting.StokesOption = None,
     weighting: Weights,
     subtract: Annotated[
@@ -129,14 +133,17 @@ def invert(
         outputs.check_image_output(path)
     written = [*places.values()]
     clash = psf and output and psf.resolve() == output.resolve()
-    if clean and output:
+    has_planes = channels_out * intervals_out > 1
+    if clean and output and not has_planes:
         cleaning.check_outputs(output)
         written += side_files.found_beside(output, gains=False)
         if psf and psf.name != cleaning.beside(output, "psf").name:
             clash = clash or side_files.is_beside(psf, output)
-    elif channels_out > 1 or len(stokes or "") > 1:
-        for path in places.values():
-            written += side_files.found_beside(path, side_files.SERIES)
+    elif has_planes or len(stokes or "") > 1:
+        ends = side_files.CLEANED_PLANES if clean else side_files.SERIES
+        written += [
+            each for path in places.values() for each in side_files.found_beside(path, ends)
+        ]
     if clash:
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
     given = subtract, applied, mask, primary_beam, _file
@@ -154,12 +161,13 @@ def invert(
         image = sizing.geometry(client, names, size, scale, stokes, height)
         ensure_workers()
         with display.progress_bar("Sending the model") as update:
-            run = client.invert(
+            status = client.invert(
                 names,
                 image,
                 options,
                 selection=selection,
                 channels_out=channels_out,
+                intervals_out=intervals_out,
                 stokes=stokes,
                 weighting=weighting,
                 psf=with_psf or bool(psf),
@@ -169,9 +177,14 @@ def invert(
                 mask=window,
                 pointing=aim,
                 progress=update,
-            ).id
+            )
+        run = status.id
         if detach:
             leave(run)
+            return
+        if status.planes and output:
+            with side_files.replacing_earlier(output, run, inputs):
+                write_while_following(client, status, places, ensure_workers)
             return
         if places:
             import_module("skyfacet.formats.fits")  # slow, so better done while the run goes
@@ -183,6 +196,20 @@ def invert(
                 cleaning.write_outputs(client, run, places.pop("image"), primary_beam)
             for product, path in places.items():
                 outputs.write_image(client, run, path, product)
+
+
+def write_while_following(
+    client: Client, status: RunStatus, places: dict[str, Path], ensure_workers: Callable[[], None]
+) -> None:
+    """Follow a cube's run, and meanwhile write each plane that it has finished."""
+    kinds = {"image": outputs.planes_beside(status), "psf": ["psf"]}
+    writers = [
+        in_daemon_thread(partial(client.export_planes, status.id, path), kinds[product])
+        for product, path in places.items()
+    ]
+    follow(client, status.id, ensure_workers)
+    for each in writers:
+        outputs.print_written(each.result())
 
 
 def predict(

@@ -4,13 +4,15 @@ A place is checked before the run, and written after it.
 """
 
 import glob
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
-from skyfacet.client import Client
+from skyfacet.client import Client, RunStatus
 from skyfacet.client.display import print_kept, progress_bar
+from skyfacet.client.wording import split_name
 from skyfacet.errors import BadInputError
 
 ImageOutput = Annotated[
@@ -53,15 +55,6 @@ FlagOutliers = Annotated[bool, typer.Option(help="Make NaN of the samples that t
 Peel = Annotated[bool, typer.Option(help="Remove the errors of sources that have their own gains.")]
 
 
-def split_name(path: Path) -> tuple[str, str]:
-    """Split an output's name into its stem and its suffix, which is .fits if it has none.
-
-    A bare name gives FITS files.
-    """
-    is_known = path.suffix.lower() in (".fits", ".zarr")
-    return (path.stem, path.suffix) if is_known else (path.name, ".fits")
-
-
 def check_image_output(path: Path) -> None:
     from skyfacet.formats.output import check_destination, image_format
 
@@ -79,7 +72,10 @@ def check_ms_output(
 
 def write_image(client: Client, run: str, path: Path, product: str = "image") -> None:
     """Write a run's image to a file. Several get WSClean's names, such as OUT-0000-image.fits."""
-    steps = [step for step in client.status(run).steps if not step.expired]
+    status = client.status(run)
+    if status.planes and status.planes.count > 1 and "-" not in product:
+        return write_planes(client, run, path, [product])
+    steps = [step for step in status.steps if not step.expired]
     cleaned = steps[-1].kind == "restored"  # its many images are cycles, and not sub-bands
     names = [step.name for step in steps if step.kind == product and not cleaned]
     if cleaned and product == "psf":  # self-calibration may have made it again
@@ -92,6 +88,22 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
         with progress_bar(f"Writing the {name}") as update:
             client.export_image(run, place, update, name)
         print(f"Wrote {place}.")
+    return None
+
+
+def write_planes(client: Client, run: str, path: Path, kinds: Sequence[str]) -> None:
+    with progress_bar("Writing the planes") as update:
+        print_written(client.export_planes(run, path, kinds, update))
+
+
+def print_written(files: list[Path]) -> None:
+    print(f"Wrote {len(files):,} files, from {files[0]} to {files[-1]}.")
+
+
+def planes_beside(status: RunStatus) -> list[str]:
+    """List the kinds of image that -o writes for each plane of a cube."""
+    products = status.planes.products if status.planes else ()
+    return list(products) if "model" in products else ["image"]
 
 
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:

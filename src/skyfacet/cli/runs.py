@@ -179,6 +179,9 @@ def export(
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             with side_files.replacing_earlier(output, run, inputs):
                 cleaning.write_outputs(client, run, output, primary_beam, aim)
+        elif output and not product and status.planes:
+            with side_files.replacing_earlier(output, run, inputs):
+                outputs.write_planes(client, run, output, outputs.planes_beside(status))
         elif output:
             with side_files.replacing_earlier(output, run, inputs):
                 outputs.write_image(client, run, output, product or "image")

@@ -18,6 +18,7 @@ Names = Annotated[
     ),
 ]
 ChannelsOut = Annotated[int, typer.Option(min=1, help="Image this many sub-bands, and their mean.")]
+IntervalsOut = Annotated[int, typer.Option(min=1, help="Image this many intervals of time.")]
 StokesOption = Annotated[
     str | None, typer.Option("--stokes", help="Such as Q or IQUV, if they were ingested.")
 ]

@@ -8,11 +8,17 @@ from contextlib import contextmanager, suppress
 from itertools import count
 from pathlib import Path
 
-from skyfacet.cli.outputs import expand_patterns, split_name
+from skyfacet.cli.outputs import expand_patterns
+from skyfacet.client.wording import split_name
 from skyfacet.errors import BadInputError
 
-SERIES = r"(?:(?:\d{4}|MFS)-(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
-"""The ends of the names of several sub-bands or Stokes parameters, such as 0001-Q-image."""
+_PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS)-"
+
+SERIES = rf"(?:{_PLANE}(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
+"""The ends of the names of several planes or Stokes parameters, such as t0002-0001-Q-image."""
+
+CLEANED_PLANES = rf"{SERIES}|{_PLANE}(?:dirty|model|residual)"
+"""And those of planes that are cleaned."""
 
 CLEANED = rf"dirty|psf|model|model-term\d+|residual|pb|alpha|alpha-pb|{SERIES}"
 """And those of all the images that cleaning may write beside the restored one."""

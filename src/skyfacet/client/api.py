@@ -29,6 +29,7 @@ from skyfacet.api.schemas import (
     NodeInfo,
     ObservationInfo,
     PixelType,
+    PlanesInfo,
     PlanRequest,
     Priority,
     RunObservation,
@@ -261,6 +262,10 @@ class Api:
     def manifest(self, run: str, product: str = "image") -> ManifestInfo:
         path = f"{_run_path(run)}/manifest?product={escape(product)}"
         return ManifestInfo(**self._request("GET", path, LABORIOUS).json())
+
+    def planes(self, run: str) -> PlanesInfo:
+        """Return a cube's sub-bands and intervals, and which of its planes are finished."""
+        return PlanesInfo(**self._request("GET", f"{_run_path(run)}/planes", LABORIOUS).json())
 
     def verify(self, run: str, rows: bool = False) -> list[str]:
         """Check a run's results, and list any problems with their checksums and counts.

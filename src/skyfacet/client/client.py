@@ -282,6 +282,22 @@ class Client(Jobs):
         image = RemoteImage(self, run, product)
         image.write(path, reporting(image.pieces(), len(image.info.tiles), progress), image.label())
 
+    def export_planes(
+        self,
+        run: str,
+        path: str | Path,
+        kinds: Sequence[str] = ("image",),
+        progress: Progress | None = None,
+    ) -> list[Path]:
+        """Write a file for each plane of a cube, such as OUT-0003-image.fits, and list them.
+
+        `kinds` may also have psf, dirty, model and residual. If the run is still going, each plane
+        is written as soon as it is finished, and this waits for the last.
+        """
+        from skyfacet.client.planes import export_planes
+
+        return export_planes(self, run, Path(path), kinds, progress)
+
     def export_beam_corrected(
         self,
         run: str,

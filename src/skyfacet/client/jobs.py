@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from pydantic import ValidationError
 
 from skyfacet.api.schemas import (
+    MAX_PORTIONS,
     NewInvert,
     NewPredict,
     NewRegroup,
@@ -118,6 +119,7 @@ class Jobs(Api):
         *,
         selection: Selection = EVERYTHING,
         channels_out: int = 1,
+        intervals_out: int = 1,
         stokes: str | None = None,
         weighting: Weighting = NATURAL,
         psf: bool = False,
@@ -132,10 +134,10 @@ class Jobs(Api):
 
         With `psf` it makes that product too. `subtract` is a model, or the id of a complete invert
         run, to take from the data first; `progress` follows its upload. `gains` is a run whose
-        gains correct the data. Several observations are imaged together. `channels_out`, or
-        `stokes` such as "IQUV", gives a product for each. With `cleaning`, `image` is the restored
-        image, and there are `dirty`, `psf`, `model` and `residual` too. `pointing` is where the
-        antennas pointed, in J2000 radians, if that is not where the data say.
+        gains correct the data. Several observations are imaged together. `channels_out`,
+        `intervals_out`, or `stokes` such as "IQUV", gives products for each. With `cleaning`,
+        `image` is the restored image, and there are `dirty`, `psf`, `model` and `residual` too.
+        `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -162,6 +164,7 @@ class Jobs(Api):
                 combined=combined,
                 selection=selection,
                 channels_out=channels_out,
+                intervals_out=intervals_out,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
                 pointing=pointing,
             )
@@ -430,9 +433,9 @@ class Jobs(Api):
     def _queue(self, new: NewRun) -> RunStatus:
         id, imaging = new_id(), new if isinstance(new, PlanRequest) else None
         found = self.find(imaging.observations if imaging else new.observation)
-        # Each sub-band is planned by itself, from a sweep of the whole chunk table.
+        # Each sub-band may be planned by itself, from a sweep of the whole chunk table.
         chunks = sum(each.accepted.chunks for each in found)
-        chunks *= imaging.channels_out if imaging else 1
+        chunks *= min(imaging.channels_out, MAX_PORTIONS) if imaging else 1
         try:
             return self.submit(id, new, chunks)
         except UnavailableError as error:

@@ -37,7 +37,7 @@ def in_threads(work: Callable[[A], R], items: Iterable[A], width: int) -> Iterat
     """
     under_way: deque[Future[R]] = deque()
     for item in items:
-        under_way.append(_in_daemon_thread(work, item))
+        under_way.append(in_daemon_thread(work, item))
         if len(under_way) >= width:
             yield under_way.popleft().result()
     while under_way:
@@ -51,13 +51,13 @@ def prefetched(items: Iterable[A]) -> Iterator[A]:
         return list(islice(rest, 1))
 
     rest = iter(items)
-    coming = _in_daemon_thread(draw, rest)
+    coming = in_daemon_thread(draw, rest)
     while drawn := coming.result():
-        coming = _in_daemon_thread(draw, rest)
+        coming = in_daemon_thread(draw, rest)
         yield drawn.pop()
 
 
-def _in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
+def in_daemon_thread(work: Callable[[A], R], item: A) -> Future[R]:
     """Start `work(item)` in a daemon thread, which unlike a pool's does not outlive Ctrl-C."""
     future: Future[R] = Future()
 

@@ -7,6 +7,7 @@ import re
 from collections.abc import Callable, Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from operator import index
+from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
 from skyfacet.data import quantities
@@ -149,3 +150,12 @@ def _seconds(written: object) -> float:
     except ValueError:
         raise BadInputError(f"{text!r} is not a time: write it like 2024-03-21T02:30:00.") from None
     return (time.replace(tzinfo=time.tzinfo or UTC) - _MJD_ZERO).total_seconds()
+
+
+def split_name(path: Path) -> tuple[str, str]:
+    """Split an output's name into its stem and its suffix, which is .fits if it has none.
+
+    A bare name gives FITS files.
+    """
+    is_known = path.suffix.lower() in (".fits", ".zarr")
+    return (path.stem, path.suffix) if is_known else (path.name, ".fits")

@@ -20,6 +20,7 @@ from skyfacet.operations.predict import Predict
 from skyfacet.operations.regroup import Gather, Scatter, SortLoads
 from skyfacet.operations.residual import Residual
 from skyfacet.operations.restore import Restore
+from skyfacet.operations.scatter_planes import ScatterPlanes
 from skyfacet.operations.sky_survey import AddSources, InvertAndSurvey, SkySurvey
 from skyfacet.operations.solve import ResidualAndSolve, Solve
 from skyfacet.planning import Plan
@@ -43,6 +44,7 @@ OPERATIONS: list[type[Operation]] = [
     ResidualAndSolve,
     Restore,
     Scatter,
+    ScatterPlanes,
     SkySurvey,
     Solve,
     SortLoads,

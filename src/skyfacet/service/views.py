@@ -80,6 +80,7 @@ def run_status(
         "steps": step_infos(run),
         "cycles": cycle_infos(run),
         "products": run.products,
+        "planes": run.agenda.planes,
         "gain_tables": [step.name for step in run.finished_with("gains")],
         "chief_gains": run.agenda.aliases.get("gains"),
         "state": "queued" if run.paused else run.state,

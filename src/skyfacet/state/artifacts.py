@@ -20,7 +20,7 @@ from skyfacet.science.calibration import GainSolveSetup, GainSummary
 from skyfacet.science.calibration.directions import Chain, SurveyedSky
 from skyfacet.store import Ref
 
-ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities"]
+ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "planes"]
 
 
 @dataclass(frozen=True)
@@ -141,8 +141,16 @@ class Receipt:
     """The catalog's record that a unit's results are durable. Its size does not depend on them."""
 
     tally: Tally
-    index: Ref | None = None  # the encoded `ChunkIndex`; only the chunks in it may be read
+    index: Ref | None = None  # a `ChunkIndex`, whose chunks alone may be read, or a `PlaneRecord`
     report: str = ""  # in place of chunks, what a `Rewrite` has to say of its unit, as JSON
+
+
+@dataclass(frozen=True)
+class StoredPlanes:
+    """The planes of a cube, each of which has a receipt too: see `state.planes`."""
+
+    records: Ref  # the encoded `PlaneList`
+    scattered: tuple[Ref, ...] = ()  # for each Stokes parameter, the `Scratch` that they have read
 
 
 @dataclass(frozen=True)
@@ -155,13 +163,14 @@ class Manifest:
     density: StoredDensity | None = None
     gains: StoredGains | None = None
     sources: tuple[Ref, ...] = ()  # for each facet, bare rows of `SOURCE`
-    scattered: tuple[Ref, ...] = ()  # for each block of a regrouping, where its loads are
+    scattered: tuple[Ref, ...] = ()  # where a regrouping's blocks of loads are, or a cube's pieces
     sources_have_indices: bool = False  # a sixth column
     sources_have_islands: bool = False  # a seventh and an eighth
     accuracy: float | None = None
     """The relative error that the step is within, if it has bounded that. It is the accuracy that
     was asked for, unless the result cancels so nearly that no kernel could reach it."""
     surveyed: SurveyedSky | None = None
+    planes: StoredPlanes | None = None
 
     @property
     def source_columns(self) -> int:

@@ -28,12 +28,21 @@ def predicted_objects(receipt: Receipt, store: Store) -> list[Ref]:
     return [index, *read_index(store, index).refs] if index else []
 
 
-def indexed_objects(store: Store, indices: Iterable[Ref], skip_damaged: bool) -> Iterator[Ref]:
+def _chunk_objects(store: Store, index: Ref) -> tuple[Ref, ...]:
+    return read_index(store, index).refs
+
+
+def indexed_objects(
+    store: Store,
+    indices: Iterable[Ref],
+    skip_damaged: bool,
+    named_by: Callable[[Store, Ref], tuple[Ref, ...]] = _chunk_objects,
+) -> Iterator[Ref]:
     """Yield the objects that these indices name. Several indices are read at once."""
 
     def objects(index: Ref) -> tuple[Ref, ...]:
         try:
-            return read_index(store, index).refs
+            return named_by(store, index)
         except DamagedError:
             if skip_damaged:
                 return ()

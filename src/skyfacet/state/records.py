@@ -42,6 +42,7 @@ import msgspec
 
 from skyfacet.catalog import Entry
 from skyfacet.data.chunks import Tally
+from skyfacet.data.planes import PlaneNames
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import BadInputError, UnreadableError
@@ -63,6 +64,9 @@ THIN_DIRTY = "thin-dirty"
 
 EARLIER = "earlier-"
 """What is put before the name of a step that was finished before its run began again."""
+
+LISTED_PLANES = 256
+"""The most planes of a cube whose images are listed one by one in its status."""
 
 VISIBILITY_BYTES = 8
 """The bytes that a predicted visibility counts for against a quota."""
@@ -271,6 +275,7 @@ class Agenda:
     warnings: tuple[str, ...] = ()
     held_bytes: int = 0  # what the finished steps count for against a quota
     abandoned: AbandonedSteps = AbandonedSteps()
+    planes: PlaneNames | None = None  # if the run makes a cube
 
     @property
     def step_number(self) -> int:
@@ -377,8 +382,12 @@ class Run:
     def products(self) -> list[str]:
         """The names of the run's images that can be read.
 
-        Each plane but an image's first is named NAME:PLANE.
+        Each plane but an image's first is named NAME:PLANE. A cube's are listed once the run is
+        complete, unless there are very many.
         """
+        if names := self.agenda.planes:
+            is_listed = self.state == "complete" and names.count <= LISTED_PLANES
+            return list(map(names.name, names.images())) if is_listed else []
         kept = (each for each in self.finished_with("image") if not self.has_expired(each.name))
         return [f"{s.name}:{plane}" if plane else s.name for s in kept for plane in range(s.planes)]
 

@@ -14,6 +14,7 @@ import msgspec
 
 from skyfacet.catalog import ABSENT, LARGEST_COMMIT, Catalog, Change, Entry, delete_all, get_all
 from skyfacet.data.chunks import Sampling, Tally
+from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Pointing
 from skyfacet.errors import (
     BadInputError,
@@ -30,6 +31,7 @@ from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations import Observations
+from skyfacet.state.planes import MEANS, PLANES, plane_objects, plane_problems, read_plane
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     EARLIER,
@@ -132,6 +134,9 @@ def bytes_written(run: Run) -> int:
     held = run.agenda.held_bytes
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
+    if (names := run.agenda.planes) and run.step.kind == PLANES and not run.step.manifest:
+        pixels = run.provenance.settings["image"]["size"] ** 2 * names.count * len(names.products)
+        held += round(run.step_progress * 4 * pixels)  # and so do its finished planes
     return held
 
 
@@ -514,6 +519,8 @@ class Runs:
         See `Run.products`. The first plane comes with the others behind it.
         """
         name, _, plane = run.resolve_product(product).partition(":")
+        if (cube := run.agenda.planes) and all(name != each.name for each in run.all_steps):
+            return self._plane_manifest(run, cube, product)
         planes = {each.name: 1 for each in run.agenda.forecast}
         planes |= {each.name: each.planes for each in run.steps_ever}
         if plane not in ("", *map(str, range(planes.get(name, 0)))) or name not in planes:
@@ -523,6 +530,25 @@ class Runs:
         if manifest.image and int(plane or 0):
             return replace(manifest, image=manifest.image.plane(int(plane)))
         return manifest
+
+    def _plane_manifest(self, run: Run, names: PlaneNames, product: str) -> Manifest:
+        """Read the manifest of one image of a cube, which it has once its plane has a receipt."""
+        if (wanted := names.find(run.resolve_product(product).removesuffix(":0"))) is None:
+            first, last = (PlaneProduct(each, names.products[-1]) for each in (0, names.count - 1))
+            raise NotFoundError(
+                f"Run {run.id} has no product {product}: "
+                f"choose one such as {names.name(first)} to {names.name(last)}."
+            )
+        for step in (s for s in run.steps if s.kind == (MEANS if wanted.is_mean else PLANES)):
+            entry = self.catalog.get(receipt_key(run.id, step.name, wanted.plane))
+            if entry and (record := decode(Receipt, entry.value).index):
+                return read_plane(self.store, record).images[wanted.product]
+        raise _no_result(run)
+
+    def finished_planes(self, run: Run) -> list[int]:
+        """List the planes of a cube that can be read so far."""
+        steps = (each for each in run.steps if each.kind == PLANES)
+        return sorted(unit for s in steps for unit, each in self.receipts(run, s) if each.index)
 
     def _manifest(self, run: Run, step: str) -> Manifest:
         if (ref := run.result_of(step)) is None:
@@ -600,6 +626,8 @@ class Runs:
             step, replace(manifest, accepted=step.observation.accepted)
         ):
             yield f"In the step {step.name}: {problem}" if len(run.all_steps) > 1 else problem
+        if manifest.planes:
+            yield from plane_problems(self.store, manifest.planes, dict(self.receipts(run, step)))
         yield from find_damage(self.store, self._artifacts(run, step, skip_damaged=True))
         if run.kind == "regroup" and run.state == "complete" and step is run.steps[-1]:
             yield from self._verify_copy(step.operation["copy_name"], step.operation["copy_id"])
@@ -644,14 +672,18 @@ class Runs:
         return (sorted_chunks(self.store, step.operation["copy_id"], each) for each in receipts)
 
     def _indices(self, run: Run, step: Step) -> list[Ref]:
-        """List the index of each unit that has predicted chunks in this step."""
-        receipts = self.receipts(run, step) if "visibilities" in step.makes else ()
+        """List the index of each unit that has predicted chunks, or made a plane, in this step."""
+        receipts = self.receipts(run, step) if {"visibilities", "planes"} & {*step.makes} else ()
         return [receipt.index for _, receipt in receipts if receipt.index]
+
+    def _indexed(self, run: Run, indices: list[Ref], skip_damaged: bool) -> Iterator[Ref]:
+        objects = plane_objects if run.agenda.planes else indexed_objects
+        return objects(self.store, indices, skip_damaged)
 
     def _artifacts(self, run: Run, step: Step, skip_damaged: bool = False) -> Iterator[Ref]:
         """Yield a step's objects. With `skip_damaged`, a damaged index hides only its own."""
         if indices := self._indices(run, step):
-            yield from indexed_objects(self.store, indices, skip_damaged)
+            yield from self._indexed(run, indices, skip_damaged)
             yield from indices
         if step.manifest:
             yield from refs_in(self._manifest(run, step.name))
@@ -686,7 +718,7 @@ class Runs:
         run = self.decode(record)
         # Indices go after their chunks, so that a try which is cut short can be continued.
         indices = [index for step in run.steps for index in self._indices(run, step)]
-        chunks = list(indexed_objects(self.store, indices, skip_damaged=True))
+        chunks = list(self._indexed(run, indices, skip_damaged=True))
         for refs in (chunks, indices):
             delete_many(self.store, (ref.key for ref in refs))
         named = list(refs_in(run))

@@ -19,12 +19,21 @@ from skyfacet.store import Ref, Store, read
 from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
+from skyfacet.workflows.cube import Cube
 from skyfacet.workflows.image import Image
 from skyfacet.workflows.predict import Prediction
 from skyfacet.workflows.regroup import Regroup
 from skyfacet.workflows.selfcal import SelfCalibrate
 
-WORKFLOWS: list[type[Workflow]] = [Calibrate, Clean, Image, Prediction, Regroup, SelfCalibrate]
+WORKFLOWS: list[type[Workflow]] = [
+    Calibrate,
+    Clean,
+    Cube,
+    Image,
+    Prediction,
+    Regroup,
+    SelfCalibrate,
+]
 
 
 def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -> Submission:

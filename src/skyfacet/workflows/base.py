@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 from itertools import count
 
 from skyfacet.data.chunks import Tally
+from skyfacet.data.planes import PlaneNames
 from skyfacet.errors import ConflictError
 from skyfacet.operations import Average, Invert, describe
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Operation, PerFacet, Reduce
@@ -169,6 +170,11 @@ class Workflow(ABC):
         """Return the steps that general names, such as `image` and `gains`, stand for now."""
         return {}
 
+    @property
+    def plane_names(self) -> PlaneNames | None:
+        """The names of its images, if it makes a cube."""
+        return None
+
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
@@ -211,6 +217,7 @@ class Workflow(ABC):
             aliases=self.aliases(history),
             warnings=tuple(history.warnings),
             held_bytes=sum(each.stored_bytes for each in done),
+            planes=self.plane_names,
         )
 
 

@@ -39,7 +39,7 @@ class Image(Workflow):
     def steps(self, history: StepHistory) -> None:
         several = len(self.bands) > 1
         made = [
-            self._image(history, band, f"{number:04}-" if several else "")
+            self.sub_band(history, band, f"{number:04}-" if several else "")
             for number, band in enumerate(self.bands)
         ]
         psf = None
@@ -70,7 +70,8 @@ class Image(Workflow):
         )
         return invert_or_residual(self.model, invert)
 
-    def _image(self, history: StepHistory, band: Band, prefix: str) -> dict[str, StepOutcome]:
+    def sub_band(self, history: StepHistory, band: Band, prefix: str) -> dict[str, StepOutcome]:
+        """Take one sub-band's steps, and return them by product. With a prefix it may be empty."""
         invert = Invert(weighting=self.weighting, gains=self.gains, may_be_empty=bool(prefix))
         made = {}
         if self.weighting.needs_density:

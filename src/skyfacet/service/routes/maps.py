@@ -112,7 +112,9 @@ def _coverage(context: Context, id: str) -> Coverage:
     for page in source.footprint_pages():  # a mean of sub-bands accepts some chunks twice
         farthest = max(farthest, float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max()))
         total += len(page)
-    reach = 1.06 * min(farthest, 0.5 / context.runs.plan(run).layout.image.pixel) or 1.0
+    pixel = context.runs.plan(run).layout.image.pixel
+    pixel = run.provenance.settings["image"]["pixel"] if run.agenda.planes else pixel
+    reach = 1.06 * min(farthest, 0.5 / pixel) or 1.0
     counts = np.zeros((UV_CELLS, UV_CELLS))
     chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)
     deadline, read = time.monotonic() + COVERAGE_SECONDS, 0
@@ -138,8 +140,9 @@ def _count_samples(chunk: Chunk, reach: float) -> NDArray[np.float64]:
 def _outline(context: Context, id: str) -> PassOutline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
-    if run.kind == "regroup" or _is_deleted(context, run.step.observation):
-        sample = np.empty(0, FOOTPRINT)  # a regrouping's units are not chunks
+    has_tasks = run.kind == "regroup" or "planes" in run.step.makes  # which are not chunks
+    if has_tasks or _is_deleted(context, run.step.observation):
+        sample = np.empty(0, FOOTPRINT)
     else:
         sample = open_source(context.store, run.step.observation).footprints(plan.sample()[0])
     corners = np.hstack([sample["low"][:, :2], sample["high"][:, :2]]).astype(float).round(2)

@@ -20,12 +20,14 @@ from skyfacet.api.schemas import (
     Identifier,
     Index,
     ManifestInfo,
+    PlanesInfo,
     ResponseBody,
     VerificationResult,
 )
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
+from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
@@ -36,8 +38,9 @@ from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
+from skyfacet.state.records import decode
 from skyfacet.state.views import parts_of_member
-from skyfacet.store import Bytes, certain_damage_to, read
+from skyfacet.store import Bytes, Ref, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
 opinions_router = APIRouter(include_in_schema=False)
@@ -78,6 +81,19 @@ def get_manifest(context: Shared, id: Identifier, product: Product = "image") ->
     """
     name = step_named(context, id, product)
     return manifest_info(name, unexpired_manifest(context, id, name))
+
+
+@router.get("/planes")
+def get_planes(context: Shared, id: Identifier) -> PlanesInfo:
+    """Get a cube's sub-bands and intervals, and which of its planes are finished.
+
+    Each of those can be read even while the run is going, or after it was cancelled.
+    """
+    run = context.runs.get(id)
+    if (names := run.agenda.planes) is None:
+        raise NotFoundError(f"Run {id} makes no cube: see its products.")
+    axes = decode(PlaneAxes, read(context.store, Ref(**run.step.operation["axes"])))
+    return PlanesInfo(names=names, axes=axes, finished=context.runs.finished_planes(run))
 
 
 class FitsHeader(ResponseBody):

@@ -9,6 +9,7 @@ from skyfacet.api.schemas import (
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.clean import clean_workflow
+from skyfacet.service.workflows.cube import cube_workflow
 from skyfacet.service.workflows.image import image_workflow
 from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
@@ -32,6 +33,8 @@ def build_workflow(
     found = builder.find_gains(new.gains)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
+    if new.plane_count > 1 and (cube := cube_workflow(builder, new, inputs, duties, model, gains)):
+        return cube
     if new.cleaning:
         return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
     return image_workflow(builder, new, inputs, duties, model, gains)

@@ -121,7 +121,7 @@ class WorkflowBuilder:
         """
         self._finer_planner = finer_planner
         self.longer = longer
-        self._model_errors = 0.0, 0.0
+        self.model_errors = 0.0, 0.0
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """The checksums of the model and the gains, for the run's provenance."""
@@ -141,7 +141,7 @@ class WorkflowBuilder:
         if model is None:
             return duties
         kernel = kernel_for(self.context.store, model, data, options.accuracy, is_imaged=True)
-        self._model_errors = kernel.reached or 0.0, kernel.floor
+        self.model_errors = kernel.reached or 0.0, kernel.floor
         return replace(duties, finer_accuracy=kernel.planned)
 
     def imaged(
@@ -160,7 +160,7 @@ class WorkflowBuilder:
 
         def dataset(plan: Plan, kernel: float) -> Dataset:
             data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
-            return replace(data, precision=Precision(wanted, kernel, None, *self._model_errors))
+            return replace(data, precision=Precision(wanted, kernel, None, *self.model_errors))
 
         data = dataset(plan, first := min(wanted, duties.finer_accuracy))
         for kernel in (each for each in _FINER_ACCURACIES if each < first):
@@ -171,7 +171,7 @@ class WorkflowBuilder:
                     spare = dataset(finer, kernel)
                     return replace(
                         data,
-                        precision=Precision(wanted, first, spare.plan, *self._model_errors),
+                        precision=Precision(wanted, first, spare.plan, *self.model_errors),
                         finer=spare,
                     )
         return data

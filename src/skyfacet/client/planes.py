@@ -1,0 +1,86 @@
+"""Writing the planes of a cube to files, each as soon as the cluster has finished it."""
+
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from skyfacet.api.schemas import RunStatus
+from skyfacet.client.api import Api
+from skyfacet.client.parallel import Progress, in_threads, reporting
+from skyfacet.client.results import RemoteImage
+from skyfacet.client.wording import split_name
+from skyfacet.data.planes import PlaneNames, PlaneProduct
+from skyfacet.errors import BadInputError, ConflictError, UnavailableError
+from skyfacet.formats.output import ImageMetadata
+
+_FILES_AT_ONCE = 4
+_POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftieth of the wait.
+
+
+def names_of(status: RunStatus) -> PlaneNames:
+    if status.planes is None:
+        raise BadInputError(
+            f"Run {status.id} made no cube: give --channels-out or --intervals-out."
+        )
+    return status.planes
+
+
+def products_called(names: PlaneNames, kind: str) -> list[str]:
+    """List the products of one kind, such as `image`, which has one for each Stokes parameter."""
+    return [each for each in names.products if kind in (each, each.partition("-")[2])]
+
+
+def finished_images(
+    api: Api, status: RunStatus, products: Sequence[str], means: bool
+) -> Iterator[PlaneProduct]:
+    """Yield these products of every plane, as each is finished, and last those of any means.
+
+    It waits through outages, and raises if the run ends without them all.
+    """
+    names, began, given = names_of(status), time.monotonic(), set[int]()
+    while True:
+        try:
+            status = api.status(status.id)  # first, so that no plane can follow the end unseen
+            new = [each for each in api.planes(status.id).finished if each not in given]
+        except UnavailableError:
+            new = []
+        else:
+            yield from (PlaneProduct(plane, each) for plane in new for each in products)
+            given.update(new)
+            if status.state == "complete" or (len(given) == names.count and not means):
+                break
+            if status.ended:
+                raise ConflictError(
+                    f"Run {status.id} is {status.state}, and finished only {len(given)} of its "
+                    f"{names.count} planes: submit it again."
+                )
+        if not new:
+            least, most = _POLL_SECONDS
+            time.sleep(min(max((time.monotonic() - began) / 50, least), most))
+    for interval in range(names.intervals * means):
+        yield from (PlaneProduct(interval, each, is_mean=True) for each in products)
+
+
+def export_planes(
+    api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
+) -> list[Path]:
+    """Write a file for each plane's images of these kinds, and return them: see `Client`."""
+    status = api.status(run)
+    names, provenance = names_of(status), status.provenance.model_dump()
+    products = [product for kind in kinds for product in products_called(names, kind)]
+    if not products:
+        raise BadInputError(
+            f"Run {run} has no {kinds[0]}: choose from {', '.join(names.products)}."
+        )
+    stem, suffix = split_name(path)
+
+    def write(which: PlaneProduct) -> Path:
+        image = RemoteImage(api, run, name := names.name(which))
+        labels = {"run": run, "product": name} | provenance
+        label = ImageMetadata(image.info.beam, labels, image.info.unit)
+        image.write(place := path.with_name(f"{stem}-{name}{suffix}"), image.pieces(), label)
+        return place
+
+    images = finished_images(api, status, products, names.has_means)
+    total = len(products) * (names.count + names.intervals * names.has_means)
+    return sorted(reporting(in_threads(write, images, _FILES_AT_ONCE), total, progress))

@@ -1,0 +1,152 @@
+"""The planes of a cube: which samples each one holds, and what its images are called."""
+
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import NamedTuple, Self
+
+from skyfacet.data.contents import Contents, band_centre_and_width
+from skyfacet.data.dumps import dumps_of
+from skyfacet.data.selection import Selection
+from skyfacet.data.sky import Pointing
+from skyfacet.errors import BadInputError
+
+MAX_PLANES = 16_384
+
+_NAME = re.compile(r"(?:t(\d{4,5})-)?(?:(\d{4,5}|MFS)-)?(.+)", re.ASCII)
+
+
+class PlaneProduct(NamedTuple):
+    """One image of one plane. The means over sub-bands are numbered apart, by their intervals."""
+
+    plane: int
+    product: str  # such as `image` or `Q-image`
+    is_mean: bool = False
+
+
+@dataclass(frozen=True)
+class PlaneNames:
+    """The names of a cube's images, which are WSClean's, such as `t0002-0010-Q-image`.
+
+    Planes are numbered by interval, and within that by sub-band.
+    """
+
+    intervals: int
+    channels: int
+    products: tuple[str, ...]  # that each plane has
+    has_means: bool = False  # each interval has those too for the whole band, named MFS
+
+    @property
+    def count(self) -> int:
+        return self.intervals * self.channels
+
+    def name(self, image: PlaneProduct) -> str:
+        interval, band = (image.plane, 0) if image.is_mean else divmod(image.plane, self.channels)
+        time = f"t{interval:04}-" * (self.intervals > 1)
+        frequency = "MFS-" if image.is_mean else f"{band:04}-" * (self.channels > 1)
+        return time + frequency + image.product
+
+    def find(self, name: str) -> PlaneProduct | None:
+        """Return the image that has this name, if any has."""
+        if not (match := _NAME.fullmatch(name)):
+            return None
+        interval, band, product = int(match[1] or 0), match[2] or "0", match[3]
+        is_mean = band == "MFS"
+        plane = interval if is_mean else interval * self.channels + int(band)
+        found = PlaneProduct(plane, product, is_mean)
+        exists = plane < (self.intervals * self.has_means if is_mean else self.count)
+        return found if exists and product in self.products and self.name(found) == name else None
+
+    def images(self) -> Iterator[PlaneProduct]:
+        """Yield every image: those of each plane in turn, and then the means."""
+        for is_mean, count in (False, self.count), (True, self.intervals * self.has_means):
+            for plane in range(count):
+                yield from (PlaneProduct(plane, each, is_mean) for each in self.products)
+
+
+class AxisCell(NamedTuple):
+    """One sub-band in Hz, or one interval in seconds since MJD 0."""
+
+    first: float  # the centre of its lowest channel, or the time of its earliest row
+    middle: float
+    width: float
+
+
+@dataclass(frozen=True)
+class PlaneAxes:
+    """A cube's sub-bands and intervals, both ascending.
+
+    A sample belongs to the last of each that begins at or before it. An axis that is not divided
+    has no cells.
+    """
+
+    bands: tuple[AxisCell, ...] = ()
+    intervals: tuple[AxisCell, ...] = ()
+
+    @classmethod
+    def cut(
+        cls, contents: Sequence[Contents], selection: Selection, bands: int, intervals: int
+    ) -> Self:
+        """Divide the selected channels and dumps nearly equally, where WSClean would."""
+        return cls(
+            _bands(contents, selection, bands) if bands > 1 else (),
+            _intervals(contents, selection, intervals) if intervals > 1 else (),
+        )
+
+    @property
+    def band_count(self) -> int:
+        return len(self.bands) or 1
+
+    @property
+    def count(self) -> int:
+        return self.band_count * (len(self.intervals) or 1)
+
+    def pointing_of(self, plane: int, whole: Pointing, is_mean: bool = False) -> Pointing:
+        """Narrow the band and the start of all the data to those of one plane, or of one mean."""
+        interval, band = (plane, None) if is_mean else divmod(plane, self.band_count)
+        if self.bands and band is not None:
+            own = self.bands[band]
+            whole = replace(whole, frequency=own.middle, bandwidth=own.width)
+        return replace(whole, start=self.intervals[interval].first) if self.intervals else whole
+
+
+def _bands(contents: Sequence[Contents], selection: Selection, count: int) -> tuple[AxisCell, ...]:
+    widths = dict(sorted(channel for each in contents for channel in selection.channels_of(each)))
+    channels = list(widths.items())
+    if count > len(channels):
+        raise BadInputError(
+            f"{len(channels)} channels cannot fill {count} sub-bands: ask for fewer."
+        )
+    return tuple(
+        AxisCell(channels[own.start][0], *band_centre_and_width(channels[own]))
+        for own in _equal_parts(len(channels), count)
+    )
+
+
+def _intervals(
+    contents: Sequence[Contents], selection: Selection, count: int
+) -> tuple[AxisCell, ...]:
+    if not (everything := dumps_of(contents)):
+        raise BadInputError(
+            "These data have too many distinct times to count: give each --time-range a run."
+        )
+    spans = [
+        (max(first, each.times[0]), min(last, each.times[1]))
+        for each, (first, last) in zip(contents, map(selection.times_of, contents), strict=True)
+    ]
+    dumps = [d for d in everything if any(max(a, d.first) <= min(b, d.last) for a, b in spans)]
+    if count > len(dumps):
+        raise BadInputError(f"{len(dumps)} dumps cannot fill {count} intervals: ask for fewer.")
+    steps = (late.middle - early.middle for early, late in pairwise(dumps))
+    length = min(filter(None, (each.interval for each in contents)), default=0.0) or min(steps)
+    return tuple(
+        AxisCell(
+            dumps[own.start].first, *band_centre_and_width((d.middle, length) for d in dumps[own])
+        )
+        for own in _equal_parts(len(dumps), count)
+    )
+
+
+def _equal_parts(total: int, count: int) -> list[slice]:
+    return [slice(*ends) for ends in pairwise(total * each // count for each in range(count + 1))]

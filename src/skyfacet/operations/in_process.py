@@ -1,0 +1,196 @@
+"""Carrying out a whole reduction or a per-facet operation in one process, on samples at hand.
+
+It gives an operation what the workers do, with function calls for their messages. Nothing is
+checkpointed, and whatever is written stays in memory.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from itertools import count
+from typing import Any, Literal, TypeVar
+
+import numpy as np
+
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.errors import BadInputError
+from skyfacet.operations.base import (
+    CachedAs,
+    ContributionMessage,
+    Gridding,
+    Job,
+    PassResults,
+    PerFacet,
+    Pixels,
+    Reduce,
+    Result,
+    Visibilities,
+)
+from skyfacet.planning.shards import WHOLE_FACET, Holding
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.images import Region, padded, read_region
+from skyfacet.store import Bytes, Ref, Store, ref_to
+from skyfacet.store.memory import MemoryStore
+from skyfacet.transform import FacetModel, Unit, Workspace, cut_contributions, join_contributions
+from skyfacet.transform.facets import Spread
+
+T = TypeVar("T")
+U = TypeVar("U")
+
+
+class OverlayStore(MemoryStore):
+    """A store that keeps new objects in memory, and reads any others from the one below it."""
+
+    def __init__(self, below: Store) -> None:
+        super().__init__()
+        self._below, self._numbers = below, count()
+
+    def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
+        if key in self.objects:
+            return super().get(key, length, start)
+        return self._below.get(key, length, start)
+
+    def keep(self, *parts: Bytes) -> Ref:
+        """Hold a new object. Memory needs no reading back."""
+        self.put(key := f"in-memory/{next(self._numbers)}", *parts)
+        return ref_to(key, *parts)
+
+
+@dataclass(frozen=True)
+class InProcess:
+    """The means of doing an operation here: where its results go, and memory to reuse."""
+
+    store: OverlayStore
+    workspace: Workspace
+    check: Callable[[], None]  # raises once the work is no longer wanted
+
+    def reduce(self, job: Job, units: Iterable[Sequence[Chunk]]) -> Result:
+        """Do a job's reduction. Each unit's chunks must suit the job's layout, as a plan's do."""
+        operation, facets = job.operation, self._facets(job)
+        assert isinstance(operation, Reduce) and not operation.band_edges
+        sums = [operation.accumulator(facet, None) for facet in facets]
+        model, everyone = self._model(job, operation), range(len(facets))
+        tally, cache = Tally(), dict[str, Any]()
+        for chunks in units:
+            self.check()
+            gridding = operation.grid(_Unit(self, job, chunks, model, cache))
+            tally, start, is_last = tally + gridding.tally, 0, False
+            while not is_last:
+                message = gridding.cut(everyone, start, WHOLE_FACET)
+                for place, each in enumerate(sums):
+                    each.add(message.subgrids, [stack[place] for stack in message.contributions])
+                start, is_last = start + len(message.subgrids), message.last
+            del gridding
+        del model
+        parts = [sums.pop(0).finish(tally) for _ in everyone]
+        return operation.conclude(PassResults(job, self.store, parts, [], (tally,) * len(parts)))
+
+    def per_facet(self, job: Job) -> Result:
+        operation, facets = job.operation, self._facets(job)
+        assert isinstance(operation, PerFacet)
+        materials = operation.prepare(job, self.store)
+        surveys = [operation.survey(facet, materials) for facet in facets]
+        reports = [report for _, report in surveys]
+        orders = operation.decide(job, materials, reports)
+        parts = [operation.finish(facet, surveys.pop(0)[0], orders) for facet in facets]
+        return operation.conclude(PassResults(job, self.store, parts, reports, (), materials))
+
+    def _facets(self, job: Job) -> list["_Facet"]:
+        return [_Facet(job, each, self.store, self) for each in range(job.layout.facet_count)]
+
+    def _model(self, job: Job, operation: Reduce) -> list[FacetModel]:
+        if operation.model is None:
+            return []
+        layout, image = job.layout, operation.model.image(self.store)
+        assert not (image.terms or image.listed), "only a plane's own flat model comes here"
+        regions = enumerate(map(layout.facet_region, range(layout.facet_count)))
+        return [
+            FacetModel(layout, facet, read_region(self.store, image, *region), job.slots)
+            for facet, region in regions
+        ]
+
+
+@dataclass
+class _Facet:
+    job: Job
+    index: int
+    store: Store
+    means: InProcess
+    tiles_read: int = 0
+    awaited: Mapping[int, Any] = field(default_factory=dict)
+
+    @property
+    def spread(self) -> Spread:
+        return map
+
+    def read(
+        self, image: StoredImage, region: Region, cache_as: CachedAs, plane: int = 0
+    ) -> Pixels:
+        return read_region(self.store, image.plane(plane), *region)
+
+    def write_tile(self, pixels: Pixels, plane: int = 0, blanks: bool = False) -> Ref:
+        largest = np.finfo(np.float32).max
+        if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):
+            raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
+        return self.write(
+            "tiles", padded(pixels, self.job.layout.facet_size, "float32").data.cast("B")
+        )
+
+    def write(self, name: str, *parts: Bytes) -> Ref:
+        return self.means.store.keep(*parts)
+
+    def map(self, work: Callable[[T], U], items: Iterable[T]) -> Iterator[U]:
+        return (work(item) for item in items if self.wanted())
+
+    def wanted(self) -> bool:
+        self.means.check()
+        return True
+
+
+@dataclass
+class _Unit:
+    means: InProcess
+    job: Job
+    members: Sequence[Chunk]
+    model: Sequence[FacetModel]
+    cache: dict[str, Any]
+    bundles: Sequence[int] = ()
+    chunks: Iterator[Chunk] = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.chunks = iter(self.members)
+
+    def cached(self, make: Callable[[Job, Store], T]) -> T:
+        if (name := make.__qualname__) not in self.cache:
+            self.cache[name] = make(self.job, self.means.store)
+        value: T = self.cache[name]
+        return value
+
+    def with_model(self) -> Iterator[tuple[Chunk, Visibilities]]:
+        layout, transform = self.job.layout, self._transform
+        images = (
+            join_contributions(layout, each, [facet.extract([each])[0] for facet in self.model])
+            for each in transform.model_subgrids
+        )
+        for predicted, chunk in zip(transform.predict(images), self.chunks, strict=True):
+            yield chunk, predicted
+
+    def invert(self, chunks: Iterable[Chunk]) -> Gridding:
+        images, transform = self._transform.invert(chunks), self._transform
+        layout, subgrids, tally = self.job.layout, transform.subgrids, transform.tally
+
+        def cut(facets: Sequence[int], start: int, _: Holding) -> ContributionMessage:
+            own = slice(start, start + 1)
+            pairs = zip(subgrids[own], images[own], strict=True)
+            stacks = [cut_contributions(layout, *pair, facets) for pair in pairs]
+            return ContributionMessage(subgrids[own], stacks, tally, own.stop >= len(subgrids))
+
+        return replace(Gridding.empty(tally), cut=cut)
+
+    @cached_property
+    def _transform(self) -> Unit:
+        direction: Literal["both", "invert"] = "both" if self.model else "invert"
+        samplings, job, means = (each.sampling for each in self.members), self.job, self.means
+        return Unit(
+            job.layout, samplings, direction, means.workspace, job.sample_bytes, means.check
+        )

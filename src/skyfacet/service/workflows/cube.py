@@ -1,0 +1,211 @@
+"""From a request for many planes to its workflow, and the choice of how they are best made."""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
+from skyfacet.data.planes import PlaneAxes, PlaneNames
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.errors import BadInputError
+from skyfacet.operations import ScatterPlanes
+from skyfacet.operations.base import Dataset, Input, Precision
+from skyfacet.operations.scatter_planes import ScatteringMemory
+from skyfacet.planning import ExtraPassWork, Plan, WorkerResources, task_plan
+from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
+from skyfacet.planning.memory import MIB, SLACK
+from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.service.inputs import ImageData, InvertInputs
+from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
+from skyfacet.state.artifacts import StoredImage
+from skyfacet.state.records import encode
+from skyfacet.workflows.cube import Averaging, Cube
+from skyfacet.workflows.cube.plane import PlaneRecipe
+
+FEW_SUB_BANDS = 4
+"""So many take no more steps by passes of their own, and those use every core."""
+
+_STEP_SECONDS = 0.5  # that a step takes however little it does
+_LEAST_GRIDDER = 1024 * MIB
+_ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
+_NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
+_TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
+_CLEANING_PASSES = 8  # a usual clean, in inverts
+
+
+@dataclass(frozen=True)
+class _PlaneTrial:
+    """A recipe in whose memory the band's highest plane fits, with what that plane would take."""
+
+    recipe: PlaneRecipe
+    seconds: float  # of one core
+
+
+def cube_workflow(
+    builder: WorkflowBuilder,
+    new: NewInvert,
+    inputs: InvertInputs,
+    duties: ExtraPassWork,
+    model: StoredImage | None,
+    gains: Input | None,
+) -> Cube | None:
+    """Build the workflow that makes each plane on one gridder.
+
+    Returns None if the whole cluster should rather make one plane after another. That is for dirty
+    sub-bands only: those that are few, or too large for a gridder, or too few for its cores.
+    """
+    count = new.plane_count
+    could_pass = not (new.cleaning or new.intervals_out > 1)
+    could_pass &= len(new.observations) * count <= MAX_PORTIONS
+    if could_pass and count <= FEW_SUB_BANDS:
+        return None
+    contents = builder.contents() if count > 1 else []
+    axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
+    duties = replace(duties, antialiasing=False, terms=term_count(model)).needing(
+        ScatteringMemory()
+    )
+    duties = builder.fine_enough(duties, model, inputs.whole, new.options)
+    field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
+    data = {}
+    for stokes in inputs.stokes:
+        portion = inputs.data_for_stokes(stokes, new.selection)
+        plan, resources = builder.planner(portion.source, field, duties, None)
+        data[stokes] = portion, plan
+    try:
+        trial = _fit_plane(builder, new, inputs, axes, resources)
+    except TooLittleMemoryError:
+        if could_pass:
+            return None
+        raise _too_large(resources) from None
+    if could_pass and _passes_are_quicker(new, trial, resources):
+        return None
+
+    recipe, documents = trial.recipe, builder.documents
+    has_means = new.channels_out > 1 and not new.cleaning
+    names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
+    stored_axes = documents.add("axes", encode(axes))
+    return Cube(
+        names=names,
+        axes=stored_axes,
+        recipe=recipe,
+        scatter=ScatterPlanes(axes=stored_axes, model=builder.refer_to(model), gains=gains),
+        data={
+            stokes: documents.dataset(portion.observation, plan, portion.picks)
+            for stokes, (portion, plan) in data.items()
+        },
+        planes=_tasks(builder, inputs.whole, count, trial.seconds, recipe),
+        averagings=tuple(_averagings(builder, inputs.whole, names, recipe)),
+        scratch_bytes=_scratch_bytes(inputs.whole),
+    )
+
+
+def _fit_plane(
+    builder: WorkflowBuilder,
+    new: NewInvert,
+    inputs: InvertInputs,
+    axes: PlaneAxes,
+    resources: WorkerResources,
+) -> _PlaneTrial:
+    """Find the least memory in which a plane is made without reading its samples again.
+
+    Failing that it has all of a gridder's. Raises `TooLittleMemoryError` if that is not enough.
+    """
+    options, stokes = new.options, inputs.stokes
+    mask = builder.find_image(new.mask, new.image) if new.mask else None
+    most = int(SLACK * resources.gridder_memory)
+    recipe = PlaneRecipe(
+        image=new.image,
+        images=tuple(f"{each}-image" for each in stokes) if stokes[1:] else ("image",),
+        weighting=new.weighting,
+        psf=new.psf,
+        cleaning=new.cleaning,
+        mask=builder.refer_to(mask, "mask"),
+        precision=Precision(
+            options.accuracy, accuracy_on_offer(options.accuracy), None, *builder.model_errors
+        ),
+        facets=options.facets,
+        subgrids=options.subgrids,
+        gridder_bytes=min(_LEAST_GRIDDER, most),
+    )
+    footprints = list(_footprints_of_a_plane(new, inputs, axes))
+    size = sum(int(each["rows"] @ (32 + 12 * each["channels"].astype(int))) for each in footprints)
+    while True:
+        is_all = recipe.gridder_bytes == most
+        try:
+            if is_all or 2 * size <= recipe.load_bytes:
+                return _PlaneTrial(recipe, _plane_seconds(recipe, footprints))
+        except TooLittleMemoryError:
+            if is_all:
+                raise
+        recipe = replace(recipe, gridder_bytes=min(2 * recipe.gridder_bytes, most))
+
+
+def _plane_seconds(recipe: PlaneRecipe, footprints: list[NDArray[np.void]]) -> float:
+    """Plan a plane, also as it would be repeated, and estimate how long it takes."""
+    plan: Plan = recipe.plan(footprints, recipe.precision.kernel)
+    recipe.plan(footprints, min(FINE_KERNELS))
+    if recipe.cleaning:
+        recipe.cleaning_plan(plan)
+    passes = _CLEANING_PASSES if recipe.cleaning else len(recipe.products)
+    writing = _PIXEL_SECONDS * recipe.image.size**2 * len(recipe.products)
+    return _TASK_SECONDS + writing + passes * (float(plan.costs.sum()) + plan.fold_seconds)
+
+
+def _footprints_of_a_plane(
+    new: NewInvert, inputs: InvertInputs, axes: PlaneAxes
+) -> Iterator[NDArray[np.void]]:
+    """Yield the footprints of the highest sub-band, with the rows of a usual interval."""
+    data = inputs.data_for_stokes(inputs.stokes[0], new.selection)
+    if axes.bands:
+        top = axes.bands[-1]
+        highest = (new.selection.frequencies or (0, top.first + top.width))[1]
+        selection = replace(new.selection, frequencies=(top.first, highest))
+        band = inputs.data_for_stokes(inputs.stokes[0], selection)
+        data = band if band.observation.accepted.chunks else data
+    for page in map(np.copy, data.source.footprint_pages()):
+        page["rows"] = -(-page["rows"].astype(int) // new.intervals_out)
+        yield page
+
+
+def _passes_are_quicker(new: NewInvert, trial: _PlaneTrial, resources: WorkerResources) -> bool:
+    """Compare passes that share every plane among all the cores with one core for each plane."""
+    count, cores = new.channels_out, resources.gridders
+    steps = len(trial.recipe.products) + new.weighting.needs_density
+    by_passes = count * (steps * _STEP_SECONDS + trial.seconds / cores)
+    return by_passes < trial.seconds * math.ceil(count / cores)
+
+
+def _averagings(
+    builder: WorkflowBuilder, whole: ImageData, names: PlaneNames, recipe: PlaneRecipe
+) -> Iterator[Averaging]:
+    given, pixels = names.channels, recipe.image.size**2 * len(recipe.products)
+    while names.has_means and given > 1:
+        made = math.isqrt(given) if given == names.channels > _ONE_STEP_MEAN else 1
+        seconds = _TASK_SECONDS + _PIXEL_SECONDS * pixels * given / made
+        yield Averaging(made, _tasks(builder, whole, names.intervals * made, seconds, recipe))
+        given = made
+
+
+def _tasks(
+    builder: WorkflowBuilder, whole: ImageData, count: int, seconds: float, recipe: PlaneRecipe
+) -> Dataset:
+    """Register a step of so many like units, each of which takes these seconds."""
+    sizes = np.full(count, max(whole.observation.accepted.visibilities // count, 1))
+    plan = task_plan(sizes, np.full(count, seconds), recipe.gridder_bytes)
+    return builder.documents.dataset(whole.observation, plan, whole.picks)
+
+
+def _scratch_bytes(whole: ImageData) -> int:
+    pages = whole.source.footprint_pages()
+    return sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
+
+
+def _too_large(resources: WorkerResources) -> BadInputError:
+    return BadInputError(
+        f"Each of these planes is made by one gridder, and needs more than its "
+        f"{resources.gridder_memory // MIB:,} MiB: raise the nodes' --gridder-memory, ask for a "
+        "smaller image, or give each plane a run of its own."
+    )

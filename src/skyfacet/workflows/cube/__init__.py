@@ -1,0 +1,118 @@
+"""The workflow of a cube: read the data once into pieces, and then make each plane as a task."""
+
+from dataclasses import dataclass
+from itertools import count
+
+from skyfacet.data.planes import PlaneNames, PlaneProduct
+from skyfacet.data.sky import Stokes
+from skyfacet.operations import OPERATIONS, ScatterPlanes
+from skyfacet.operations.base import Dataset, Input
+from skyfacet.store import Ref
+from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
+from skyfacet.workflows.cube.plane import PlaneRecipe
+from skyfacet.workflows.cube.tasks import AveragePlanes, ImagePlanes
+
+OPERATIONS.extend([AveragePlanes, ImagePlanes])  # which take workflows' steps, and so live here
+
+TRIES = 3
+"""How often the data are read, if the store keeps losing their pieces."""
+
+_SHORTFALLS = {
+    "niter": "The iterations ran out above the threshold in {}: raise --niter.",
+    "nmiter": "The major cycles ran out above the threshold in {}: raise --nmiter.",
+    "mgain": "Cleaning diverged in {}, and that major cycle is left out: try a lower --mgain.",
+}
+
+
+@dataclass(frozen=True)
+class Averaging:
+    """One step towards the means over sub-bands, which leaves `made` planes in each interval."""
+
+    made: int
+    data: Dataset
+
+
+@dataclass(frozen=True, kw_only=True)
+class Cube(Workflow):
+    """Image many sub-bands or intervals, each with its own weights, PSF and cleaning."""
+
+    names: PlaneNames
+    axes: Ref  # the encoded `PlaneAxes`
+    recipe: PlaneRecipe
+    scatter: ScatterPlanes
+    data: dict[Stokes, Dataset]  # as the scatter reads them
+    planes: Dataset  # with a unit for each
+    averagings: tuple[Averaging, ...] = ()
+    scratch_bytes: int = 0
+
+    @property
+    def plane_names(self) -> PlaneNames:
+        return self.names
+
+    def steps(self, history: StepHistory) -> None:
+        tries = self._image_planes(history)
+        last, given = tries[-1], self.names.channels
+        for each in self.averagings:
+            average = AveragePlanes(
+                axes=self.axes,
+                recipe=self.recipe,
+                source=last.result,
+                intervals=self.names.intervals,
+                given=given,
+                made=each.made,
+            )
+            last, given = history.run(average.kind, average, each.data), each.made
+        if last.finished:
+            self._warn(history, tries, last)
+
+    def aliases(self, history: StepHistory) -> dict[str, str]:
+        """A product's bare name means that of the first mean, or else of the first plane."""
+        names, products = self.names, {each: each for each in self.names.products}
+        products["image"] = self.recipe.images[0]
+        return {
+            alias: names.name(PlaneProduct(0, product, names.has_means))
+            for alias, product in products.items()
+        }
+
+    def max_bytes(self, forecast: list[StepOutcome]) -> int:
+        return super().max_bytes(forecast) + self.scratch_bytes
+
+    def _image_planes(self, history: StepHistory) -> list[StepOutcome]:
+        """Scatter and image, and do both again for any planes whose pieces the store has lost."""
+        tries = list[StepOutcome]()
+        for number in count(1):
+            suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
+            planes = ImagePlanes(
+                axes=self.axes,
+                recipe=self.recipe,
+                plane_count=self.names.count,
+                scattered=self._scatter(history, suffix),
+                stokes=tuple(self.data),
+                earlier=earlier,
+                is_last_try=number == TRIES,
+            )
+            tries.append(history.run(f"planes{suffix}", planes, self.planes))
+            if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
+                break
+            history.warnings.append("The store lost some scratch, so the data are read again.")
+        return tries
+
+    def _scatter(self, history: StepHistory, suffix: str) -> tuple[Input, ...]:
+        several = len(self.data) > 1
+        return tuple(
+            history.run(f"{stokes}-" * several + f"pieces{suffix}", self.scatter, data).result
+            for stokes, data in self.data.items()
+        )
+
+    def _warn(self, history: StepHistory, tries: list[StepOutcome], last: StepOutcome) -> None:
+        for option, sentence in _SHORTFALLS.items():
+            if planes := round(sum(each.statistics.get(f"{option}_planes", 0) for each in tries)):
+                history.warnings.append(sentence.format(f"{planes} of {self.names.count} planes"))
+        wanted = self.recipe.precision.wanted
+        if (reached := max(each.statistics["accuracy"] for each in tries)) > wanted:
+            history.warn_of_accuracy("Some plane", reached)
+        elif (reached := last.statistics["accuracy"]) > wanted:
+            history.warnings.append(
+                f"The sub-bands so nearly cancel that their mean may be wrong by {reached:.0e} of "
+                "its peak: for that image, invert without --channels-out."
+            )

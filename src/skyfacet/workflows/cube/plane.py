@@ -1,0 +1,223 @@
+"""Making one plane of a cube on one gridder, by the very steps that a run of its own would take."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.chunks import Tally
+from skyfacet.data.sky import ImageGeometry, Pointing
+from skyfacet.errors import BadInputError
+from skyfacet.operations import Invert, describe
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation, Precision, Reduce
+from skyfacet.operations.cleaning_memory import for_cleaning
+from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
+from skyfacet.operations.in_process import InProcess
+from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, make_plan, memory
+from skyfacet.planning.faceting import FINE_KERNELS
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.science.weighting import NATURAL, Weighting
+from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
+from skyfacet.state.planes import PlaneRecord
+from skyfacet.state.records import Observation, Step, encode
+from skyfacet.state.runs import count_mismatches
+from skyfacet.store import Ref
+from skyfacet.workflows.base import StepHistory, StepOutcome
+from skyfacet.workflows.clean import Clean
+from skyfacet.workflows.cube.samples import PlaneSamples
+from skyfacet.workflows.image import Band, Image
+
+CLEANED = ("image", "dirty", "psf", "model", "residual")
+"""The products of a plane that is cleaned."""
+
+_KEPT_STEPS = 8  # four major cycles, which is further than one that diverges goes back
+_LOAD_SHARE = 1 / 8  # of the room. A load takes three times that while it is being sorted.
+
+
+@dataclass(frozen=True, kw_only=True)
+class PlaneRecipe:
+    """How every plane of a cube is imaged, and the memory that it may take."""
+
+    image: ImageGeometry
+    images: tuple[str, ...]  # the name of each Stokes parameter's, such as `image` or `Q-image`
+    weighting: Weighting = NATURAL
+    psf: bool = False
+    cleaning: Cleaning | None = None
+    mask: Input | None = None
+    precision: Precision
+    facets: int | None = None
+    subgrids: int | None = None
+    gridder_bytes: int
+
+    @property
+    def products(self) -> tuple[str, ...]:
+        return CLEANED if self.cleaning else ("psf",) * self.psf + self.images
+
+    @property
+    def load_bytes(self) -> int:
+        """The most that one Stokes parameter's samples take in memory."""
+        return int(_LOAD_SHARE * self._room / len(self.images))
+
+    def plan(self, footprints: Iterable[NDArray[np.void]], kernel: float) -> Plan:
+        """Plan a plane's passes, or raise `BadInputError` if they do not fit in the memory."""
+        duties = ExtraPassWork(
+            subtracting=bool(self.cleaning), antialiasing=True, finer_accuracy=kernel
+        ).needing(WeighingMemory() if self.weighting != NATURAL else None)
+        options = PlanOptions(self.precision.wanted, self.facets, self.subgrids, duties)
+        return make_plan(self.image, footprints, self._resources(0), options)
+
+    def cleaning_plan(self, plan: Plan) -> Plan:
+        """Likewise for minor cycles, which also have the room in which a load was sorted."""
+        assert self.cleaning
+        multiscale, tile = bool(self.cleaning.multiscale), PIXEL_BYTES * self.image.size**2
+        return for_cleaning(plan, self._resources(2 * _LOAD_SHARE), multiscale, tile)
+
+    @property
+    def _room(self) -> int:
+        """The bytes that are left for samples and for the transform."""
+        held = len(self.products) + 1 + _KEPT_STEPS * bool(self.cleaning)
+        fixed = memory.PROCESS_BYTES + memory.IO_BYTES + held * PIXEL_BYTES * self.image.size**2
+        return max(self.gridder_bytes - fixed, 0)
+
+    def _resources(self, extra_share: float) -> WorkerResources:
+        """Describe this process as a gridder and a facet worker, which halve its room."""
+        half = (1 - 3 * _LOAD_SHARE) * self._room / 2
+        gridder = memory.PROCESS_BYTES + memory.IO_BYTES + half
+        facets = memory.PROCESS_BYTES + half + extra_share * self._room
+        return WorkerResources(1, 1, int(gridder / memory.SLACK), int(facets / memory.SLACK))
+
+
+def make_plane(
+    recipe: PlaneRecipe,
+    samples: Sequence[PlaneSamples],
+    pointings: Sequence[Pointing],
+    job: Job,
+    means: InProcess,
+) -> tuple[PlaneRecord, list[str]]:
+    """Image a plane, and return its record and any warnings. Its tiles are in `means.store`.
+
+    Args:
+        samples: Those of each Stokes parameter.
+        pointings: Likewise, with the plane's own band and start.
+        job: The cube's.
+    """
+    sums, history = tuple(each.sums for each in samples), _PlaneSteps(recipe, job, means)
+    if not any(each.tally.weight_sum for each in samples):
+        return PlaneRecord(_blank_images(recipe, pointings), sums), []
+    data = list(map(history.dataset, samples, pointings))
+    try:
+        steps = _take_steps(recipe, history, data)
+    except BadInputError as error:
+        if str(error) != NOTHING_TO_IMAGE:
+            raise
+        return PlaneRecord(_blank_images(recipe, pointings), sums), []
+    images = {name: step.result.read(means.store) for name, step in steps.items()}
+    images = {name: replace(each, sources=()) for name, each in images.items()}
+    statistics = {name: step.statistics for name, step in steps.items()}
+    return PlaneRecord(images, sums, statistics), history.warnings
+
+
+def _take_steps(
+    recipe: PlaneRecipe, history: "_PlaneSteps", data: list[Dataset]
+) -> dict[str, StepOutcome]:
+    """Carry out the plane's workflow, and return the step that has made each product."""
+    if not recipe.cleaning:
+        band = Band(dict(zip(recipe.images, data, strict=True)), data[0].unjudged)
+        image = Image(bands=(band,), weighting=recipe.weighting, psf=recipe.psf)
+        made = image.sub_band(history, band, "plane-")
+        return {name: made[name] for name in recipe.products}
+    clean = Clean(
+        data=data[0],
+        cleaning_plan=data[0].plan,
+        cleaning=recipe.cleaning,
+        weighting=recipe.weighting,
+        mask=recipe.mask,
+    )
+    clean.steps(history)
+    steps, aliases = {each.name: each for each in history.outcomes}, clean.aliases(history)
+    return {name: steps[aliases.get(name, name)] for name in CLEANED}
+
+
+def _blank_images(recipe: PlaneRecipe, pointings: Sequence[Pointing]) -> dict[str, Manifest]:
+    own, images = dict(zip(recipe.images, pointings, strict=True)), {}
+    for name in recipe.products:
+        where, unit = own.get(name, pointings[0]), "Jy/pixel" if name == "model" else "Jy/beam"
+        blank = StoredImage(recipe.image, where, recipe.image.size, "float32", (None,), unit=unit)
+        images[name] = Manifest(Tally(), (Tally(),), blank)
+    return images
+
+
+class _PlaneSteps(StepHistory):
+    """A history in which each step is carried out as soon as its workflow asks for it.
+
+    A dataset's `plan` is only a name here, and the plan is made when a step first needs it.
+    """
+
+    def __init__(self, recipe: PlaneRecipe, job: Job, means: InProcess) -> None:
+        self._steps: list[Step] = []
+        super().__init__(self._steps)
+        self._recipe, self._job, self._means = recipe, job, means
+        self._named: dict[Ref, tuple[PlaneSamples, float]] = {}  # with the kernel's accuracy
+        self._plans: dict[Ref, Plan] = {}
+
+    def dataset(self, samples: PlaneSamples, pointing: Pointing) -> Dataset:
+        """Register a plane's samples, with the finest kernel for an image that misses."""
+        whole, precision = self._job.observation, self._recipe.precision
+        observation = Observation(
+            *(whole.name, whole.id, whole.owner, pointing, whole.fingerprint, "sealed"),
+            accepted=samples.tally,
+            # As for shifted data, the error allows for products in single precision.
+            selection=replace(whole.selection, centre=pointing.direction),
+        )
+
+        def with_kernel(kernel: float) -> Dataset:
+            self._named[name := Ref(f"plan-{len(self._named)}", 0, "")] = samples, kernel
+            pixels = self._recipe.image.size**2
+            return Dataset(observation, name, 1.0, pixels, False, replace(precision, kernel=kernel))
+
+        return replace(with_kernel(precision.kernel), finer=with_kernel(min(FINE_KERNELS)))
+
+    def run(
+        self,
+        name: str,
+        operation: Operation,
+        data: Dataset,
+        series: str = "",
+        directly: Invert | None = None,
+    ) -> StepOutcome:
+        self._steps.append(self._carry_out(name, operation, data, series))
+        self._forget_old_cycle()
+        return super().run(name, operation, data, series, directly)
+
+    def _carry_out(self, name: str, operation: Operation, data: Dataset, series: str) -> Step:
+        samples, kernel = self._named[data.plan]
+        if data.plan not in self._plans:
+            self._plans[data.plan] = self._recipe.plan([samples.footprints], kernel)
+        plan, means = self._plans[data.plan], self._means
+        if not isinstance(operation, Reduce):
+            plan = self._recipe.cleaning_plan(plan)
+        job = replace(
+            self._job,
+            observation=data.observation,
+            layout=plan.layout,
+            slots=plan.slots,
+            operation=operation,
+            sample_bytes=plan.sample_bytes,
+        )
+        manifest, statistics = (
+            means.reduce(job, samples.units(plan))
+            if isinstance(operation, Reduce)
+            else means.per_facet(job)
+        )
+        described, stored = describe(operation), means.store.keep(encode(manifest))
+        step = Step(name, operation.kind, data.observation, data.plan, described, series=series)
+        assert not count_mismatches(step, manifest), "each chunk is in one unit of its plan"
+        return replace(step, manifest=stored, statistics=statistics)
+
+    def _forget_old_cycle(self) -> None:
+        """Free the image of a major cycle's step, once nothing can go back to it."""
+        cycles = [each for each in self.outcomes if each.series]
+        for old in cycles[-_KEPT_STEPS - 1 : -_KEPT_STEPS]:
+            for ref in refs_in(old.result.read(self._means.store)):
+                self._means.store.delete(ref.key)

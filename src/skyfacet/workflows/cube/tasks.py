@@ -1,0 +1,277 @@
+"""The operations whose units are whole planes: making them, and averaging them over sub-bands."""
+
+import secrets
+from abc import abstractmethod
+from collections import Counter
+from dataclasses import dataclass, replace
+from typing import ClassVar
+
+import numpy as np
+
+from skyfacet.data.amplitudes import ImageError
+from skyfacet.data.chunks import Tally
+from skyfacet.data.planes import PlaneAxes
+from skyfacet.data.sky import Stokes
+from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.operations.base import (
+    PIXEL_BYTES,
+    Dataset,
+    Input,
+    Job,
+    PassResults,
+    Result,
+    Rewrite,
+    RewriteUnit,
+)
+from skyfacet.operations.density import NOTHING_TO_IMAGE
+from skyfacet.operations.in_process import InProcess, OverlayStore
+from skyfacet.operations.invert import fitted_beam
+from skyfacet.science.amplitudes import error_of_mean
+from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredPlanes
+from skyfacet.state.images import read_region
+from skyfacet.state.pieces import LostPieceError, PieceFinder, Scratch
+from skyfacet.state.planes import (
+    MEANS,
+    PLANES,
+    PlaneList,
+    PlaneRecord,
+    read_plane,
+    read_records,
+    sample_mismatches,
+    tiles_of_plane,
+)
+from skyfacet.state.records import decode, encode
+from skyfacet.state.runs import folder, write_document
+from skyfacet.store import Bytes, Ref, Store, read, write_new
+from skyfacet.transform import Workspace
+from skyfacet.workflows.cube.plane import PlaneRecipe, make_plane
+from skyfacet.workflows.cube.samples import PlaneSamples
+
+REMEDIES = ("niter", "nmiter", "mgain")
+"""The options that cleaning's warnings name. A step counts the planes that need each changed."""
+
+_WHOLE = slice(None), slice(None)
+
+
+@dataclass(frozen=True, kw_only=True)
+class _PlaneTasks(Rewrite):
+    """An operation in which each unit makes one plane, and names its record in a receipt."""
+
+    MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("planes",)
+
+    axes: Ref  # the encoded `PlaneAxes`
+    recipe: PlaneRecipe
+
+    @property
+    @abstractmethod
+    def count(self) -> int:
+        """How many planes it makes."""
+
+    def result_bytes(self, data: Dataset) -> int:
+        return PIXEL_BYTES * self.recipe.image.size**2 * len(self.recipe.products) * self.count
+
+    def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
+        return [receipt.index, *tiles_of_plane(store, receipt.index)] if receipt.index else []
+
+    def _read_axes(self, job: Job, store: Store) -> PlaneAxes:
+        return decode(PlaneAxes, read(store, self.axes))
+
+    def _store_plane(
+        self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, warnings: list[str]
+    ) -> Receipt:
+        """Write a plane's tiles from memory, and then its record, and return its receipt."""
+
+        def written(data: Bytes) -> Ref:
+            key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
+            return write_new(unit.store, [key], data)[0]
+
+        images = [each.image for each in record.images.values() if each.image]
+        tiles = list(dict.fromkeys(tile for image in images for tile in image.tiles if tile))
+        copies = unit.threads.map(lambda tile: written(read(held, tile)), tiles)
+        stored, manifests = dict[Ref | None, Ref](zip(tiles, copies, strict=True)), {}
+        for (name, manifest), image in zip(record.images.items(), images, strict=True):
+            moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
+            manifests[name] = replace(manifest, image=moved, counted=manifest.counted[:1])
+        counted = manifests[self.recipe.images[0]].counted[0]
+        figures = {name: 1.0 for name in REMEDIES if any(f"--{name}" in each for each in warnings)}
+        worst = max(each.accuracy or 0 for each in manifests.values())
+        figures |= {"accuracy": worst} if worst > self.recipe.precision.wanted else {}
+        figures |= {} if counted.gridded_weight else {"blank": 1.0}
+        return Receipt(
+            Tally(visibilities=counted.visibilities, off_grid=counted.off_grid),
+            written(encode(replace(record, images=manifests))),
+            encode(figures).decode() if figures else "",
+        )
+
+    def _result(
+        self,
+        gathered: PassResults,
+        counted: Tally,
+        earlier: list[Ref | None] | None = None,
+        scattered: tuple[Ref, ...] = (),
+    ) -> Result:
+        """List the planes' records, with any from an `earlier` try, and sum up their reports."""
+        receipts: list[Receipt] = gathered.materials.receipts()
+        pairs = zip(receipts, earlier or [None] * self.count, strict=True)
+        records = [receipt.index or before for receipt, before in pairs]
+        reports = [
+            decode(dict[str, float], each.report.encode()) for each in receipts if each.report
+        ]
+        counts = Counter(name for each in reports for name in each if name != "accuracy")
+        if counts["blank"] == self.count:
+            raise BadInputError(NOTHING_TO_IMAGE)
+        statistics = {f"{name}_planes": float(count) for name, count in counts.items()}
+        statistics["missing_planes"] = records.count(None)
+        wanted = self.recipe.precision.wanted
+        statistics["accuracy"] = max([wanted, *(each.get("accuracy", 0) for each in reports)])
+        listing = write_document(
+            gathered.store, gathered.job.run, "planes", encode(PlaneList(records))
+        )
+        planes = StoredPlanes(listing, scattered)
+        return Result(replace(gathered, counted=(counted,)).manifest(planes=planes), statistics)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ImagePlanes(_PlaneTasks):
+    """The operation that images each plane from its pieces, and cleans it if that is asked for."""
+
+    KIND = PLANES
+
+    plane_count: int
+    scattered: tuple[Input, ...]  # for each Stokes parameter
+    stokes: tuple[Stokes, ...]
+    earlier: Input | None = None  # a try that lacked some pieces. Its planes are not made again.
+    is_last_try: bool = False  # otherwise a plane that lacks a piece is left for the next
+
+    @property
+    def count(self) -> int:
+        return self.plane_count
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        if self.earlier and unit.cached(self._earlier_records)[unit.index]:
+            return Receipt(Tally())
+        held = OverlayStore(unit.store)
+        try:
+            return self._store_plane(unit, held, *self._make(unit, held))
+        except LostPieceError:
+            if self.is_last_try:
+                raise
+            return Receipt(Tally())
+        finally:
+            held.objects.clear()
+
+    def result(self, gathered: PassResults) -> Result:
+        store = gathered.store
+        manifests = [each.read(store) for each in self.scattered]
+        earlier = self._earlier_records(gathered.job, store) if self.earlier else None
+        off_grid = gathered.counted[0].off_grid
+        off_grid += self.earlier.read(store).counted[0].off_grid if self.earlier else 0
+        counted = sum((each.counted[0] for each in manifests), Tally(off_grid=off_grid))
+        return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
+
+    def _make(self, unit: RewriteUnit, held: OverlayStore) -> tuple[PlaneRecord, list[str]]:
+        recipe, plane, finders = self.recipe, unit.index, unit.cached(self._finders)
+        pieces = (each.pieces(unit.store, plane, unit.threads) for each in finders)
+        samples = [
+            PlaneSamples(unit.store, unit.threads, own, recipe.image, recipe.load_bytes)
+            for own in pieces
+        ]
+        sent = (each.scratch.sums_of(plane) for each in finders)
+        for problem in sample_mismatches(plane, (each.sums for each in samples), sent):
+            raise ConflictError(problem)
+        where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
+        pointings = [replace(where, stokes=each) for each in self.stokes]
+        means = InProcess(held, unit.cached(self._workspace), unit.check)
+        return make_plane(recipe, samples, pointings, unit.job, means)
+
+    def _finders(self, job: Job, store: Store) -> list[PieceFinder]:
+        lists = (each.read(store).scattered[0] for each in self.scattered)
+        return [PieceFinder(decode(Scratch, read(store, each))) for each in lists]
+
+    def _earlier_records(self, job: Job, store: Store) -> list[Ref | None]:
+        assert self.earlier
+        return _records_of(self.earlier, store)
+
+    def _workspace(self, job: Job, store: Store) -> Workspace:
+        return Workspace()
+
+
+@dataclass(frozen=True, kw_only=True)
+class AveragePlanes(_PlaneTasks):
+    """The operation that averages runs of planes by their sums of weights.
+
+    In each interval, it turns `given` planes into `made`. A long band takes two such steps, so that
+    many gridders share the reading.
+    """
+
+    source: Input
+    intervals: int
+    given: int
+    made: int
+
+    @property
+    def kind(self) -> str:
+        return MEANS if self.made == 1 else "sums"
+
+    @property
+    def count(self) -> int:
+        return self.intervals * self.made
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        interval, part = divmod(unit.index, self.made)
+        start, stop = (
+            interval * self.given + self.given * k // self.made for k in (part, part + 1)
+        )
+        refs = filter(None, unit.cached(self._source_records)[start:stop])
+        records = list(unit.threads.map(lambda ref: read_plane(unit.store, ref), refs))
+        where = unit.cached(self._read_axes).pointing_of(
+            interval, unit.job.observation.pointing, True
+        )
+        held, images, statistics, beam = OverlayStore(unit.store), {}, {}, None
+        for name in self.recipe.products:
+            mean, statistics[name] = self._mean(unit, held, records, name)
+            assert mean.image
+            if name == "psf" and self.made == 1 and mean.counted[0].gridded_weight:
+                beam = fitted_beam(mean.image, held)
+            pointing = replace(where, stokes=mean.image.pointing.stokes)
+            images[name] = replace(mean, image=replace(mean.image, pointing=pointing, beam=beam))
+        return self._store_plane(unit, held, PlaneRecord(images, (), statistics), [])
+
+    def result(self, gathered: PassResults) -> Result:
+        return self._result(gathered, self.source.read(gathered.store).counted[0])
+
+    def _mean(
+        self, unit: RewriteUnit, held: OverlayStore, records: list[PlaneRecord], name: str
+    ) -> tuple[Manifest, dict[str, float]]:
+        manifests, image = [each.images[name] for each in records], self.recipe.image
+        counted = sum((each.counted[0] for each in manifests), Tally())
+        whole, total = float(counted.gridded_weight) or 1.0, np.zeros((image.size, image.size))
+        weights = [float(each.counted[0].gridded_weight) for each in manifests]
+        for manifest, weight in zip(manifests, weights, strict=True):
+            unit.check()
+            if manifest.image and weight:
+                pixels = read_region(unit.store, manifest.image, *_WHOLE)
+                for rows in (slice(y, y + 32) for y in range(0, image.size, 32)):
+                    total[rows] += np.float64(weight / whole) * pixels[rows]
+        tile = held.keep(total.astype("<f4").data.cast("B")) if any(weights) else None
+        assert manifests[0].image
+        mean = replace(manifests[0].image, tile=image.size, tiles=(tile,))
+        result = Manifest(sum((each.accepted for each in manifests), Tally()), (counted,), mean)
+        if name == "psf" or not tile:
+            return result, {}
+        found = [each.statistics.get(name, {}) for each in records]
+        errors = [ImageError(f.get("steady_error", 0), f.get("random_error", 0)) for f in found]
+        error, precision = error_of_mean(errors, weights), self.recipe.precision
+        reached = error.relative_to(float(np.abs(total[image.window]).max()))
+        accuracy = max(reached, precision.wanted, precision.of_model)
+        figures = {"steady_error": error.steady, "random_error": error.random}
+        return replace(result, accuracy=accuracy), figures
+
+    def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
+        return _records_of(self.source, store)
+
+
+def _records_of(step: Input, store: Store) -> list[Ref | None]:
+    planes = step.read(store).planes
+    assert planes, f"{step.manifest.key} names no planes."
+    return read_records(store, planes)
