@@ -218,6 +218,23 @@ def test_interference_is_flagged_although_the_run_found_nothing_to_clean(shell):
     assert flagged[hit].mean() > 0.95
 
 
+def test_a_line_stays_in_the_image_and_the_set_while_interference_beside_it_is_flagged(shell):
+    write_simulation(SIMULATION, ms := shell.folder / "line.ms")
+    random = np.random.default_rng(0)
+    with edit(ms) as main:
+        shape, flags = main.getcol("DATA").shape, main.getcol("FLAG")
+        hit = (random.random(shape[:2]) < 0.01)[..., None] & ~flags
+        bursts = 1000 * hit * np.exp(2j * np.pi * random.random((*shape[:2], 1)))
+        line = 16 * (np.arange(shape[1]) == 3)[:, None]  # at the phase centre, with a mean of 2 Jy
+        main.putcol("DATA", random.normal(size=(*shape, 2)) @ [1, 1j] + bursts + line)
+    shell.run(f"selfcal line.ms {IMAGE} -o line.fits --to-ms line.ms --write-flags")
+    image = fits.getdata(shell.folder / "line.fits")[0, 0]
+    assert image[SIZE // 2, SIZE // 2] == pytest.approx(2, rel=0.15) and image.std() < 0.2
+    flagged, hit = (each[..., [0, 3]] for each in (column(ms, "FLAG") != flags, hit))
+    assert flagged[hit].mean() > 0.95 and flagged[:, 3][~hit[:, 3]].mean() < 0.02
+    shutil.rmtree(ms)
+
+
 def residual_error(folder, ms, ours):
     """The greatest difference from WSClean's image of the column LEFT, in Jy/beam.
 

@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 362 bugs, 334 are fixed, 11 went with their feature, 12 leave a stated limit, and 5 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 362 bugs, 335 are fixed, 11 went with their feature, 13 leave a stated limit, and 3 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -402,5 +402,5 @@ Of 362 bugs, 334 are fixed, 11 went with their feature, 12 leave a stated limit,
 | [A fence that was taken for a URL voided nothing](fence-for-a-url-voids-nothing.md) | fixed |
 | [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |
 | [An exported column no longer gives the run's image to 1e-6, if the run rejected outliers](export-cannot-hold-shares.md) | fixed |
-| [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | **open** |
-| [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | **open** |
+| [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | fixed |
+| [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |

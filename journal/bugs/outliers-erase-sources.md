@@ -35,5 +35,4 @@ Of the first 24 unthinned cases with interference from seed 880000, it found the
 
 It costs a run with loud interference one more read, of any thinned data. A run that finds a source keeps the interference too, and says so. Those five images then have errors of 17 to 48 sigmas, as cleaning alone does, where they had 2 to 10 without their source.
 
-**What is left.** Nothing rejects the interference and keeps the source, and interference alone can pass for sky. Both are [a bug of their own](interference-passes-for-sky.md).
-The trial counts neither fault, since the images that it compares with keep the interference.
+**Since then,** both images have given way to [a test of each channel and dump](../sky-among-outliers.md), which rejects the interference and keeps the source.

@@ -96,6 +96,7 @@ class Data:
         self.shifted = "centre" in request.get("selection", {})
         selfcal = request["kind"] == "selfcal"
         self.outliers = request.get("strategy", {}).get("outliers", 3.6) if selfcal else 0
+        self.spared: list[Line] = []
         self.weighting_of_solves = self._weighting if selfcal else {}
         weight = float(Fraction(thinned["accepted"]["exact_weight_sum"])) if thinned else 0
         self._thinned = long_nights.thinned_chunks(self.seed, weight) if thinned else []
@@ -133,9 +134,9 @@ class Data:
             )
         residuals = values - subtracted
         if self.outliers and step["kind"] != "psf" and "uncalibrated" not in step["name"]:
-            known = subtracted if not step["name"].endswith("dirty") else None
             chain = table.chain if table else None
-            residuals *= self.find_outliers(samples, residuals, known, chain, levels_hold).of_images
+            outliers = self.find_outliers(samples, residuals, subtracted, chain, levels_hold)
+            residuals *= 1 - (1 - outliers.of_images) * (1 - self._as_sky(samples, residuals))
         terms = np.array([residuals**0] if step["kind"] == "psf" else [residuals, subtracted])
         fringes, found = nights.fringes(samples, self.size, y, x).conj(), []
         for low, high in spans:
@@ -144,6 +145,15 @@ class Data:
             images = (terms * own @ fringes).real
             found.append(Pixels(images[0], max(images, key=np.linalg.norm), 0.0))
         return found
+
+    def _as_sky(self, samples: nights.Samples, residuals: np.ndarray) -> np.ndarray:
+        """The shares that the limits in a manifest's `spared` keep, as docs/selfcal.md says."""
+        places = {"time": nights.DUMPS[samples["dump"]], "frequency": samples["frequency"]}
+        limits = np.full(len(samples), 1e-100)
+        for each in self.spared:
+            bins = np.searchsorted(each["edges"], places[each["axis"]])
+            limits = np.maximum(limits, np.array([0, *each["limits"], 0])[bins])
+        return np.interp(np.abs(residuals) / limits, [0.8, 1.2], [1, 0])
 
     def find_outliers(
         self,

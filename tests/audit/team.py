@@ -70,7 +70,7 @@ class Team(Load):
             for index in np.flatnonzero(manifest["image"]["tiles"]):
                 self.insist("GET", f"{path}/tiles/{index}?product={product}")
         for step in status["steps"]:
-            if step["kind"] == "survey" and step["progress"] >= 1:
+            if step["kind"] in ("survey", "outliers") and step["progress"] >= 1:
                 self.insist("GET", f"{path}/manifest?product={step['name']}")
         for table in status["gain_tables"]:
             for index in range(

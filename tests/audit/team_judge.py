@@ -144,6 +144,7 @@ class TeamJudge(Judge):
         finished = made(last) + last["gain_tables"] + _measured(last)
         is_named = last["chief_gains"] in last["gain_tables"]
         chief = self._table(path, last["chief_gains"]).gains if is_named else None
+        spared: list[Line] = []  # by the latest step that looked for sky among the outliers
         surveyed: Line | None = None  # while its lines and flares are subtracted
         for step in (step for step in last["steps"] if step["name"] in finished):
             name, kind = step["name"], step["kind"]
@@ -167,11 +168,14 @@ class TeamJudge(Judge):
             elif kind == "restored":
                 self._restored_is_right(path, step, last["steps"], data.size, applied[0])
                 self._counts_are_of(path, name, data.everything, [data.samples])
-            elif kind not in ("solve", "outliers"):
+            elif kind == "outliers":
+                spared = self._reads(f"{path}/manifest", name)[0]["answer"]["spared"]
+            elif kind != "solve":
                 if name == "residual-unrejected" or (name == "residual-final-0" and varies):
-                    data.outliers = 0  # for all the passes that follow too
+                    data.spared = spared  # for all the passes that follow too
+                    data.outliers = wished_outliers * _still_rejects(step, last["steps"])
                 elif name == "residual-flagged-0":
-                    data.outliers = wished_outliers
+                    data.outliers, data.spared = wished_outliers, spared
                 if model is not None:
                     whole = model._replace(surveyed=surveyed)
                     # Tables that differ by less than the tolerance fit alike: try the named first.
@@ -388,7 +392,13 @@ def _same(gains: np.ndarray | None, others: np.ndarray | None) -> bool:
 def _measured(status: Line) -> list[str]:
     """The finished surveys and passes over outliers, which give a manifest with no image."""
     steps = (step for step in status["steps"] if step["kind"] in ("outliers", "survey"))
-    return [s["name"] for s in steps if s["statistics"].keys() & {"outliers_peak", "transients"}]
+    return [s["name"] for s in steps if s["statistics"].keys() & {"outliers_noise", "transients"}]
+
+
+def _still_rejects(step: Line, steps: list[Line]) -> bool:
+    """Whether the passes from this one on say that they reject interference beside spared sky."""
+    later = (each for each in steps[steps.index(step) :] if not each["discarded"])
+    return any("rejected_fraction" in each["statistics"] for each in later)
 
 
 def _stages(status: Line) -> dict[str, str]:

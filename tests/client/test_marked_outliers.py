@@ -9,6 +9,7 @@ import pytest
 from skyfacet.api.last_pass import LastPass
 from skyfacet.client.corrected import with_outliers_marked
 from skyfacet.data.sky import SPEED_OF_LIGHT
+from skyfacet.science.calibration.directions import Spared
 from skyfacet.simulate import Simulation
 
 
@@ -75,3 +76,18 @@ def test_the_data_minus_the_marked_model_are_the_residuals_that_were_imaged(is_s
     shares[11:14] = [1, np.nan, np.nan] if by_cut else [0.75, 0.25, np.nan]
     left = data.visibilities - marked_model(simulation, data, model, last, selection=selection)
     np.testing.assert_allclose(left, errors * shares, atol=1e-4)
+
+
+def test_the_sky_that_a_run_spared_is_not_marked():
+    simulation = Simulation("demo", 5, antennas=16, dumps=7, channels=40, size=128, flagged=0)
+    model, rng = simulation.observe(simulation.sampling(0)), np.random.default_rng(0)
+    sizes = np.full(model.sampling.shape, 0.1)
+    sizes[:, [3, 9]], sizes[5, 9] = 2, 30
+    errors = sizes * np.exp(2j * np.pi * rng.random(sizes.shape))
+    data = replace(model, visibilities=(model.visibilities + errors).astype(np.complex64))
+    line = Spared("frequency", tuple(model.sampling.frequencies[9] + [-1, 1]), (3.0,))
+    last = LastPass(
+        image=simulation.image, has_model=True, outliers=3.6, parts=[], by_cut=False, spared=(line,)
+    )
+    marked = np.isnan(marked_model(simulation, data, model, last))
+    assert marked[:, 3].all() and np.flatnonzero(marked[:, 9]).tolist() == [5]

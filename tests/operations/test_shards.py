@@ -53,13 +53,13 @@ def test_every_plane_and_count_is_that_of_whole_facets(kind: type, has_bands: bo
     assert manifest.image.sub_bands == expected.image.sub_bands
 
 
-def test_the_outliers_image_is_measured_alike() -> None:
+def test_the_outliers_are_measured_alike() -> None:
     found = []
     for cluster in map(cluster_of, (False, True)):
         model = cluster.model(cluster.simulation.model(*WHOLE))
         cluster.run(MeasureOutliers(model=model, outliers=2.0, band_edges=edges_of(cluster)))
         found.append(cluster.statistics)
-    assert found[0]["outliers_peak"] > 0 and found[1] == pytest.approx(found[0], rel=1e-5)
+    assert found[0]["outliers_noise"] > 0 and found[1] == pytest.approx(found[0], rel=1e-5)
 
 
 def test_a_sub_band_that_lacks_a_unit_fails_the_step(monkeypatch) -> None:

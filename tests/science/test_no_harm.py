@@ -150,8 +150,9 @@ def test_true_gains_are_kept_though_they_brighten_the_artefacts_of_a_flare():
 @pytest.mark.parametrize(("seed", "when"), [(31, {"channel": 3}), (34, {"dump": 3})])
 def test_far_louder_interference_does_not_hide_a_source_among_the_outliers(seed, when):
     case = Case(seed, (*BRIGHT, Source(20, -20, 0.1, **when)), antennas=14, interference=200)
-    cleaned, run = beside_cleaning(case)
-    assert run.image[44, 84] == pytest.approx(cleaned.image[44, 84], rel=0.2)
+    run, cleaned = beside_cleaning(case)
+    assert run.image[44, 84] == pytest.approx(0.1, rel=0.1)
+    assert case.errors(run).image < 0.5 * case.errors(cleaned).image
 
 
 @pytest.mark.parametrize("seed", [880045, 880078, 880136])
@@ -162,7 +163,6 @@ def test_interference_that_peaks_near_the_phase_centre_is_not_taken_for_sky(seed
     assert case.errors(run).image < 0.5 * case.errors(cleaned).image
 
 
-@open_bug("interference-passes-for-sky")
 @pytest.mark.parametrize(
     "case",
     [Case.random(897285), replace(Case.random(895042), interference=27), Case.random(897074)],
@@ -176,9 +176,7 @@ def test_interference_does_not_double_the_error(case):
 
 @pytest.mark.parametrize(
     "seed",
-    [
-        pytest.param(898087, marks=open_bug("interference-on-few-antennas-gives-false-gains")),
-    ],
+    [898087],
 )
 def test_it_does_no_harm_that_the_true_gains_do_not(seed):
     case = Case.random(seed)
@@ -405,7 +403,7 @@ def test_a_branch_with_no_cycles_keeps_a_flare(monkeypatch, state):
 def test_a_branch_trusts_only_a_parent_that_looked_for_sky_among_outliers(monkeypatch, has_looked):
     case = Case(3, BRIGHT, degrees=20, interference=30)
     parent = replace(case.service.unfinished("image", **case.request), state="complete")
-    agenda = replace(parent.agenda, discarded=() if has_looked else ("outliers", "outliers-phases"))
+    agenda = replace(parent.agenda, discarded=() if has_looked else ("outliers",))
     monkeypatch.setattr(Runs, "get", lambda *_: replace(parent, agenda=agenda))
     origin = Parent(run=parent.id, cycle=1)
     assert case.service.workflow(**case.request, parent=origin, cycles=[]).screened == has_looked

@@ -21,8 +21,8 @@ KINDS = {
     "starting model": {"model": Input(None, REF), "anchored": True},
 }
 GAUSSIANS = {"cleaning": replace(FINAL_CLEANING, multiscale=True)}
-LINE = {"rejected_fraction": 0.01, "outliers_peak": 20, "outliers_noise": 1}
-NO_SKY = {"outliers_peak": 0, "outliers_noise": 0.1}
+LINE = {"rejected_fraction": 0.01, "outliers_sky": 20, "outliers_noise": 0.1}
+NO_SKY = {"outliers_sky": 0, "outliers_noise": 0.1}
 each_kind = pytest.mark.parametrize("kind", KINDS)
 
 
@@ -121,11 +121,16 @@ def test_under_a_firm_limit_the_comparison_reads_only_the_thinned_data():
 
 
 @each_kind
-@pytest.mark.parametrize(("peak", "rejects"), [(4, True), (20, False)])
-def test_outliers_stay_in_the_image_if_they_add_up_to_a_source(kind, peak, rejects):
-    found = {"rejected_fraction": 0.01, "outliers_peak": peak, "outliers_noise": peak**-1 * 16}
+@pytest.mark.parametrize(
+    ("peak", "noise", "rejects", "spares"),
+    [(2, 4, True, False), (20, 0.1, False, False), (20, 4, True, True)],
+    ids=["interference", "sky", "both"],
+)
+def test_outliers_stay_in_the_image_if_they_add_up_to_a_source(kind, peak, noise, rejects, spares):
+    found = {"rejected_fraction": 0.01, "outliers_sky": peak, "outliers_noise": noise}
     state = finished(kind, {"rms": 9}, **found)
-    assert bool(state.latest("image").operation.outliers) == rejects
+    last = state.latest("image").operation
+    assert (bool(last.outliers), bool(last.spared)) == (rejects, spares)
     assert "gains" in state.run.agenda.aliases
 
 
@@ -252,7 +257,7 @@ FINDINGS = {
     "phase_rms": [30] * 5 + [3, 80],
     "flux_lost": [0, 0, 0.2],
     "rejected_fraction": [0, 0.01],
-    "outliers_peak": [0, 20],
+    "outliers_sky": [0, 20],
     "outliers_noise": [0.1],
     "transients": [0, 1],
     "gridded_weight": [1] * 5 + [0.9],

@@ -5,6 +5,7 @@ from pydantic import Field
 from skyfacet.api.schemas import ResponseBody
 from skyfacet.data.parts import ChunkPart
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.calibration.directions import Spared
 
 
 class LastPass(ResponseBody):
@@ -14,6 +15,9 @@ class LastPass(ResponseBody):
     has_model: bool = Field(description="It has none if the run found nothing to clean.")
     outliers: float = Field(description="The threshold of those that it rejected, or 0 for none.")
     parts: list[ChunkPart] = Field(description="Of the chunks that were too large for a gridder.")
+    spared: tuple[Spared, ...] = Field(
+        default=(), description="The channels and times whose outliers it kept, as they are sky."
+    )
     levels_hold: bool = Field(
         default=False, description="It judged lone rows by the levels that its gains record."
     )

@@ -24,7 +24,7 @@ from skyfacet.science.calibration import (
     Refinement,
     SkyCircle,
 )
-from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, Spared, SurveyedSky
 from skyfacet.science.calibration.selfcal import (
     FINAL_CLEANING,
     MAX_CYCLES,
@@ -693,6 +693,9 @@ class ManifestInfo(ResponseBody):
     )
     surveyed: SurveyedSky | None = Field(
         default=None, description="The sources outside, lines and flares that its survey found."
+    )
+    spared: tuple[Spared, ...] = Field(
+        default=(), description="The channels and times whose outliers it found to be sky."
     )
 
 

@@ -126,7 +126,7 @@ def with_outliers_marked(
     last = api.last_pass(run.id, name)
     rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes, "levels_hold": last.levels_hold}
     min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
-    subtraction = Subtraction(last.image, table, last.outliers, min_uv=min_uv, **rule)
+    subtraction = Subtraction(last.image, table, last.outliers, last.spared, min_uv=min_uv, **rule)
     subtraction = replace(subtraction, only_outliers=True, least_lost=0.5 if last.by_cut else 1)
     selection = TypeAdapter(Selection).validate_python(run.provenance.settings["selection"])
     weighting = TypeAdapter(Weighting).validate_python(run.provenance.settings.get("weighting", {}))
@@ -149,7 +149,7 @@ def with_outliers_marked(
             selected = taken[:, first : first + sky.shape[1]]
             places = [(part.select(imaged.sampling), part.cut(imaged)) for part in parts[index]]
             for place, piece in places or [((np.arange(len(sky)), slice(None)), imaged)]:
-                subtracted = sky[place] if last.has_model else None
+                subtracted = sky[place] if last.has_model or not last.by_cut else None
                 lost = subtraction.residuals(piece, subtracted)
                 assert lost.outliers is not None
                 in_part = 0 if last.by_cut else lost.chunk.visibilities

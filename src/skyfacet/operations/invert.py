@@ -92,6 +92,7 @@ class Invert(Reduce):
     gains: Input | None = None  # by which the data are corrected
     outliers: float = 0.0  # their threshold, in medians of a row; 0 keeps every sample
     survey: Input | None = None  # whose lines and flares are subtracted, as a part of the model
+    spared: Input | None = None  # a `MeasureOutliers`, whose sky is not rejected
     psf: Input | None = None  # whose beam the image is given
     may_be_empty: bool = False  # if so, data that are all flagged give zeros and not an error
     precision: Precision | None = None  # if given, it reports the `accuracy` that it has reached
@@ -125,12 +126,16 @@ class Invert(Reduce):
 
         def prepare(stored: Chunk) -> Chunk:
             model = visibilities_of(sky, stored.sampling, steady=False) if sky else None
+            if self.outliers and not sky:  # so that whole rows are judged too
+                model = np.zeros(stored.sampling.shape, np.complex64)
             return weigh(subtraction.residuals(stored, model).chunk)
 
         return prepare
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
-        return Subtraction(job.layout.image, gain_table(self.gains, job, store), self.outliers)
+        gains = gain_table(self.gains, job, store)
+        spared = self.spared.read(store).spared if self.spared else ()
+        return Subtraction(job.layout.image, gains, self.outliers, spared)
 
     def chunk_weigher(self, job: Job, store: Store) -> Callable[[Chunk], Chunk]:
         """Return a function that gives a chunk its imaging weights, and keeps its counts.

@@ -1,59 +1,105 @@
-"""The image of the outliers alone, which tells whether they are interference or sky."""
+"""A pass that samples the outliers, and tells those that are sky from interference."""
 
 from dataclasses import dataclass, replace
+from fractions import Fraction
 
 import numpy as np
-from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Tally
-from skyfacet.operations.base import Accumulator, Dataset, Facet, Job, PassResults, Result
-from skyfacet.operations.invert import ImageSums
+from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.neighbourhoods import neighbourhoods
+from skyfacet.operations.base import (
+    Accumulator,
+    Dataset,
+    Facet,
+    Gridding,
+    Input,
+    Job,
+    PassResults,
+    Result,
+    Unit,
+    Visibilities,
+)
+from skyfacet.operations.refine import ONE_FIT, coarse_image
 from skyfacet.operations.residual import Residual
-from skyfacet.science.calibration.outlier_image import highest_clear_peak
-from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.science.deconvolution.minor_cycles import robust_deviation
-from skyfacet.store import Store
+from skyfacet.operations.sky_survey import FacetSample, with_sample
+from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
+from skyfacet.science.calibration.chain import Floats
+from skyfacet.science.calibration.directions import Spared
+from skyfacet.science.calibration.outliers import spared_limits
+from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Samples, draw_sample
+from skyfacet.science.calibration.sky_among_outliers import find_sky
+
+_DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
+_LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
 
 
 @dataclass(frozen=True, kw_only=True)
 class MeasureOutliers(Residual):
-    """Image only the residuals that a `Residual` would reject, and measure that image.
+    """Find the channels and times in which a `Residual` would reject sky. It makes no image.
 
-    The samples of a spectral line or a flare add up to a peak, and those of interference do not.
-    The image itself is not stored.
+    Its statistics are in Jy/beam. `outliers_sky`, if there is any, is the brightness that rejecting
+    it would take from the image. `outliers_noise` is the noise that the other outliers add to it.
     """
 
     KIND = "outliers"
     MAKES = ()
     CACHED_AS = None
 
-    only_phases: bool = False
-    """Whether every outlier counts alike, so that far louder interference cannot hide a source."""
+    known: Input | None = None  # a survey, whose lines and flares are spared in any case
+
+    @property
+    def sub_band_count(self) -> int:
+        return 0
 
     def result_bytes(self, data: Dataset) -> int:
         return 0
 
-    def subtraction(self, job: Job, store: Store) -> Subtraction:
-        subtraction = super().subtraction(job, store)
-        return replace(subtraction, only_outliers=True, only_phases=self.only_phases)
+    def effort(self, data: Dataset) -> float:
+        return data.seconds
 
-    def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
-        return _MeasuredSums(facet, sums, self)
+    def grid(self, unit: Unit) -> Gridding:
+        image, drawn, tally = unit.job.layout.image, [np.empty(0, SAMPLE)], Tally()
+        for stored, model in with_whole_model(unit, self.model, self.survey):
+            chunk = self._outliers(unit, stored, model)
+            for region in neighbourhoods(chunk.sampling, image):
+                own = chunk.take(*region)
+                data = own.sampling, own.visibilities, own.weights
+                drawn.append(draw_sample(*data, image, _count_for(unit.job)))
+            tally += chunk.tally
+        return with_sample(Gridding.empty(tally), drawn, unit.job)
+
+    def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
+        return FacetSample(facet, sums, self._measure)
 
     def result(self, gathered: PassResults) -> Result:
-        peaks, clear, noises = zip(*gathered.parts, strict=True)
-        found = {"outliers_peak": max(peaks), "outliers_noise": float(np.median(noises))}
-        return Result(gathered.manifest(), found | {"outliers_clear_peak": max(clear)})
+        spared, flux, noise = gathered.parts[-1]
+        weight = float(gathered.counted[0].gridded_weight or 1)
+        sky = {"outliers_sky": flux / weight} if flux else {}
+        found = {"outliers_noise": noise / weight, **sky}
+        return Result(self._unscaled(gathered).manifest(spared=spared), found)
+
+    def _outliers(self, unit: Unit, stored: Chunk, model: Visibilities) -> Chunk:
+        """Return a chunk's whole residuals, with imaging weights that are 0 but for outliers."""
+        subtraction = replace(unit.cached(self.subtraction), least_lost=_LEAST_LOST)
+        outliers = subtraction.residuals(stored, model).outliers
+        assert outliers is not None
+        chunk = replace(subtraction, outliers=0.0).residuals(stored, model).chunk
+        chunk = unit.cached(self.chunk_weigher)(chunk)
+        weight = Fraction(subtraction.weights_on_grid(chunk).sum(dtype=float))
+        tally = replace(chunk.tally, gridded_weight=weight)
+        return replace(chunk, weights=chunk.weights * outliers, whole=tally)
+
+    def _measure(self, facet: Facet, samples: Samples) -> tuple[tuple[Spared, ...], float, float]:
+        """Return what is to be spared, and the weighted sums that give the two statistics."""
+        known = surveyed_sky(self.known, facet.store).transients if self.known else ()
+        with ONE_FIT:
+            spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
+        rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
+        weights, sizes = samples["weight"] * (samples["rank"] < rate), np.abs(samples["value"])
+        limits = spared_limits(spared, samples["time"], samples["frequency"])
+        rest = weights * sizes * (sizes >= limits)
+        return spared, float(weights @ fluxes / rate), float(rest @ rest / rate / 2) ** 0.5
 
 
-class _MeasuredSums(ImageSums):
-    def finish(self, tally: Tally) -> tuple[float, float, float]:
-        """Return the peak, the clear peak and the noise of the whole band's image, in Jy/beam."""
-        pixels = np.zeros(self._shape, np.float32) if self._bands else self._mean_of_shards(tally)
-        for band in self._bands:
-            pixels += band.finish(float(tally.gridded_weight or 1))
-        layout = self._facet.job.layout
-        clear = highest_clear_peak(
-            pixels, layout.facet_region(self._facet.index), layout.image.size
-        )
-        return float(np.abs(pixels).max()), clear, robust_deviation(pixels)
+def _count_for(job: Job) -> int:
+    return -(-job.observation.accepted.visibilities // _DENSER)

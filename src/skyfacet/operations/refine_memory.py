@@ -62,6 +62,14 @@ class ChainSize(OperationMemory):
 
 
 @dataclass(frozen=True)
+class SearchingMemory(OperationMemory):
+    """The memory for gathering a sample of the data, and for looking for sources in it."""
+
+    def finishing_bytes(self) -> int:
+        return SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize
+
+
+@dataclass(frozen=True)
 class RefiningMemory(OperationMemory):
     """The memory for refining a chain, besides that for applying it."""
 
@@ -93,7 +101,7 @@ class RefiningMemory(OperationMemory):
         intervals, directions = self.chain.intervals, self.chain.directions
         solutions = len(time_blocks(intervals)[-1]) * len(intervals.antennas)
         fitting = solutions * (4000 + 500 * directions) + 12 * self._slow_bytes
-        searching = bool(directions) * (SEARCH_BYTES + 6 * SAMPLES * SAMPLE.itemsize)
+        searching = bool(directions) * SearchingMemory().finishing_bytes()
         old = min(self.chain.table_bytes, 2 * solutions * chain_dtype(directions).itemsize)
         return INTERVAL_AXES_BYTES + max(fitting, searching) + old
 

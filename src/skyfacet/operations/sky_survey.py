@@ -3,7 +3,7 @@
 Gridders draw the sample, and the last facet searches it. See `calibration.sky_survey`.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -33,7 +33,7 @@ from skyfacet.science.calibration.chain import FAST_TERMS, BandpassBins, Floats
 from skyfacet.science.calibration.directions import Chain, SurveyedSky
 from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
-from skyfacet.science.calibration.samples import SAMPLE, Reservoir
+from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
 from skyfacet.science.calibration.sky_survey import survey
 from skyfacet.science.calibration.subtraction import ResidualRows, Subtraction
 from skyfacet.state.artifacts import StoredGains
@@ -66,18 +66,29 @@ class SkySurvey(Reduce):
         return sample.sent_with(Gridding.empty(tally))
 
     def accumulator(self, facet: Facet, sums: Floats | None) -> Accumulator:
-        saved = None if sums is None else sums.ravel()[1:]
-        return _FacetSample(self, facet, Reservoir(facet.job.layout.image, saved))
+        return FacetSample(facet, sums, self._search)
 
     def result(self, gathered: PassResults) -> Result:
         sky: SurveyedSky = gathered.parts[-1]
         found = {"outside_sources": float(len(sky.outside)), "transients": len(sky.transients)}
-        found["lone_outliers"] = float(sky.lone_outliers)
         return Result(gathered.manifest(surveyed=sky), found)
 
     def subtraction(self, job: Job, store: Store) -> Subtraction:
         stored = self.gains.read(store).gains if self.gains else None
         return Subtraction(job.layout.image, as_chain(store, stored, self.solver.read(job, store)))
+
+    def _search(self, facet: Facet, samples: Samples) -> SurveyedSky:
+        job, store = facet.job, facet.store
+        [band] = self.solver.read(job, store).intervals.bands
+        known = surveyed_sky(self.survey, store) if self.survey else SurveyedSky(band)
+        if len(samples) < FEWEST_SAMPLES:
+            return known
+        with ONE_FIT:
+            sky = Pursuit(samples, job.layout.image, band, coarse_image)
+            if not self.survey:
+                return survey(sky, is_corrected=bool(self.gains))
+            again = tuple(transients.refit(sky, each) for each in known.transients)
+        return replace(known, transients=again)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -119,38 +130,36 @@ class _UnitSample:
         return stored
 
     def sent_with(self, gridding: Gridding) -> Gridding:
-        terms = [self._drawn[0]] * (self._job.layout.facet_count - 1)
-        terms.append(np.concatenate(self._drawn))
-        return gridding.with_terms(terms.__getitem__, terms[-1].nbytes, terms[-1].nbytes)
+        return with_sample(gridding, self._drawn, self._job)
 
     def _draw(self, rows: ResidualRows) -> None:
         self._drawn.append(sample_of(rows, self._solving, self._job))
 
 
-@dataclass(frozen=True)
-class _FacetSample:
-    operation: SkySurvey
-    facet: Facet
-    reservoir: Reservoir
+def with_sample(gridding: Gridding, drawn: Sequence[Samples], job: Job) -> Gridding:
+    """Send the samples that a work unit has drawn to the last facet, and none to the others."""
+    terms = [np.empty(0, SAMPLE)] * (job.layout.facet_count - 1) + [np.concatenate(drawn)]
+    return gridding.with_terms(terms.__getitem__, terms[-1].nbytes, terms[-1].nbytes)
+
+
+class FacetSample:
+    """Gathers what `with_sample` sends, and in the end gives it to `search`."""
+
+    def __init__(
+        self, facet: Facet, sums: Floats | None, search: Callable[[Facet, Samples], Any]
+    ) -> None:
+        saved = None if sums is None else sums.ravel()[1:]
+        self._facet, self._search = facet, search
+        self._reservoir = Reservoir(facet.job.layout.image, saved)
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
-        self.reservoir.add(contributions[-1])
+        self._reservoir.add(contributions[-1])
 
     def snapshot(self) -> Floats:
-        return np.concatenate([[0.0], self.reservoir.saved()])[None]  # which is never empty
+        return np.concatenate([[0.0], self._reservoir.saved()])[None]  # which is never empty
 
-    def finish(self, tally: Tally) -> SurveyedSky:
-        operation, job, store = self.operation, self.facet.job, self.facet.store
-        [band], samples = operation.solver.read(job, store).intervals.bands, self.reservoir.kept()
-        known = surveyed_sky(operation.survey, store) if operation.survey else SurveyedSky(band)
-        if len(samples) < FEWEST_SAMPLES:
-            return known
-        with ONE_FIT:
-            sky = Pursuit(samples, job.layout.image, band, coarse_image)
-            if not operation.survey:
-                return survey(sky, is_corrected=bool(operation.gains))
-            again = tuple(transients.refit(sky, each) for each in known.transients)
-        return replace(known, transients=again)
+    def finish(self, tally: Tally) -> Any:
+        return self._search(self._facet, self._reservoir.kept())
 
 
 @dataclass(frozen=True, kw_only=True)

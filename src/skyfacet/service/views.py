@@ -43,6 +43,7 @@ def manifest_info(product: str, manifest: Manifest) -> ManifestInfo:
         image=image_info(manifest.image) if manifest.image else None,
         accuracy=manifest.accuracy,
         surveyed=manifest.surveyed,
+        spared=manifest.spared,
     )
 
 

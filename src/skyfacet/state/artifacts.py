@@ -17,7 +17,7 @@ from skyfacet.data.listed import ListedSource
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.data.spectra import ImagedBand, TaylorTerms
 from skyfacet.science.calibration import GainSolveSetup, GainSummary
-from skyfacet.science.calibration.directions import Chain, SurveyedSky
+from skyfacet.science.calibration.directions import Chain, Spared, SurveyedSky
 from skyfacet.store import Ref
 
 ArtifactKind = Literal["image", "density", "gains", "sources", "visibilities", "planes"]
@@ -171,6 +171,7 @@ class Manifest:
     was asked for, unless the result cancels so nearly that no kernel could reach it."""
     surveyed: SurveyedSky | None = None
     planes: StoredPlanes | None = None
+    spared: tuple[Spared, ...] = ()
 
     @property
     def source_columns(self) -> int:

@@ -22,6 +22,7 @@ class Candidate:
     gains: Input | None = None
     outliers: float = 0.0  # their threshold, as for `Invert`
     survey: Input | None = None  # likewise
+    spared: Input | None = None  # likewise
     warnings: tuple[str, ...] = ()
 
     def then(self, step: StepOutcome) -> Self:

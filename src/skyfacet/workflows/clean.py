@@ -222,6 +222,7 @@ class Cleaner(Generic[C]):
             gains=candidate.gains,
             outliers=candidate.outliers,
             survey=candidate.survey,
+            spared=candidate.spared if candidate.outliers else None,
             psf=psf.result,
             band_edges=self.settings.band_edges,
         )

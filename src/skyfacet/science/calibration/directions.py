@@ -120,6 +120,15 @@ class Transient:
 
 
 @dataclass(frozen=True)
+class Spared:
+    """Bins of time or of frequency whose outliers are sky, and stay in images, up to some size."""
+
+    axis: Axis
+    edges: tuple[float, ...]  # as for a `Transient`
+    limits: tuple[float, ...]  # [bin], Jy of a residual, or 0 where there is no such sky
+
+
+@dataclass(frozen=True)
 class SurveyedSky:
     """What the survey before a self-calibration has found."""
 
@@ -127,7 +136,6 @@ class SurveyedSky:
     outside: tuple[Direction, ...] = ()
     inside: tuple[PointSource, ...] = ()  # the brightest, which serve only for the first solve
     transients: tuple[Transient, ...] = ()
-    lone_outliers: bool = False  # of the data themselves, and not of their residuals
 
     @property
     def lines(self) -> list[Span]:

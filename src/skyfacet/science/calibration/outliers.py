@@ -10,7 +10,7 @@ on the stored chunk, the gains, and the model of one block of one neighbourhood,
 nor the plan changes it. See docs/calibration.md.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from skyfacet.data.levels import NEAREST, NEIGHBOURS, row_medians
+from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.loudness import Expected, levels_of, median_sizes
 
 _KEPT, _GONE = 0.8, 1.2  # the excesses at which a share leaves 1, and reaches 0
@@ -125,6 +126,24 @@ def find_outliers(
         suspects = np.flatnonzero(still > _KEPT)
         samples[suspects] *= (_KEPT / still[suspects, None]) ** 2
     return Outliers(samples, _share(rows), medians)
+
+
+def spared_limits(
+    spared: Sequence[Spared], times: NDArray[np.float64], frequencies: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return the size in Jy up to which residuals are sky. The two arrays are broadcast."""
+    limits = np.zeros(np.broadcast_shapes(times.shape, frequencies.shape))
+    for each in spared:
+        bins = np.searchsorted(each.edges, times if each.axis == "time" else frequencies)
+        np.maximum(limits, np.take([0, *each.limits, 0], bins), out=limits)
+    return limits
+
+
+def spared_shares(
+    residuals: NDArray[np.complex64], limits: NDArray[np.float64]
+) -> NDArray[np.float32]:
+    """Return the shares of some residuals that images keep as sky, even if they stand out."""
+    return _share(_ratio(np.abs(residuals), limits)) * (limits > 0)
 
 
 def _share(excess: NDArray[np.floating]) -> NDArray[np.float32]:

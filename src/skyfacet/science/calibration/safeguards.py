@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration import GainSummary
 from skyfacet.science.calibration.centring import FARTHEST, MAX_SHIFT
 from skyfacet.science.deconvolution import SIDELOBE_MARGIN
-from skyfacet.science.deconvolution.finishing import chance_peak
 
 SIGNIFICANT = 2.0
 """Above this significance, gains remove more error than their own noise adds."""
@@ -272,19 +271,13 @@ def _delays_allow_a_far_shift(solve: Figures) -> bool:
     return solve.get("possible_shift", math.inf) > _NEAR_SHIFT
 
 
-def outliers_hold_sky(outliers: Figures, noise: float, pixels: int) -> bool:
-    """Return whether the image of the outliers has a source that matters beside this `noise`."""
-    peak = outliers.get("outliers_clear_peak", outliers["outliers_peak"])  # older steps lack it
-    return peak > max(_VISIBLE_SIGMAS * noise, chance_peak(outliers["outliers_noise"], pixels))
-
-
-def outliers_could_hide_sky(outliers: Figures, noise: float) -> bool:
-    """Return whether their image is so high that such a source could be lost in it."""
-    return outliers["outliers_peak"] > _VISIBLE_SIGMAS * noise
+def outliers_hold_sky(outliers: Figures, noise: float) -> bool:
+    """Return whether the sky among the outliers is bright enough to matter beside this `noise`."""
+    return outliers.get("outliers_sky", 0) > _VISIBLE_SIGMAS * noise
 
 
 def outliers_matter(outliers: Figures, noise: float) -> bool:
-    """Return whether a residual's `noise` would be clearly lower without its outliers."""
+    """Return whether a residual's `noise` would be clearly lower without the other outliers."""
     return outliers["outliers_noise"] > math.sqrt(1 - AT_THE_NOISE**-2) * noise
 
 

@@ -27,13 +27,12 @@ sky that they lack. On sparse east-west arrays false ones had 2, and true ones o
 def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
     """Survey a sample of the data. The points inside are listed only beside other findings."""
     search, loud = Search(sky, _LEAST_SOURCE[is_corrected]), transients.are_loud(sky)
-    lone = transients.outliers_are_lone(sky)
     _subtract_steady_points(sky, search, loud)
     if not loud.any() and (bared := transients.are_loud(sky)).any():  # by the brightest points
         _subtract_steady_points(sky, search, bared)
     varying = transients.find_transients(sky, is_corrected)
     if not (varying or search.outside):
-        return SurveyedSky(sky.band, lone_outliers=lone)
+        return SurveyedSky(sky.band)
     sky.ignore(False)
     search.refit()
     least = _ABOVE_WHAT_IS_LEFT * max((each.height for each in sky.peaks(NEAR, 0)), default=0)
@@ -42,7 +41,6 @@ def survey(sky: Pursuit, is_corrected: bool) -> SurveyedSky:
         tuple(each for each in search.outside if sky.flux_of(each.points[0]) > least),
         tuple(each for each in search.others if not is_outside(sky.image, each.l, each.m)),
         tuple(each for each in varying if max(each.fluxes) > least),
-        lone,
     )
 
 

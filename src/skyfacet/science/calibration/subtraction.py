@@ -12,6 +12,7 @@ from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.neighbourhoods import Region, neighbourhoods
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.chain import Visibilities
+from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.gain_table import (
     ChainTable,
     CorrectedRows,
@@ -19,7 +20,12 @@ from skyfacet.science.calibration.gain_table import (
     row_blocks,
     without_flagged_rows,
 )
-from skyfacet.science.calibration.outliers import Outliers, find_outliers
+from skyfacet.science.calibration.outliers import (
+    Outliers,
+    find_outliers,
+    spared_limits,
+    spared_shares,
+)
 
 
 class ResidualRows(NamedTuple):
@@ -52,8 +58,8 @@ class Subtraction:
     image: ImageGeometry
     gains: GainTable | None = None
     outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
+    spared: tuple[Spared, ...] = ()  # where outliers are sky, which only solves leave out
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
-    only_phases: bool = False  # and each of those is given an amplitude of 1
     least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
     min_uv: float = 0.0
     """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
@@ -97,7 +103,7 @@ class Subtraction:
             sky = None if model is None else np.ascontiguousarray(model[rows, channels])
             corrected = CorrectedRows(block.visibilities, good[rows])
             corrected = chain.correct_rows(block) if chain else corrected
-            good[rows], weights = corrected.good, self._weights_on_grid(block)
+            good[rows], weights = corrected.good, self.weights_on_grid(block)
             residuals = np.empty(block.sampling.shape, np.complex64)
             np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
             if not np.isfinite(residuals.view(np.float32)).all():
@@ -112,7 +118,9 @@ class Subtraction:
                 observe(ResidualRows(number, block.sampling, *own))
             if self.outliers:
                 lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
-                residuals = np.sign(residuals) if self.only_phases else residuals
+                if self.spared and (times := block.sampling.times) is not None:
+                    limits = spared_limits(self.spared, times[:, None], block.sampling.frequencies)
+                    lost *= 1 - spared_shares(residuals, limits)
                 residuals *= lost if self.only_outliers else 1 - lost
                 outliers[rows, channels] = lost >= self.least_lost
                 rejected += float(lost.sum(axis=1, dtype=float) @ corrected.good.all(axis=1))
@@ -155,7 +163,7 @@ class Subtraction:
                 own = block if isinstance(rows, slice) else rows[block]
                 yield number if is_whole else None, own, channels
 
-    def _weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
+    def weights_on_grid(self, block: Chunk) -> NDArray[np.float32]:
         """Return [row, channel] weights that are 0 off the grid, where there is no model."""
         sampling = block.sampling
         reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (self.image.pixel / SPEED_OF_LIGHT)

@@ -15,28 +15,26 @@ from numpy.typing import NDArray
 from skyfacet.science.calibration.chain import Floats, Visibilities
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
-from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
 
-_AXES: tuple[Axis, ...] = "time", "frequency"
-_MAX_BINS = 512
+AXES: tuple[Axis, ...] = "time", "frequency"
+MAX_BINS = 512
 _MAX_RUNS = 3  # that are tried along each axis, in one search
 _LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's own noise
 _MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
-_PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
+PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
 _MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
 _LEAST = {False: 0.8, True: 0.3}
 """The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
 whether errors of phase are ruled out. A single dump averages few of them away."""
 
 _STEADY_SHARE = 0.5  # of its flux, that samples beside a run may see: flares had 0, and jets 2
-_LONE = 0.1  # of the samples of one time and channel
 _ABOVE_STEADY = 2.0  # times a steady source in the same place: less may be a jump of all the gains
 
 
 def are_loud(sky: Pursuit) -> NDArray[np.bool_]:
     """Return which samples lie in a run of times or channels that may hold a line or a flare."""
     loud = np.zeros(len(sky.left), bool)
-    for axis in _AXES:
+    for axis in AXES:
         for edges in _loud_runs(sky, axis):
             loud |= _within(sky, axis, edges)
     return loud
@@ -44,18 +42,17 @@ def are_loud(sky: Pursuit) -> NDArray[np.bool_]:
 
 def find_transients(sky: Pursuit, is_corrected: bool) -> list[Transient]:
     """Find and subtract the lines and flares, in data whose phases may have been corrected."""
-    runs = ((axis, edges) for axis in _AXES for edges in _loud_runs(sky, axis))
+    runs = ((axis, edges) for axis in AXES for edges in _loud_runs(sky, axis))
     tried = (_fit(sky, axis, edges, is_corrected) for axis, edges in runs)
     return [each for each in tried if each]
 
 
-def outliers_are_lone(sky: Pursuit) -> bool:
-    """Return whether loud samples are plainly no sky, which all the baselines would see at once."""
-    times, channels = (np.unique(sky.samples[each], return_inverse=True)[1] for each in _AXES)
-    _, cells, counts = np.unique(times * len(times) + channels, False, True, True)
-    sizes = sky.sizes()
-    loud = cells[sizes > USUAL_THRESHOLD * np.median(sizes)]
-    return bool((np.bincount(loud, minlength=len(counts)) < _LONE * counts).all())
+def edges_of(distinct: Floats, count: int) -> Floats:
+    """Return the edges of so many bins, which share some ascending times or frequencies evenly."""
+    if len(distinct) == 1:
+        return distinct + np.array([-0.5, 0.5])
+    padded = np.pad(distinct, 1, "reflect", reflect_type="odd")
+    return (padded[1:] + padded[:-1])[np.arange(count + 1) * len(distinct) // count] / 2
 
 
 def subtract(sky: Pursuit, transient: Transient, sign: int = 1) -> None:
@@ -83,11 +80,10 @@ def fluxes_of(transient: Transient, values: Floats) -> NDArray[np.float32]:
 def _loud_runs(sky: Pursuit, axis: Axis) -> Iterator[tuple[float, ...]]:
     """Yield the edges of the bins of each run whose median is high, the loudest first."""
     distinct = np.unique(sky.samples[axis])
-    count = min(len(distinct), _MAX_BINS, len(sky.left) // FEWEST_SAMPLES)
+    count = min(len(distinct), MAX_BINS, len(sky.left) // FEWEST_SAMPLES)
     if count < 3:
         return
-    padded = np.pad(distinct, 1, "reflect", reflect_type="odd")
-    edges = (padded[1:] + padded[:-1])[np.arange(count + 1) * len(distinct) // count] / 2
+    edges = edges_of(distinct, count)
     bins = edges.searchsorted(sky.samples[axis]) - 1
     medians = np.array(scipy.ndimage.median(sky.sizes(), bins, np.arange(count)))
     least = _LOUDER + _LOUDER_SIGMAS * _MEDIAN_NOISE / np.sqrt(np.bincount(bins))
@@ -103,7 +99,7 @@ def _fit(
     part = _part_of(sky, axis, edges)
     if not part:
         return None
-    fitted = (part.fit(each.l, each.m, each.pixel) for each in part.peaks(1, 0)[:_PEAKS_TRIED])
+    fitted = (part.fit(each.l, each.m, each.pixel) for each in part.peaks(1, 0)[:PEAKS_TRIED])
     others = ~_within(sky, axis, edges)
     data = sky.samples["value"][~others]
     point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)

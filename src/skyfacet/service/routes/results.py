@@ -12,7 +12,7 @@ from typing import Annotated
 
 import numpy as np
 from fastapi import APIRouter, Query, Request, Response
-from pydantic import Field
+from pydantic import Field, TypeAdapter
 
 from skyfacet.api.last_pass import LastPass
 from skyfacet.api.schemas import (
@@ -30,6 +30,7 @@ from skyfacet.data.parts import ChunkPart
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
+from skyfacet.operations.base import Input
 from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
@@ -137,11 +138,13 @@ def _last_pass(context: Context, id: str, observation: str) -> LastPass:
         raise NotFoundError(f"Run {id} has finished no pass over all its visibilities.")
     step, plan = passes[-1], context.runs.plan(run, passes[-1])
     parts = parts_of_member(context.store, step.observation, plan.parts, observation)
+    sparing = TypeAdapter[Input | None](Input | None).validate_python(step.operation.get("spared"))
     return LastPass(
         image=plan.layout.image,
         has_model=step.operation.get("model") is not None,
         outliers=step.operation.get("outliers", 0.0),
         parts=list(map(ChunkPart.from_row, parts)),
+        spared=sparing.read(context.store).spared if sparing else (),
         levels_hold=step.operation.get("levels_hold", False),
         by_parts=step.by_parts,
         by_sizes=step.by_sizes,

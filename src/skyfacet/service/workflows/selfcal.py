@@ -9,7 +9,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.contents import MAX_DUMPS
 from skyfacet.errors import BadInputError
 from skyfacet.operations.invert import CorrectingMemory
-from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
+from skyfacet.operations.refine_memory import ChainSize, RefiningMemory, SearchingMemory
 from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork, Plan
 from skyfacet.science.calibration import (
@@ -205,6 +205,8 @@ def _stages(
     duties = duties_of(new).needing(CorrectingMemory(), chain)
     if chain and any(each.solver.refinement for each in stages):
         duties = replace(duties, refining=True).needing(RefiningMemory(chain))
+    if new.strategy.outliers:
+        duties = duties.needing(SearchingMemory())
     if plain:
         finest = max((each.intervals for each in plain), key=len)
         bands = max((each.intervals.bands for each in plain), key=len)

@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Any
 
 from skyfacet.operations import MeasureOutliers, Residual
-from skyfacet.operations.base import Dataset
+from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.calibration import judge, safeguards
 from skyfacet.science.calibration.safeguards import Figures, is_at_the_noise
 from skyfacet.science.calibration.selfcal import (
@@ -26,8 +26,8 @@ from skyfacet.workflows.selfcal.settings import FULL_READS
 
 _FIRST_IMAGE = "first-image"
 SKY_AMONG_OUTLIERS = (
-    "No outliers are left out of the image, because they add up to a source, as a spectral line or "
-    "a flare does. Flag any interference first."
+    "Some outliers are sky, as those of a spectral line or a flare are. They stay in the image, "
+    "which has that source's mean, with artefacts around it."
 )
 _INTERFERENCE = "Outliers, such as interference makes, are left out of that image."
 _NO_STEP = 1e-6
@@ -77,7 +77,7 @@ def begin_from_cleaning_alone(imager: Imager, attempt: Attempt) -> Attempt:
 
 
 def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
-    """Stop rejecting outliers if a source is among them, as a spectral line or a flare is.
+    """Stop rejecting any outliers that are sky, as those of a spectral line or a flare are.
 
     Without gains nothing is rejected. The solves leave outliers out in either case.
     """
@@ -85,28 +85,27 @@ def screen_outliers(imager: Imager, attempt: Attempt) -> Attempt:
         return attempt
     attempt = replace(attempt, screened=True)
     if attempt.gains:
-        rejected = attempt.residual.statistics.get("rejected_fraction", 0)
-        if rejected > (0 if imager.settings.thinned else FEW_OUTLIERS):  # or they are only noise
-            attempt = keeping_sky_among_outliers(imager, attempt)
-        if attempt.outliers:
+        if _may_hold_more_than_noise(imager, attempt):
+            attempt = _sparing_sky(imager, attempt)
+        if attempt.outliers and not attempt.spared:
             return attempt
     elif attempt.verdict is Verdict.PENDING:  # so it will end with cleaning alone
         return attempt
-    attempt = replace(attempt, outliers=0.0)
+    else:
+        attempt = replace(attempt, outliers=0.0)
     return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, imager.latest_series)
 
 
-def keeping_sky_among_outliers(imager: Imager, attempt: Attempt, series: str = "") -> Attempt:
-    """Image the outliers, of any thinned data, and reject no more if they add up to a source."""
-    sample, rounds = imager.settings.thinned, attempt.rounds
-    noise = rounds[-1].statistics["noise"] if rounds else imager.settings.inherited_noise
-    if not (rounds or noise):
+def sparing_transients(imager: Imager, attempt: Attempt) -> Attempt:
+    """Stop subtracting the survey's lines and flares, and reject only interference beside them."""
+    settings, known = imager.settings, attempt.survey
+    is_quiet = attempt.outliers and not _may_hold_more_than_noise(imager, attempt)
+    attempt = replace(attempt, survey=None, screened=True, outliers=0.0)
+    reads = settings.share(settings.thinned or settings.data) + FULL_READS
+    if is_quiet or not (settings.outliers and attempt.rounds and imager.may_read(reads)):
         return attempt
-    data = sample or attempt.residual.data
-    measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
-    attempt = imager.run(attempt, "outliers", measure, data, series or imager.latest_series)
-    attempt, holds_sky = _look_for_sky(imager, attempt, noise)
-    return replace(attempt, outliers=0.0).warn(SKY_AMONG_OUTLIERS) if holds_sky else attempt
+    attempt = replace(attempt, outliers=settings.outliers)
+    return _sparing_sky(imager, attempt, known)
 
 
 def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
@@ -152,21 +151,18 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
 
 
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:
-    """Clean again without the outliers, if they are no sky and have spoilt cleaning alone."""
+    """Clean again without the outliers that are no sky, if they have spoilt cleaning alone."""
     settings, thermal, rounds = imager.settings, imager.thermal_noise(alone), alone.rounds
-    if not (settings.outliers and rounds) or SKY_AMONG_OUTLIERS in alone.warnings:
+    if not (settings.outliers and rounds):
         return alone
     found = _figures_of_alone(imager, alone) or rounds[-1].statistics
     if thermal and found["rms"] <= safeguards.AT_THE_NOISE * thermal:
         return alone
     attempt, data = replace(alone, outliers=settings.outliers), settings.data
-    measure = MeasureOutliers(**vars(imager.imaging(attempt, data)))
-    attempt = imager.run(attempt, imager.history.unused("outliers"), measure, data, FLAGGED)
+    attempt = _measured(imager, attempt, data, FLAGGED)
     if not safeguards.outliers_matter(attempt.last.statistics, found["noise"]):
         return replace(attempt, outliers=0.0)
-    attempt, holds_sky = _look_for_sky(imager, attempt, found["noise"])
-    if holds_sky:
-        return replace(attempt, outliers=0.0)
+    attempt = replace(attempt, spared=attempt.last.result)
     attempt = attempt if is_empty(rounds[-1]) else replace(attempt, model=None)
     attempt = imager.make_residual(attempt, f"residual-{FLAGGED}-0", data, FLAGGED)
     return imager.major_cycles(attempt, FLAGGED, data).warn(_INTERFERENCE)
@@ -259,24 +255,35 @@ def _alone_had_stalled(imager: Imager, attempt: Attempt) -> bool:
     return left > DEEP_GAIN * alone[-1] and now < DEEP_GAIN**2 * left
 
 
-def _look_for_sky(imager: Imager, attempt: Attempt, noise: float) -> tuple[Attempt, bool]:
-    """Find out whether the last step's image of the outliers has a source that could be real.
+def _may_hold_more_than_noise(imager: Imager, attempt: Attempt) -> bool:
+    """Return whether the present residual has rejected more than noise alone would give."""
+    rejected = attempt.residual.statistics.get("rejected_fraction", 0)
+    return rejected > (0 if imager.settings.thinned else FEW_OUTLIERS)
 
-    If the sky is blank without them, then the survey has seen the same ones among the data.
-    Interference may be loud enough to hide a source, and then their phases alone are imaged too.
-    """
-    first, step = imager.first_model, attempt.last
-    if attempt.dirty_image.statistics.get("lone_outliers") and first and is_empty(first):
-        return attempt, False
-    holds_sky = safeguards.outliers_hold_sky(step.statistics, noise, step.data.pixels)
-    has_reads = imager.may_read(imager.settings.share(step.data) + FULL_READS)
-    floor = min(noise, imager.thermal_noise(attempt) or noise)
-    if holds_sky or not (has_reads and safeguards.outliers_could_hide_sky(step.statistics, floor)):
-        return attempt, holds_sky
-    assert isinstance(step.operation, MeasureOutliers)
-    phases = replace(step.operation, only_phases=True)
-    attempt = imager.run(attempt, f"{step.name}-phases", phases, step.data, step.series)
-    return attempt, safeguards.outliers_hold_sky(attempt.last.statistics, 0, step.data.pixels)
+
+def _sparing_sky(imager: Imager, attempt: Attempt, known: Input | None = None) -> Attempt:
+    """Spare any sky among the outliers. If the others do not matter, none is rejected any more."""
+    rounds = attempt.rounds
+    noise = rounds[-1].statistics["noise"] if rounds else imager.settings.inherited_noise
+    if not (rounds or noise):
+        return attempt
+    data = imager.settings.thinned or attempt.residual.data
+    attempt = _measured(imager, attempt, data, imager.latest_series, known)
+    found, floor = attempt.last.statistics, min(noise, imager.thermal_noise(attempt) or noise)
+    if not (known or safeguards.outliers_hold_sky(found, floor)):
+        return attempt
+    attempt = attempt if known else attempt.warn(SKY_AMONG_OUTLIERS)
+    if safeguards.outliers_matter(found, noise):
+        return replace(attempt, spared=attempt.last.result)
+    return replace(attempt, outliers=0.0)
+
+
+def _measured(
+    imager: Imager, attempt: Attempt, data: Dataset, series: str, known: Input | None = None
+) -> Attempt:
+    imaging = imager.imaging(replace(attempt, spared=None), data)
+    measure = MeasureOutliers(**vars(imaging), known=known)
+    return imager.run(attempt, imager.history.unused("outliers"), measure, data, series)
 
 
 def _sky_may_vary(imager: Imager, attempt: Attempt) -> bool:

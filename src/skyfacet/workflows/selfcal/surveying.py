@@ -11,7 +11,7 @@ from skyfacet.science.calibration.safeguards import CLEAR_SIGNIFICANCE, survey_m
 from skyfacet.science.calibration.selfcal import FINAL, FINAL_CLEANING
 from skyfacet.workflows.calibrate import has_enough_unflagged_gains
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, Verdict
-from skyfacet.workflows.selfcal.comparison import SKY_AMONG_OUTLIERS
+from skyfacet.workflows.selfcal.comparison import sparing_transients
 from skyfacet.workflows.selfcal.imaging import CORRECTED_DIRTY, UNREJECTED, Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SURVEYED_SOURCES, SelfcalStage
 
@@ -68,10 +68,8 @@ def with_transients_put_back(imager: Imager, attempt: Attempt) -> Attempt:
     if not attempt.survey:
         return attempt
     settings, series = imager.settings, attempt.stages[0].series if attempt.stages else FINAL
-    attempt = replace(attempt, survey=None, screened=True, verdict=Verdict.SETTLED)
+    attempt = replace(sparing_transients(imager, attempt), verdict=Verdict.SETTLED)
     attempt = attempt.warn(HAS_TRANSIENTS)
-    if attempt.outliers:  # their image may not show what the survey has found
-        attempt = replace(attempt, outliers=0.0).warn(SKY_AMONG_OUTLIERS)
     if attempt.stages:
         return imager.make_residual(attempt, UNREJECTED, attempt.residual.data, series)
     rounds = FINAL_CLEANING.nmiter

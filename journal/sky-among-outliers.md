@@ -1,0 +1,42 @@
+# Sky among the outliers
+
+**The problem.** A line or a flare is an outlier against any model image, so a self-calibration had to decide whether its outliers were sky. It imaged them all, and kept them all if that image had a peak.
+[Interference passed that test](bugs/interference-passes-for-sky.md) in about 2 runs of 100 that had any. And beside a true line, the run kept all the interference too: seed 897074 had an error of 43 sigmas, and 2.5 without it.
+
+## What was chosen
+
+The pass `outliers` makes no image now. It draws a sample of the outliers, which is all of them in data of under 4 million visibilities, and one facet tests it (`sky_among_outliers.find_sky`).
+
+1. The channels and dumps that have the most outliers are imaged one at a time, by phases alone, and a point is fitted to each sign's highest peak. The search ends after 16 of each that show nothing.
+2. The evidence for that point is Chernoff's bound on the chance that random phases agree with it so well. A row counts once, since a burst may have one phase in all its channels.
+3. It must pass the logarithm of the number of places and tries, plus 5. By that count, about 1 run in 100 with interference spares one bin wrongly.
+4. Every other bin is then tested for the same fringe. Each that shows it is spared up to 1.5 times the size of its sky, which is where its evidence stops growing.
+
+Later passes reject as before, but for the spared residuals. The survey's lines and flares are spared in any case, up to twice their flux. If the other outliers hardly raise the noise, nothing is rejected, and the run goes on as it did before.
+
+## Options
+
+- **Putting the source in the model,** and rejecting whatever stands out from that, was the first idea. It was not built. The model would be points, so it would erase a resolved line, or a channel with many sources, which the old rule kept. A limit on size needs only one of them to show a fringe.
+  Its price is that interference about as loud as the source stays in that source's own bins.
+- **Higher thresholds** on the one image would have dismissed two of the known seeds, and could not have helped 897074.
+- **Sampling all the data,** as the survey does, leaves 64 samples to each of 8,192 channels, whatever the outliers are.
+
+## What failed on the way
+
+| what happened | cause | remedy |
+|---|---|---|
+| 897074 ended at 8.7 sigmas, with its limit at the size of the interference | a formula for the evidence was flat near perfect agreement, so random samples added to it | the exact bound, and the lowest limit that has nearly all the evidence |
+| 897285 spared a channel of interference, with evidence of 15.7 | the threshold allowed for the pixels, but not for 32 bins and two signs | the tries are counted |
+| A flare on five antennas in a line was erased (910090) | 16,384 pixels were counted, but a fan beam tells only tens of places apart | the places come from the bin's own baselines |
+| Bursts of one size passed in a channel with faint sky (910037) | the smallest of them are those that oppose that sky, so sorting by size chose their phases | all the samples under the limit must bear it out |
+| A resolved flare on six antennas was erased, as it was before (910010) | rows with one outlier of noise counted as much as the flare's | such a row counts for its share of the usual row |
+
+## The trial
+
+The design was worked out on about 140 skies from seed 910000, with interference, a line or a flare, or both.
+
+## What the data cannot decide
+
+One dump of n baselines has n phases. A burst with random ones fits some place in the image about as well as a flare whose gains are wrong, if n is small.
+With errors of 30 degrees on each antenna the mean cosine is 0.76, and each baseline gives evidence of 0.72. So 15 baselines give 11, and the best of a few thousand places reaches about 9 by chance.
+`test_a_flare_on_few_baselines_needs_good_gains` shows both sides. The survey's own rule, which asks one point to explain the loudness, may still find such a flare.

@@ -1,0 +1,186 @@
+"""Which outliers are sky: a line or a flare, which no model image can hold.
+
+In one channel or one dump, sky is a fringe that all baselines share, and interference is not. So
+the outliers of each bin of time or frequency are tested by their phases, which no loud one can
+rule. A bin that passes is spared up to the size of its sky, and louder samples in it are still
+rejected. See journal/sky-among-outliers.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.science.calibration.chain import Floats, Visibilities, towards
+from skyfacet.science.calibration.directions import Axis, Spared, Transient
+from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
+from skyfacet.science.calibration.samples import Samples, phasors
+from skyfacet.science.calibration.transients import AXES, MAX_BINS, PEAKS_TRIED, edges_of
+
+_FRUITLESS = 16  # bins of each axis that are imaged and show nothing, before the search ends
+_MOST_SEARCHES = 128
+_SIGNS = 1, -1  # of a source, since absorption leaves a negative residual
+_PEAKS_IN_CELL = 14.0  # sqrt(2 pi) times the height in sigmas, for peaks over two dimensions
+_ODDS = 5.0  # of evidence: random phases gain this much once in e^5 = 150 tries, at most
+_SLACK = 0.05  # of weak evidence, which can spare no more than this for a lower limit
+_HEADROOM = 1.5  # times the loudest sky that the sample shows, which need not be the loudest
+_SURVEYED_HEADROOM = 2.0  # times a mean flux, which leaves room for the noise and wrong gains
+_CLOSEST = 0.99  # a mean cosine: fitting a place to a few rows can bring them closer by itself
+
+
+class Findings(NamedTuple):
+    """What a sample of outliers holds."""
+
+    spared: tuple[Spared, ...]
+    fluxes: Floats  # [sample], Jy towards the source that it is of, or 0 if it is no sky
+
+
+def find_sky(
+    outliers: Samples, image: ImageGeometry, invert: Imager, surveyed: Sequence[Transient] = ()
+) -> Findings:
+    """Find the bins of time and frequency whose outliers are sky.
+
+    Args:
+        outliers: A sample of them, with their whole residuals in Jy.
+        image: Within which sky is looked for.
+        invert: Makes a rough image.
+        surveyed: The lines and flares that are known already, which are spared in any case.
+    """
+    known = [
+        Spared(each.axis, each.edges, tuple(_SURVEYED_HEADROOM * abs(f) for f in each.fluxes))
+        for each in surveyed
+    ]
+    if len(outliers) < FEWEST_SAMPLES:
+        return Findings(tuple(known), np.zeros(len(outliers)))
+    search = _Search(outliers, image, invert)
+    for each in surveyed:
+        search.spare(search.wave(each.l, each.m))
+    search.run()
+    return Findings((*known, *search.spared), search.fluxes)
+
+
+def evidence(cosines: Floats, counts: Floats) -> Floats:
+    """Return minus the logarithm of the chance that random phases add up to so much.
+
+    This is Chernoff's bound, n (k r - ln I0(k)), for `counts` n of independent phases whose
+    `cosines` have the mean r. It holds for any k, and is highest near Banerjee's r (2-r^2)/(1-r^2).
+    """
+    means = cosines / counts
+    r = means.clip(0, _CLOSEST)
+    k = r * (2 - r**2) / (1 - r**2)
+    return counts * (k * (means - 1) - np.log(scipy.special.i0e(k)))
+
+
+class _Bins:
+    """The outliers along one axis. `members` lists those of each bin, the smallest first."""
+
+    def __init__(self, outliers: Samples, axis: Axis) -> None:
+        distinct = np.unique(outliers[axis])
+        self.axis: Axis = axis
+        self.edges = tuple(edges_of(distinct, min(len(distinct), MAX_BINS)).tolist())
+        numbers = np.searchsorted(self.edges, outliers[axis]) - 1
+        order = np.lexsort((np.abs(outliers["value"]), numbers))
+        self.members = np.split(order, np.flatnonzero(np.diff(numbers[order])) + 1)
+        # A burst may have one phase in all its channels, so a row counts only once in a bin.
+        metres = np.round(outliers["uvw"][:, :2] * (3e8 / outliers["frequency"])[:, None], 3)
+        rows = _groups(numbers, outliers["time"], *metres.T)
+        redundant = np.zeros(rows.max() + 1)
+        np.maximum.at(redundant, rows, _sizes(_groups(rows, outliers["frequency"])))
+        lengths = _sizes(rows) / redundant[rows]
+        usual = np.array([np.median(lengths[own]) for own in self.members])
+        self.votes = 1 / np.maximum(lengths, usual[numbers])  # a stray sample is no whole row
+
+
+class _Search:
+    def __init__(self, outliers: Samples, image: ImageGeometry, invert: Imager) -> None:
+        self.spared: list[Spared] = []
+        self.fluxes = np.zeros(len(outliers))
+        self._outliers, self._image, self._invert = outliers, image, invert
+        self._sizes, self._phases = np.abs(outliers["value"]), np.sign(outliers["value"])
+        self._axes = [_Bins(outliers, axis) for axis in AXES]
+        self._left = np.ones(len(outliers), bool)
+
+    def run(self) -> None:
+        """Image the bins that have the most outliers, and spare whatever sky they show."""
+        for bins in self._axes:
+            tries = 1
+            for own in sorted(bins.members, key=len, reverse=True)[:_MOST_SEARCHES]:
+                # By chance / tries^2, all the tries together are hardly likelier than the first.
+                chances = len(_SIGNS) * len(AXES) * tries**2 * self._places(own)
+                for wave in self._waves_in(own[self._left[own]]):
+                    if self._test(bins, own, wave)[0] > math.log(chances) + _ODDS:
+                        self.spare(wave)
+                tries += bool(self._left[own].all())
+                if tries > _FRUITLESS:
+                    break
+
+    def wave(self, l: float, m: float) -> Visibilities:
+        return phasors(self._outliers["uvw"] @ towards(l, m))
+
+    def spare(self, wave: Visibilities) -> None:
+        """Spare every bin that shows this fringe, along the axis of which that takes the least."""
+        while passed := self._passed(wave):
+            bins, limits = min(passed, key=lambda each: np.mean(each[1] > 0))
+            self.spared.append(Spared(bins.axis, bins.edges, tuple(limits.tolist())))
+            for own, limit in zip(bins.members, limits, strict=True):
+                sky = own[self._left[own] & (self._sizes[own] < limit)]
+                self.fluxes[sky] = (self._outliers["value"][sky] * wave[sky].conj()).real
+                self._left[sky] = False
+
+    def _passed(self, wave: Visibilities) -> list[tuple[_Bins, Floats]]:
+        """List the axes on which some bins show this fringe, with each bin's limit in Jy, or 0."""
+        passed = []
+        for bins in self._axes:
+            found, limits = np.transpose([self._test(bins, own, wave) for own in bins.members])
+            if (shows := found > math.log(len(found)) + _ODDS).any():
+                passed.append((bins, limits * shows))
+        return passed
+
+    def _test(self, bins: _Bins, own: NDArray[np.intp], wave: Visibilities) -> tuple[float, float]:
+        """Return the evidence that a bin's smaller outliers are this fringe, and a limit in Jy."""
+        if not len(own := own[self._left[own]]):
+            return 0.0, 0.0
+        cosines, votes = (self._phases[own] * wave[own].conj()).real, bins.votes[own]
+        found = evidence(np.cumsum(votes * cosines), np.cumsum(votes))
+        # Of equal bursts, the smallest are those that oppose some faint sky. So all must count.
+        limits = _HEADROOM * self._sizes[own]
+        found = np.minimum(found, found[self._sizes[own].searchsorted(limits, "right") - 1])
+        # A few louder ones may agree with the sky by chance, which must not raise the limit.
+        enough = np.argmax(found >= found.max() - min(_ODDS, _SLACK * abs(found.max())))
+        return found[enough], limits[enough]
+
+    def _places(self, own: NDArray[np.intp]) -> float:
+        """Return how many places of the image these samples tell apart. A fan beam has few.
+
+        That is about the number of peaks of their noise near the heights that matter (Rice).
+        """
+        cells = self._outliers["uvw"][own, :2] * self._image.size * self._image.pixel
+        least, most = np.linalg.eigvalsh(cells.T @ cells / len(cells)).clip(0) ** 0.5
+        return float((1 + most) * (1 + _PEAKS_IN_CELL * least))
+
+    def _waves_in(self, own: NDArray[np.intp]) -> Iterator[Visibilities]:
+        """Yield the fringes of some outliers' highest peaks, one of each sign."""
+        for sign in _SIGNS * (len(own) >= FEWEST_SAMPLES):
+            part = self._outliers[own]
+            part["value"], part["weight"] = sign * self._phases[own], 1
+            band = part["frequency"].min(), 2 * part["frequency"].max()  # no spectrum is used
+            sky = Pursuit(part, self._image, band, self._invert)
+            points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
+            if point := max(filter(None, points), key=sky.flux_of, default=None):
+                yield sign * self.wave(point.l, point.m)
+
+
+def _groups(*keys: np.ndarray) -> NDArray[np.intp]:
+    """Number the distinct combinations of some keys."""
+    order = np.lexsort(keys)
+    numbers = np.empty_like(order)
+    numbers[order] = np.cumsum(np.r_[False, np.diff(np.array(keys)[:, order]).any(axis=0)])
+    return numbers
+
+
+def _sizes(groups: NDArray[np.intp]) -> NDArray[np.intp]:
+    return np.bincount(groups)[groups]

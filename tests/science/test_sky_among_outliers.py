@@ -1,0 +1,109 @@
+"""Which of a sample of outliers are spared as sky."""
+
+import numpy as np
+import pytest
+import scipy
+
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.operations.refine import coarse_image
+from skyfacet.science.calibration.chain import towards
+from skyfacet.science.calibration.directions import Transient
+from skyfacet.science.calibration.outliers import spared_limits
+from skyfacet.science.calibration.samples import SAMPLE
+from skyfacet.science.calibration.sky_among_outliers import evidence, find_sky
+
+IMAGE = ImageGeometry(128, 5e-5)
+SHAPE = DUMPS, BASELINES, CHANNELS = 12, 120, 16
+LINE, FLARE = np.s_[:, :, 5], np.s_[7]
+
+
+class Observed:
+    """Residuals of 0.1 Jy of noise, in [dump, baseline, channel] arrays."""
+
+    def __init__(self, seed: int, copies: int = 1) -> None:
+        self.dice, self.samples = np.random.default_rng(seed), np.zeros(SHAPE, SAMPLE)
+        metres = self.dice.uniform(-800, 800, (DUMPS, BASELINES // copies, 1, 3)) * [1, 1, 0.1]
+        frequencies = np.linspace(1.4e9, 1.45e9, CHANNELS)
+        self.samples["uvw"] = metres.repeat(copies, 1) * frequencies[:, None] / SPEED_OF_LIGHT
+        self.samples["time"], self.samples["frequency"] = np.indices(SHAPE)[0], frequencies
+        self.samples["value"] = self.dice.normal(size=(*SHAPE, 2)) @ [0.1, 0.1j]
+        self.samples["weight"] = 1
+
+    def add_sky(self, where, flux: float, x: float = 20, y: float = -31) -> None:
+        turns = self.samples["uvw"][where] @ towards(x * IMAGE.pixel, y * IMAGE.pixel)
+        self.samples["value"][where] += flux * np.exp(2j * np.pi * turns)
+
+    def add_bursts(self, jy: float) -> np.ndarray:
+        """Hit some rows, a whole dump and a whole channel, with one phase in each row."""
+        hit = (self.dice.random((DUMPS, BASELINES, 1)) < 0.03).repeat(CHANNELS, 2)
+        hit[2] = hit[:, :, 11] = True
+        phases = self.dice.random((DUMPS, BASELINES, 1))
+        self.samples["value"] += jy * hit * np.exp(2j * np.pi * phases)
+        return hit
+
+    def spared(self, *surveyed: Transient) -> np.ndarray:
+        sizes = np.abs(self.samples["value"])
+        found = find_sky(self.samples[sizes > 0.4], IMAGE, coarse_image, surveyed)
+        return sizes < spared_limits(found.spared, self.samples["time"], self.samples["frequency"])
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_interference_alone_is_not_spared(seed):
+    data = Observed(seed)
+    data.add_bursts(5)
+    assert not data.spared().any()
+
+
+@pytest.mark.parametrize("flux", [1, -1], ids=["emission", "absorption"])
+@pytest.mark.parametrize("where", [LINE, FLARE], ids=["line", "flare"])
+def test_sky_is_spared_and_louder_interference_upon_it_is_not(where, flux):
+    data, sky = Observed(4), np.zeros(SHAPE, bool)
+    data.add_sky(where, flux)
+    sky[where], hit = True, data.add_bursts(30)
+    np.testing.assert_array_equal(data.spared(), sky & ~hit)
+
+
+def test_faint_sky_beneath_equal_bursts_does_not_vouch_for_them():
+    """A model that holds a line's mean leaves it negative in the other channels."""
+    data = Observed(8)
+    data.add_sky(LINE, 2.2)
+    data.add_sky(np.s_[:], -0.2)
+    hit = data.add_bursts(30)
+    assert not data.spared()[hit].any()
+
+
+def test_a_channel_that_no_one_point_explains_is_spared():
+    data = Observed(5)
+    for x, y in data.dice.uniform(-50, 50, (12, 2)):
+        data.add_sky(LINE, 1, x, y)
+    hit, spared = data.add_bursts(100), data.spared()
+    assert spared[LINE][~hit[LINE]].mean() > 0.99 and not spared[hit].any()
+
+
+def test_redundant_baselines_each_vouch_for_a_flare():
+    data = Observed(6, copies=30)
+    data.add_sky(FLARE, 1)
+    assert data.spared()[FLARE].all()
+
+
+def test_what_the_survey_found_is_spared_though_its_phases_are_lost():
+    data = Observed(7)
+    data.samples["value"][FLARE] += np.exp(2j * np.pi * data.dice.random((BASELINES, 1)))
+    assert not data.spared().any()
+    assert data.spared(Transient(0, 0, "time", (6.5, 7.5), (1.0,)))[FLARE].all()
+
+
+def test_the_evidence_is_the_bound_on_the_chance_of_random_phases():
+    means, k = np.linspace(0, 0.99, 30), np.linspace(0, 100, 10_001)
+    best = (np.outer(means, k) - np.log(scipy.special.i0(k))).max(axis=1)
+    assert evidence(10 * means, np.full(30, 10.0)) == pytest.approx(10 * best, rel=0.01, abs=1e-9)
+
+
+@pytest.mark.parametrize(("degrees", "is_found"), [(5, True), (45, False)])
+def test_a_flare_on_few_baselines_needs_good_gains(degrees, is_found):
+    """Six antennas have 15, and a burst's random phases fit some place as well as wrong gains."""
+    data, rows = Observed(9), np.s_[7, :15]
+    phases, (first, second) = np.radians(degrees) * data.dice.normal(size=6), np.triu_indices(6, 1)
+    data.add_sky(rows, 5)
+    data.samples["value"][rows] *= np.exp(1j * (phases[first] - phases[second]))[:, None]
+    assert data.spared()[rows].all() == is_found
