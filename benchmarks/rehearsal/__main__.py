@@ -86,7 +86,8 @@ def main(arguments: argparse.Namespace) -> None:
         flush=True,
     )
     run = admitted(arguments, table, hardware)
-    print(f"Accepted after {run.planning_seconds:.0f} s.", *run.submission.run.warnings, sep="\n")
+    print(f"Accepted after {run.answering_seconds:.1f} s.", end=" ")
+    print(f"Planned after {run.planning_seconds:.0f} s.", *run.submission.run.warnings, sep="\n")
     print(
         f"All that follows is an estimate. Of each kind of pass, {arguments.units_each} units for "
         "each gridder are rehearsed, and the rest are extrapolated. No machine fails.",

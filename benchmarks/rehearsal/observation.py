@@ -18,7 +18,7 @@ from skyfacet.client.parallel import in_processes
 from skyfacet.data.chunks import Chunk, Sampling, Tally, tally_of
 from skyfacet.data.contents import Contents
 from skyfacet.science.weighting import Weighting
-from skyfacet.service.admission import build_submission
+from skyfacet.service.admission import build_submission, quick_submission
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.simulate import Simulation
@@ -88,11 +88,17 @@ class SimulatedTable(WholeSource):
     def contents(self) -> Contents:
         return self.simulation.contents
 
+    @property
+    def page_count(self) -> int:
+        return self.simulation.block_count
+
+    def page(self, number: int) -> tuple[int, NDArray[np.void]]:
+        page = self._cut[self._model_for(number)].copy()
+        page["times"] += self._delay(number)
+        return int(self._firsts[number]), page
+
     def summaries(self) -> Iterator[NDArray[np.void]]:
-        for block in range(self.simulation.block_count):
-            page = self._cut[self._model_for(block)].copy()
-            page["times"] += self._delay(block)
-            yield page
+        return (self.page(block)[1] for block in range(self.page_count))
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
         for block in range(self.simulation.block_count):
@@ -170,17 +176,27 @@ class AdmittedRun:
     """A run that the real API has accepted and planned."""
 
     submission: Submission
-    planning_seconds: float  # of CPU time
+    planning_seconds: float  # of CPU time, in all
+    answering_seconds: float = 0.0  # those of them for which the user waited
 
 
 def admit(kind: str, table: SimulatedTable, hardware: Hardware) -> AdmittedRun:
-    """Ask for an `invert`, a `predict` or a `selfcal` with default settings, as a user would."""
+    """Ask for an `invert`, a `predict` or a `selfcal` with default settings, as a user would.
+
+    If the API leaves the planning to a worker, that is done here too.
+    """
     api, common = _Api(table, hardware), {"owner": _OWNER, "observation": _NAME}
     requests: dict[str, NewRun] = {
         "invert": NewInvert(**common, image=table.simulation.image),
         "predict": NewPredict(**common, model="sky"),
         "selfcal": NewSelfcal(**common, image=table.simulation.image, weighting=BRIGGS),
     }
-    began = time.process_time() - table.own_seconds
-    submission = build_submission(api, f"{kind}-{table.accepted.visibilities}", requests[kind])
-    return AdmittedRun(submission, time.process_time() - table.own_seconds - began)
+    id, began = f"{kind}-{table.accepted.visibilities}", time.process_time() - table.own_seconds
+
+    def spent() -> float:
+        return time.process_time() - table.own_seconds - began
+
+    submission, answered = quick_submission(api, id, requests[kind]), spent()
+    if submission.run.provisional:
+        submission = build_submission(api, id, requests[kind])
+    return AdmittedRun(submission, spent(), answered)

@@ -51,6 +51,7 @@ def main() -> int:
         help="unequal nodes, some with this or any fault that never heals",
     )
     parser.add_argument("--shards", action="store_true", help="make each plane of a facet a shard")
+    parser.add_argument("--vast", action="store_true", help="have workers plan every run")
     parser.add_argument("--episode", type=int, help="play only this one")
     parser.add_argument("--trace", action="store_true", help="print every event and log line")
     parser.add_argument("--keep-going", action="store_true", help="do not stop at a violation")
@@ -59,7 +60,16 @@ def main() -> int:
     sizes = [min(FAULTS_PER_EPISODE, flags.faults - start) for start in starts]
     settings = flags.nodes, flags.cores, flags.bug, flags.trace, flags.by_kind, flags.unconfirmed
     episodes = [
-        Episode(flags.seed, number, size, *settings, flags.late_commands, flags.sick, flags.shards)
+        Episode(
+            flags.seed,
+            number,
+            size,
+            *settings,
+            flags.late_commands,
+            flags.sick,
+            flags.shards,
+            flags.vast,
+        )
         for number, size in enumerate(sizes)
         if flags.episode in (None, number)
     ]

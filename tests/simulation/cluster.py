@@ -32,6 +32,7 @@ from skyfacet.runtime.simulated.library import EventLoop, simulated_library
 from skyfacet.runtime.simulated.network import Network
 from skyfacet.runtime.simulated.world import Machine, Process, World, this_thread
 from skyfacet.scheduler import links
+from skyfacet.service import planning
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.commits import DeposedError
@@ -103,6 +104,7 @@ class Cluster:
             patch.multiple(dismissals, children_of=_children_of, name_of_process=_name, kill=_kill),
             patch.object(supervisor.MemoryLimitEnforcer, "enforce", _nothing),
             patch.multiple(ForkServer, start=_nothing, fork=lambda *_: nullcontext(_Child())),
+            patch.object(planning, "_context_of_node", self._open_context),
             patch.object(
                 FacetWorker,
                 "time_test_calculation",
@@ -181,6 +183,9 @@ class Cluster:
         store, catalog = HedgedStore(self.store, self.store), None if for_worker else self.catalog
         return IdentifiedStore(store, lambda: STORE_IDENTITY, catalog)
 
+    def _open_context(self) -> Context:
+        return Context(self.catalog, self._open_store(), Limits())
+
     def _supervise(self, node: Node) -> None:
         nowhere = Path("/nonexistent")
         real = supervisor.Supervisor(node.settings, engine.RayFolders(nowhere, nowhere, nowhere))
@@ -214,7 +219,7 @@ class Cluster:
         node = self.nodes[parent.machine.name]
         node.processes[name] = process = self.world.process(node.machine, name, parent)
         if name == "api":
-            node.api = Context(self.catalog, self._open_store(), Limits())
+            node.api = self._open_context()
         elif name == "head":
             on_redis = any("redis" in flag for flag in launch.command[1:])
             self._heads[term] = SimulatedRayHead(process, node.redis if on_redis else HeadState())

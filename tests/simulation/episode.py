@@ -14,9 +14,11 @@ from dataclasses import dataclass
 from typing import Any
 from unittest.mock import patch
 
+from skyfacet.coordinator.passes import map as map_pass
 from skyfacet.runtime.simulated.backends import SimulatedStore
 from skyfacet.runtime.simulated.world import Machine, World
 from skyfacet.scheduler.links import SlowLinkDetector
+from skyfacet.service import sampling
 from skyfacet.store.hedged import HedgedStore
 from tests.faults.inside.bugs import BUGS, skip_reading_back
 from tests.simulation.cluster import Cluster, LogToTrace
@@ -49,6 +51,7 @@ class Episode:
     late_commands: str | None = None  # one of `DEFENCES`, to add an admin whose commands come late
     sick: str | None = None  # one of `SICKNESSES`, or "any"; the nodes are then unequal too
     shards: bool = False  # plan as for a vast cluster, with a shard for each plane
+    vast: bool = False  # runs are accepted by a sample, and workers plan them and check predicts
 
 
 @dataclass(frozen=True)
@@ -80,6 +83,8 @@ def play(episode: Episode) -> Outcome:
         _believe_the_first_put(lambda key: kind_of_object(key) == episode.unconfirmed)
     if episode.late_commands:
         weaken(episode.late_commands)
+    if episode.vast:
+        treat_as_vast()
     random, counts, failure = world.random, Counter[str](), None
     nodes = episode.nodes or random.randint(2, 5)
     cores = episode.cores or random.randint(1, 2)
@@ -96,6 +101,11 @@ def play(episode: Episode) -> Outcome:
     counts["virtual seconds"] = round(world.now)
     sys.stdout.flush()
     return Outcome(world.digest, counts, failure)
+
+
+def treat_as_vast() -> None:
+    sampling.MANY_CHUNKS = sampling.SAMPLE_CHUNKS = 6
+    map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 1, 2
 
 
 def _believe_the_first_put(is_chosen: Callable[[str], bool]) -> None:

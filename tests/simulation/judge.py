@@ -130,10 +130,14 @@ class Judge:
         leads = leader and leader.version == self._cluster.fences[sender]
         require(leads, 2, f"A deposed coordinator changed run {run.id}.")
         step = self.latest[run.id].steps_done
-        if run.steps_done > step and self._savers.pop(run.id, sender) is not sender:
-            restored = run_status(run).steps[step].statistics["facets_restored"]
-            require(restored, 2, f"Run {run.id} had checkpoints, but started again from nothing.")
-            self._counts["steps resumed by another coordinator"] += 1
+        # A pass is over once its result is held, though its step may be ended by a later leader.
+        if run.held or run.steps_done > step:
+            if self._savers.pop(run.id, sender) is not sender:
+                restored = (run.held or run_status(run).steps[step]).statistics["facets_restored"]
+                require(
+                    restored, 2, f"Run {run.id} had checkpoints, but started again from nothing."
+                )
+                self._counts["steps resumed by another coordinator"] += 1
         elif run.checkpoints:
             self._savers.setdefault(run.id, sender)
 

@@ -45,6 +45,12 @@ def test_a_thousand_faults_break_no_promise(by_kind: str, seed: int) -> None:
     assert "runs complete" in outcome.stdout
 
 
+def test_runs_that_workers_plan_break_no_promise() -> None:
+    outcome = simulate("--seed", 48, "--faults", 500, "--vast")
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "runs complete" in outcome.stdout
+
+
 def test_500_nodes_break_no_promise() -> None:
     outcome = simulate("--seed", 500, "--nodes", 500, "--faults", 50)
     assert outcome.returncode == 0, outcome.stdout + outcome.stderr

@@ -1,16 +1,10 @@
 """A run that an earlier version planned begins again. `test_earlier_homes.py` has real ones."""
 
-import signal
-import socket
-import subprocess
-import sys
 from dataclasses import replace
 
-import psutil
 import pytest
 
 from skyfacet.science.deconvolution import Cleaning
-from skyfacet.service import replanning
 from skyfacet.service.context import Context
 from skyfacet.service.limits import Limits
 from skyfacet.state.artifacts import Manifest, StoredImage
@@ -21,7 +15,7 @@ from skyfacet.state.runs import Runs, catalog_changes_for
 from skyfacet.state.users import User
 from skyfacet.store import write
 from skyfacet.workflows import complete_step
-from tests.support.clusters import has_ended, signal_all, wait_for
+from tests.support.planning import plan_once
 from tests.support.plans import new_epoch
 from tests.support.selfcal import STEP_FIGURES
 from tests.support.service import SIMULATION, Service, running_service
@@ -29,11 +23,6 @@ from tests.workflows.test_refining import REFINED
 
 NO_ERRORS = STEP_FIGURES | REFINED | {"phase_rms": 1, "phase_significance": 1, "threshold": 1}
 NO_ERRORS |= {"outliers_noise": 0}
-LEADER = """
-import asyncio, sys
-from skyfacet.coordinator.replanner import Replanner
-asyncio.run(Replanner(*sys.argv[1:], 1).begin_again("run"))
-"""
 
 
 class Driven:
@@ -64,8 +53,13 @@ class Driven:
         self.runs.catalog.commit({}, *catalog_changes_for(replace(self.run, **changes)))
 
     def begin_again(self, fenced: FencedRun | None = None) -> bool:
-        context = Context(self.runs.catalog, self.runs.store, Limits())
-        return replanning.begin_again(context, fenced or self.fenced())
+        """Have the coordinator's planner try once, and return False if the run must wait."""
+        context, fenced = (
+            Context(self.runs.catalog, self.runs.store, Limits()),
+            fenced or self.fenced(),
+        )
+        plan_once(context, fenced)
+        return not self.run.must_begin_again
 
 
 @pytest.fixture
@@ -158,17 +152,3 @@ def test_a_request_that_this_version_refuses_fails_and_keeps_its_products(old, c
     assert old.begin_again()
     assert (old.run.state, old.run.products) == ("failed", before.products)
     assert "was upgraded" in old.run.error
-
-
-def test_the_process_that_plans_again_dies_with_its_coordinator(tmp_path):
-    with socket.create_server(f"{tmp_path}/s", family=socket.AF_UNIX) as catalog:
-        catalog.settimeout(120)
-        leader = subprocess.Popen([sys.executable, "-c", LEADER, f"unix://{tmp_path}/s", tmp_path])
-        with leader, catalog.accept()[0]:
-            [planner] = psutil.Process(leader.pid).children()
-            planner.suspend()  # as if it had minutes of work left
-            leader.kill()
-    try:
-        wait_for(lambda: has_ended(planner), "the planner to end", 20)
-    finally:
-        signal_all([planner], signal.SIGKILL)

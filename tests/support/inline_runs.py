@@ -67,8 +67,8 @@ class InlineService(InlineWorkers):
             pages = source.footprint_pages()
             return plan_with_parts(image, pages, _RESOURCES, options, source.sampling), _RESOURCES
 
-        builder = WorkflowBuilder(self._context, "run", planner, finer_planner=planner)
-        return build_workflow(builder, new), builder.documents
+        builder = WorkflowBuilder(self._context, "run", planner)
+        return builder.with_spares(build_workflow(builder, new)), builder.documents
 
     def unfinished(self, until: str | tuple[str, ...], **request: Any) -> Run:
         """Return the record of a self-calibration that has just come to a step named `until`."""

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from skyfacet.coordinator.loop import Coordinator
 from skyfacet.coordinator.passes.base import retry_until_available
-from skyfacet.coordinator.replanner import Replanner
 from skyfacet.runtime.ray import RayRuntime
 from skyfacet.state.backends import open_catalog
 from skyfacet.state.commits import (
@@ -40,10 +39,7 @@ def main() -> None:
         identity = asyncio.run(retry_until_available(establish_store, flags.store, catalog))
         RayRuntime.attach(flags.engine, flags.host, flags.folder)
         runtime = RayRuntime(flags.store, identity, flags.fence)
-        replanner = Replanner(flags.catalog, flags.store, flags.fence)
-        coordinator = Coordinator(
-            runs, runtime, flags.node, flags.fence, flags.heartbeat, replanner
-        )
+        coordinator = Coordinator(runs, runtime, flags.node, flags.fence, flags.heartbeat)
         asyncio.new_event_loop().run_until_complete(coordinator.run())
     except* DeposedError:
         log.info("The coordinator on %s has been deposed", flags.node)

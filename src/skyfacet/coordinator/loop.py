@@ -28,7 +28,7 @@ from skyfacet.coordinator.passes.base import (
     retry_until_available,
 )
 from skyfacet.coordinator.patrol import CheckpointPatrol
-from skyfacet.coordinator.replanner import Replanner
+from skyfacet.coordinator.planning import RunPlanner
 from skyfacet.coordinator.run_queue import (
     RETRY_SECONDS,
     Delay,
@@ -98,10 +98,9 @@ class Coordinator:
         node: str,
         fence: int,
         heartbeat: Path | None,
-        replanner: Replanner | None = None,
     ) -> None:
         self._runs, self._fence, self._heartbeat = runs, fence, heartbeat
-        self._runtime, self._node, self._replanner = runtime, node, replanner
+        self._runtime, self._node = runtime, node
         self._tasks, spawn = asyncio.TaskGroup(), self._spawn
         self._clock = clock = PauseAwareClock()
         self._sharing = sharing = ClusterSharingPolicy(QueueState(), clock.now())
@@ -123,8 +122,9 @@ class Coordinator:
             watch.store_watch,
             Errands(fleet, watch.sound),
         )
+        planner = RunPlanner(context, self._may_be_planned)
         self._steps = StepRunner(
-            runs, context, queue, staffing, self._housing, dispatcher, watch, self._begin_again
+            runs, context, queue, staffing, self._housing, dispatcher, watch, planner
         )
 
     async def run(self) -> None:
@@ -161,12 +161,8 @@ class Coordinator:
     def _start_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> asyncio.Task[None]:
         return self._spawn(self._steps.run_step(id, entry, delay))
 
-    async def _begin_again(self, id: str) -> None:
-        """Have an earlier version's run planned afresh, once it is wanted and has gridders."""
-        while self._sharing.tickets[id].paused or not self._dispatcher.has_gridder(0):
-            await asyncio.sleep(TICK_SECONDS)
-        assert self._replanner
-        await self._replanner.begin_again(id)
+    def _may_be_planned(self, id: str) -> bool:
+        return not self._sharing.tickets[id].paused and self._dispatcher.has_gridder(0)
 
     def _worker_lost(self, worker: Worker, is_facet_worker: bool, stalled: bool) -> None:
         self._staffing.worker_lost(worker, is_facet_worker)

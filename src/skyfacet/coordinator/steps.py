@@ -3,8 +3,6 @@
 import asyncio
 import logging
 import math
-import time
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -19,7 +17,9 @@ from skyfacet.coordinator.passes.base import (
     PassContext,
     is_back,
     retry_until_available,
+    say_waiting,
 )
+from skyfacet.coordinator.planning import RunPlanner
 from skyfacet.coordinator.run_queue import (
     RETRY_SECONDS,
     Delay,
@@ -45,7 +45,7 @@ from skyfacet.state.commits import (
     RunEndedError,
     StepEndedError,
 )
-from skyfacet.state.records import LivePassProgress, Run
+from skyfacet.state.records import Run
 from skyfacet.state.runs import Runs, is_lost_to_restore
 
 log = logging.getLogger(__name__)
@@ -69,11 +69,11 @@ class StepRunner:
         housing: FacetHousing,
         dispatcher: UnitDispatcher,
         watch: FailureWatch,
-        begin_again: Callable[[str], Awaitable[None]],
+        planner: RunPlanner,
     ) -> None:
         self._runs, self._context, self._queue, self._staffing = runs, context, queue, staffing
         self._housing, self._dispatcher, self._watch = housing, dispatcher, watch
-        self._fleet, self._clock, self._begin_again = context.fleet, context.clock, begin_again
+        self._fleet, self._clock, self._planner = context.fleet, context.clock, planner
 
     async def run_step(self, id: str, entry: QueuedRun, delay: Delay | None) -> None:
         """Carry out one run's step, catching its errors, which would end this coordinator and the
@@ -100,9 +100,6 @@ class StepRunner:
             fenced = FencedRun(
                 self._runs, await retry_until_available(self._runs.get, id), self._fleet.fence
             )
-            if fenced.run.must_begin_again:
-                self._queue.enqueue(id, delay=partial(self._begin_again, id))
-                return
             delay = None
             try:
                 await self._succeed_or_fail(fenced, entry)
@@ -141,6 +138,10 @@ class StepRunner:
             await retry_until_available(fenced.fail, describe_error(error))
 
     async def _carry_out(self, fenced: FencedRun, entry: QueuedRun) -> None:
+        if fenced.run.lacks_plan:
+            entry.reserved = None
+            await self._planner.advance(fenced)
+            return
         demand, gridder_bytes = await retry_until_available(self._memory_needs_of, fenced.run)
         entry.reserved = None
         await self._await_gridder(fenced, gridder_bytes)
@@ -201,7 +202,7 @@ class StepRunner:
         while not self._dispatcher.has_gridder(size):
             if self._fleet.gridders and not (told or self._staffing.adopting):
                 wanted = f"a node with --gridder-memory {math.ceil(size / SLACK / MIB)}MiB"
-                await self._say_waiting(fenced, wanted)
+                await say_waiting(fenced, wanted)
                 told = True
             await asyncio.sleep(0.2)
 
@@ -216,7 +217,7 @@ class StepRunner:
         with suppress(RunEndedError, StepEndedError):
             await retry_until_available(fenced.warn, warning)
         retry_at = self._clock.now() + MISSING_RETRY_SECONDS
-        await self._say_waiting(fenced, f"the lost object {key} to be restored")
+        await say_waiting(fenced, f"the lost object {key} to be restored")
         while self._clock.now() < retry_at:
             await asyncio.sleep(MISSING_POLL_SECONDS)
             if await is_back(self._runs.store, lost):
@@ -225,17 +226,12 @@ class StepRunner:
     async def _rest(self, fenced: FencedRun) -> None:
         if seconds := math.ceil(self._watch.rest_left(fenced.run.id)):
             reason = f"a retry alone, after {seconds} s in quarantine for repeated worker crashes"
-            await self._say_waiting(fenced, reason)
+            await say_waiting(fenced, reason)
         while self._watch.rest_left(fenced.run.id):
             await asyncio.sleep(REST_POLL_SECONDS)
-
-    async def _say_waiting(self, fenced: FencedRun, reason: str) -> None:
-        await retry_until_available(
-            fenced.publish, LivePassProgress(fenced.run.progress, 0.0, 0, reason, time.time())
-        )
 
     async def _await_admission(self, fenced: FencedRun, entry: QueuedRun) -> Homes:
         self._housing.admit()
         if not (await asyncio.wait([entry.admitted], timeout=1.0))[0]:
-            await self._say_waiting(fenced, "memory on the facet workers, or its turn")
+            await say_waiting(fenced, "memory on the facet workers, or its turn")
         return await asyncio.shield(entry.admitted)

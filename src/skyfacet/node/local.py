@@ -329,8 +329,8 @@ def _choose_node_resources(settings: LocalSettings, runs: Runs) -> tuple[int, in
     with suppress(UnavailableError):
         for id in runs.waiting():
             with suppress(DamagedError, ConflictError):  # the coordinator will deal with that run
-                if (run := runs.get(id)).must_begin_again:  # it is planned for this cluster
-                    continue
+                if (run := runs.get(id)).must_begin_again or run.provisional:
+                    continue  # it will be planned for this cluster
                 ahead = workflow_of(runs.store, run).replay(run.steps[:-1]).forecast
                 for ref in {step.data.plan for step in ahead}:
                     plan = Plan.decode(bytes(read(runs.store, ref)))

@@ -46,7 +46,7 @@ from skyfacet.node.settings import (
     reserve_private_port,
 )
 from skyfacet.node.tls import client_hello
-from skyfacet.state.backends import open_catalog
+from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
 from skyfacet.state.identity import open_cluster_store
 from skyfacet.state.records import Leader, decode
 from skyfacet.state.versions import require_known_format
@@ -304,6 +304,7 @@ class Supervisor:
         command = engine.raylet_command(self._settings, self._folders, self._relay.address)
         unit_log = os.environ.get(UNIT_LOG) or str(self._folders.run)
         variables = {EPOCH: str(term.leader.session), UNIT_LOG: unit_log}
+        variables |= {NODE_CATALOG: self._settings.catalog, NODE_STORE: self._settings.store}
         cache = os.environ.get(FOLDER_VARIABLE) or Path(self._settings.scratch) / "cache"
         variables[FOLDER_VARIABLE] = str(Path(cache).absolute())
         return LaunchSpec(command, term.leader.session, variables)

@@ -62,7 +62,7 @@ class Precision:
 
     wanted: float
     kernel: float
-    spare: Ref | None = None  # the plan of a repeat, named here so that it is checked and deleted
+    spare: Ref | None = None  # the order for the plan of a repeat, or that plan once it is made
     of_model: float = 0.0  # the error of the prediction that is subtracted, if it misses
     model_floor: float = 0.0  # Jy/beam: the same, if the baselines that see the model are left out
 

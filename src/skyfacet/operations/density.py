@@ -91,6 +91,7 @@ class Density(Reduce):
         return table.flag if table else lambda chunk: chunk
 
 
+@dataclass(frozen=True)
 class WeighingMemory(OperationMemory):
     """The memory for imaging weights, or for summing their density.
 

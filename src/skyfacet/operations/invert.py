@@ -252,6 +252,7 @@ class Psf(Invert):
         return fitted_beam(image, store)
 
 
+@dataclass(frozen=True)
 class CorrectingMemory(OperationMemory):
     """The memory for correcting the data by a table of gains."""
 

@@ -55,6 +55,7 @@ _PIXEL_BYTES, _SPECTRUM_BYTES = 16, 18  # that facets hold for each pixel of the
 _FEW_CHUNKS = 2000  # so few can be cut and planned several times while the user waits
 _MANY_TO_CUT = 20_000  # in one batch: the whole table's are then counted before any is read
 _MANY_READS = 8  # of one chunk in a pass. Those that ingest has made are cut into two or three.
+_SAMPLING_MARGIN = 2.0  # by which the parts that a sample shows may be too many, or too few
 _SHARES_OF_ROOM = 1.0, 0.4, 0.0
 
 _JUDGED_AT_ONCE = 2**15
@@ -63,6 +64,10 @@ _CHUNKS_AT_ONCE = 32
 
 TooLarge = Callable[[NDArray[np.void]], NDArray[np.bool_]]
 """A function that says, of each of some chunks' footprints, whether it must be cut into parts."""
+
+
+class TooManyPartsError(BadInputError):
+    """So many chunks are too large for a gridder that they cannot all be cut."""
 
 
 class _CutTable(NamedTuple):
@@ -178,7 +183,9 @@ def _cut_table(
                 held = needed
                 wide = judge_for(found)(found)
             in_all = count_to_cut() if wide.sum() > _MANY_TO_CUT else 0
-            split = SplitChunks.cut(found, sampling, judge_for(found), first, compared, in_all)
+            split = SplitChunks.cut(
+                found, sampling, judge_for(found), first, compared, in_all, options.stands_for
+            )
             if len(split.parts):  # their footprints are of all their rows, outliers included
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
@@ -293,6 +300,7 @@ class SplitChunks:
         first_chunk: int = 0,
         image: ImageGeometry | None = None,
         in_all: int = 0,
+        stands_for: float = 1.0,
     ) -> Self:
         """Cut the chunks that are too large, and read only their coordinates.
 
@@ -303,6 +311,7 @@ class SplitChunks:
             first_chunk: the index of the first of `whole`, if that is one batch of a longer table.
             image: that of a pass that compares samples, whose neighbourhoods are then never cut.
             in_all: how many chunks of that longer table are known to be too large.
+            stands_for: as in `PlanOptions`.
         """
         wide = np.flatnonzero(too_large(whole)).tolist()
         if not wide:
@@ -317,7 +326,8 @@ class SplitChunks:
                 tables.append(np.array(list(nodes), PART))
                 outlines.append(np.array(found))
                 count += len(nodes)
-                _require_few_enough(count * in_all // (first + len(indices)), in_all)
+                expected = count * in_all // (first + len(indices))
+                _require_few_enough(expected, in_all, stands_for)
         parts, outlined = np.concatenate(tables), np.concatenate(outlines)
         _, leading = np.unique(parts["chunk"], return_index=True)
         parts["leading"][leading] = True
@@ -382,15 +392,19 @@ def regrouping_would_help(parts: int, chunks: int) -> bool:
     return parts >= _MANY_READS * chunks
 
 
-def _require_few_enough(parts: int, chunks: int) -> None:
-    if parts <= MAX_PARTS:
+def _require_few_enough(parts: int, chunks: int, stands_for: float = 1.0) -> None:
+    """Raise `TooManyPartsError`, or only `BadInputError` if a sample leaves that in doubt."""
+    margin = _SAMPLING_MARGIN if stands_for > 1 else 1
+    if parts * stands_for * margin <= MAX_PARTS:
         return
+    parts, chunks = (int(each * stands_for / margin) for each in (parts, chunks))
+    error = TooManyPartsError if parts > MAX_PARTS else BadInputError
     if regrouping_would_help(parts, chunks):
-        raise BadInputError(
+        raise error(
             f"{chunks:,} chunks each span so much of the uv plane that a pass would read them "
             f"{parts // chunks} times: run `skyfacet regroup`, and use its result."
         )
-    raise BadInputError(
+    raise error(
         f"At least {chunks:,} chunks are too large for a gridder in this pass: give the gridders "
         "more memory, or ask for a smaller image or fewer sub-bands."
     )

@@ -119,7 +119,7 @@ def plan_groups(
     if options.is_spare and (refolds or not fits):
         raise BadInputError(_NO_ROOM_FOR_SPARE)
     if fits:
-        if refolds:
+        if refolds and not options.may_refold and options.stands_for == 1:
             _refuse_if_more_slots_help(plan, resources, fit)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
@@ -199,7 +199,8 @@ def _nearest_fit(
         if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
             break
         best, has_free_nodes = plan, (faceting.facets_per_axis + 1) ** 2 < resources.facet_workers
-        if overrun == 1 and (options.is_spare or not has_free_nodes or folding <= _SLOW_FOLDING):
+        takes_first = options.is_spare or options.stands_for > 1
+        if overrun == 1 and (takes_first or not has_free_nodes or folding <= _SLOW_FOLDING):
             break
         if _is_hurried(groups, options) and plan.gridder_bytes > resources.gridder_memory:
             break  # smaller facets do little for gridders

@@ -44,10 +44,11 @@ class LargestChunk(NamedTuple):
         return LargestChunk(*(sizes.max(initial=known).item() for sizes, known in pairs))
 
 
+@dataclass(frozen=True)
 class OperationMemory:
     """Upper bounds, in bytes, on what an operation needs besides the transform.
 
-    An operation that needs any has a subclass in its own module. A plan serves several operations,
+    An operation that needs any has a dataclass in its own module. A plan serves several operations,
     so it has room for the sum of their needs on a gridder, and for the greatest of each other need.
     """
 
@@ -160,6 +161,8 @@ class PlanOptions:
     source_bytes: int = 0  # of each gridder's memory, for making chunks that are not stored
     held_bytes: HeldBytes = field(default_factory=HeldBytes)
     is_spare: bool = False  # the run can do without it, so a refusal need not say what would fit
+    stands_for: float = 1.0  # so many chunks each, if they are a sample that only shows what fits
+    may_refold: bool = False  # facets may spend most of the pass on folding planes again
 
     @property
     def kernel_accuracy(self) -> float:

@@ -19,7 +19,12 @@ from skyfacet.api.schemas import (
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, ConflictError, NotFoundError, UnavailableError
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
-from skyfacet.planning.parts import LastTable, plan_with_parts, regrouping_would_help
+from skyfacet.planning.parts import (
+    LastTable,
+    TooManyPartsError,
+    plan_with_parts,
+    regrouping_would_help,
+)
 from skyfacet.planning.planner import too_little_memory_error
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
@@ -33,6 +38,7 @@ from skyfacet.service.quotas import (
 )
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.room import unwritten_bytes
+from skyfacet.service.sampling import SampledContext
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
@@ -64,7 +70,7 @@ def submit(context: Context, id: str, new: NewRun, caller: User) -> Run:
     with suppress(NotFoundError):
         return _require_same_request(context.runs.get(id), new)
     require_queue_space(context.runs.tickets().values(), context.limits.queued_runs, caller)
-    submission = context.run_in_child_process(partial(build_submission, context, id, new))
+    submission = context.run_in_child_process(partial(quick_submission, context, id, new))
     run = submission.run
     records = record_bytes(run) + steps_bytes(run, len(run.agenda.forecast))
     if not (isinstance(new, NewRegroup) and _has_reserved(context, new, id)):
@@ -97,19 +103,38 @@ def _submit_regrouping(
     return context.runs.submit(submission, reservation)
 
 
-def build_submission(context: Context, id: str, new: NewRun) -> Submission:
+def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
+    """Check a request, and plan its run, or only a sample of its chunks if they are many.
+
+    What lacks the memory for a sample lacks it for the whole. Any other refusal may be the sample's
+    alone, so the whole then decides.
+    """
+    if sampled := SampledContext.if_vast(context, new):
+        try:
+            return sampled.provisional(build_submission(sampled, id, new))
+        except (TooLittleMemoryError, TooManyPartsError):
+            raise
+        except BadInputError:
+            pass
+    return build_submission(context, id, new)
+
+
+def build_submission(
+    context: Context, id: str, new: NewRun, may_refold: bool = False
+) -> Submission:
     """Check a request and plan its run. This stores nothing."""
-    plan_pass = partial(_plan, context, new.options, last={})
+
+    plan_for = partial(plan_pass, context, new.options, may_refold=may_refold)
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
-        plan, resources = plan_pass(*arguments)
+        plan, resources = plan_for(*arguments)
         parts, cut = len(plan.parts), int(plan.parts["leading"].sum())
         is_slow = parts > _MANY_PARTS and regrouping_would_help(parts, cut)
         if is_slow and _CUT_CHUNKS not in builder.warnings:
             builder.warnings.append(_CUT_CHUNKS)
         return plan, resources
 
-    builder = WorkflowBuilder(context, id, planner, finer_planner=partial(plan_pass, is_spare=True))
+    builder = WorkflowBuilder(context, id, planner)
     workflow: Workflow
     if isinstance(new, NewRegroup):
         observation, resources = (
@@ -156,7 +181,7 @@ def _refusal_of_whole_run(
         source: ChunkSource, image: ImageGeometry, duties: ExtraPassWork | None, facets: int | None
     ) -> tuple[Plan, WorkerResources]:
         images.append((image, duties or ExtraPassWork()))
-        return _plan(context, new.options, source, image, duties, facets, enough)
+        return plan_pass(context, new.options, source, image, duties, facets, enough)
 
     assert not isinstance(new, NewRegroup)
     for _ in range(_MAX_REPLANS):
@@ -184,7 +209,7 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     request = request.model_copy(update={"selection": replace(request.selection, independent=True)})
     observation, chunks, _ = InvertInputs(context, request, bool(request.selection)).whole
     image, duties = request.image, duties_of(request)
-    plan, resources = _plan(context, request.options, chunks, image, duties)
+    plan, resources = plan_pass(context, request.options, chunks, image, duties)
     source = capacity.source_of(observation.streamed, context.store.remote)
     figures = plan.summary()
     each = observation.chunk_bytes / max(observation.accepted.visibilities, 1)
@@ -203,7 +228,7 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
 
     def planner(*arguments: Any) -> tuple[Plan, WorkerResources]:
         source, image, duties, facets = arguments
-        return _plan(context, new.options, source, image, duties, facets, resources)
+        return plan_pass(context, new.options, source, image, duties, facets, resources)
 
     stored = (
         capacity.VISIBILITY_BYTES
@@ -229,7 +254,7 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     )
 
 
-def _plan(
+def plan_pass(
     context: Context,
     wishes: RunOptions,
     source: ChunkSource,
@@ -239,6 +264,7 @@ def _plan(
     cluster: WorkerResources | None = None,
     is_spare: bool = False,
     last: LastTable | None = None,
+    may_refold: bool = False,
 ) -> tuple[Plan, WorkerResources]:
     """Plan a pass for the live nodes, or failing that, for all the nodes that may come back.
 
@@ -254,7 +280,9 @@ def _plan(
         wishes.accuracy, facets or wishes.facets, wishes.subgrids, duties or ExtraPassWork()
     )
     options = replace(options, source_bytes=source.working_bytes, held_bytes=source.held_bytes)
-    options = replace(options, is_spare=is_spare)
+    options = replace(
+        options, is_spare=is_spare, stands_for=source.stands_for, may_refold=may_refold
+    )
 
     def plan_for(resources: WorkerResources) -> tuple[Plan, WorkerResources]:
         pages, readers = source.footprint_pages(), (source.sampling, chunk, source.footprint_pages)

@@ -12,7 +12,7 @@ from skyfacet.science.calibration import Span
 from skyfacet.service.context import Context
 from skyfacet.service.repeats import require_distinct_samples, require_no_copies
 from skyfacet.state.records import Observation
-from skyfacet.state.sources import ChunkSource, whole_source
+from skyfacet.state.sources import ChunkSource
 from skyfacet.state.views import View
 
 _FRAMES_APART = 1.55e-7  # radians: the most by which a direction differs between FK5 and ICRS
@@ -39,10 +39,7 @@ class InvertInputs:
     def __init__(self, context: Context, request: PlanRequest, needs_weight: bool = True) -> None:
         self._request = request
         self._members = list(map(context.observations.get, request.observations))
-        if len(self._members) == 1:
-            self._sources = [context.source(self._members[0])]
-        else:
-            self._sources = [whole_source(context.store, each) for each in self._members]
+        self._sources = list(map(context.source, self._members))
         if getattr(request, "cleaning", None) and not request.pointing:
             self._require_one_pointing()
         if not request.selection.centre:

@@ -47,7 +47,7 @@ class Limits:
     plans: int = 2  # being made at once; sealing, which also reads a whole chunk table, counts too
     verifications: int = 2
     views: int = 6  # tiles being made for the viewer: as many as a browser asks for at once
-    plan_seconds: float = 3600.0  # for one plan or the like; the largest known takes 12 minutes
+    plan_seconds: float = 3600.0  # for one plan or the like, such as a vast forecast
     plan_bytes: int = 16 * 1024 * MIB  # of memory, likewise
     catalog_bytes: int = 100 * MIB  # of records: 40 users then fill half of etcd's 8 GiB
     history_bytes: int = 48 * MIB  # committed at once, and in ten minutes: 40 users fill the rest

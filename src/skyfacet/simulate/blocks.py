@@ -73,6 +73,9 @@ class Blocks:
     def group_count(self) -> int:
         return int(self._first_groups[-1])
 
+    def first_group(self, block: int) -> int:
+        return int(self._first_groups[block])
+
     def span(self, block: int) -> range:
         """Return the range of row numbers of a block of dumps."""
         dumps, each = self._dumps[block], self._tracks.rows_per_dump

@@ -129,6 +129,9 @@ class Simulation:
         """The number of blocks of dumps whose rows are sorted together."""
         return len(self._blocks)
 
+    def first_chunk(self, block: int) -> int:
+        return self._blocks.first_group(block) * len(self._bands)
+
     def sampling(self, index: int) -> Sampling:
         if not 0 <= index < self.chunk_count:
             raise IndexError(f"There is no chunk {index} among {self.chunk_count}.")

@@ -10,6 +10,9 @@ from skyfacet.errors import BadInputError
 from skyfacet.store import Store
 from skyfacet.store.hedged import HedgedStore
 
+NODE_CATALOG, NODE_STORE = "SKYFACET_NODE_CATALOG", "SKYFACET_NODE_STORE"
+"""The variables in which a node gives its workers the URLs that it was started with."""
+
 
 def open_store(
     url: str | os.PathLike[str],

@@ -250,7 +250,10 @@ class ChunkTable:
         """Yield every chunk's footprint, times and weight as `SUMMARY` records, a page
         at a time.
         """
-        return (np.frombuffer(read(self._store, page), SUMMARY) for page in self._pages)
+        return map(self.summaries_in, range(len(self._pages)))
+
+    def summaries_in(self, page: int) -> NDArray[np.void]:
+        return np.frombuffer(read(self._store, self._pages[page]), SUMMARY)
 
     def digests_of_weighted_chunks(self) -> NDArray[np.uint64]:
         """Return half of the checksum of each chunk that is not all flagged."""

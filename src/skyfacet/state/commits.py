@@ -20,6 +20,7 @@ import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from skyfacet.catalog import ABSENT, MAX_KEYS, Catalog, is_nearly_full
 from skyfacet.errors import (
@@ -36,6 +37,7 @@ from skyfacet.state.records import (
     AbandonedSteps,
     Agenda,
     Checkpoint,
+    HeldResult,
     LivePassProgress,
     QueueState,
     Run,
@@ -55,7 +57,7 @@ from skyfacet.state.runs import (
     with_final_state,
     write_document,
 )
-from skyfacet.store import Ref, delete_many, read, write
+from skyfacet.store import Ref, delete_many, read
 
 MAX_RECEIPTS = MAX_KEYS - 2
 """The most receipts in one commit, which must also expect the leader's record and the run's."""
@@ -233,9 +235,8 @@ class FencedRun:
 
         def change(run: Run) -> Run:
             stored = max(run.stored_bytes, agenda.held_bytes)
-            run = replace(
-                run, agenda=agenda, checkpoints={}, lost_progress=0.0, stored_bytes=stored
-            )
+            run = replace(run, agenda=agenda, checkpoints={}, held=None)
+            run = replace(run, lost_progress=0.0, stored_bytes=stored)
             run = _with_warnings(run, agenda.warnings)
             if not is_last:  # one that began again may have yet to regain its progress
                 return (
@@ -257,17 +258,26 @@ class FencedRun:
                 return [ref for ref in self._runs.referenced_objects(before) if ref not in kept]
         return list(refs_in(before.checkpoints))
 
-    def begin_again(self, submission: Submission) -> None:
-        """Set an earlier version's steps aside, and go on as the new run of `submission` would.
+    def hold(self, result: HeldResult) -> None:
+        """Keep the step's result, so that no fault loses it while a spare plan is sought."""
+        self._commit(lambda run: replace(run, held=result))
 
-        The run keeps its place in the queue. Its progress is withheld until it has been regained.
+    def name_spare(self, workflow: Ref) -> None:
+        """Give the run a workflow that has the answer to the order of its held result."""
+        assert self.run.held
+        answered = replace(self.run.held, order=None)
+        self._commit(lambda run: replace(run, workflow=workflow, held=answered))
+
+    def begin_again(self, submission: Submission) -> None:
+        """Go on as the new run of `submission` would, whose documents have been stored.
+
+        The run keeps its place in the queue. Any steps of an earlier version are set aside, and
+        its progress is withheld until it has been regained.
         """
         before, new = self.run, submission.run
-        for ref, document in submission.documents.items():
-            write(self.store, ref.key, document)
 
         def change(run: Run) -> Run:
-            if not run.must_begin_again:
+            if not (run.provisional or run.must_begin_again):
                 return run
             old = run.agenda
             expired = (s.manifest for s in run.steps_ever if s.manifest and run.has_expired(s.name))
@@ -282,7 +292,8 @@ class FencedRun:
             notice = [_BEGUN_AGAIN] if run.started else []
             return _with_saved_share(_with_warnings(run, [*notice, *new.warnings]), 0)
 
-        self._commit(change, ends_wait=True)
+        ticket = partial(self._runs.ticket_with_effort, before.id, submission.ticket.effort)
+        self._commit(change, ends_wait=True, also=ticket)
         self.delete(refs_in(before.checkpoints))
 
     def warn(self, warning: str) -> None:
@@ -324,10 +335,11 @@ class FencedRun:
         new: Mapping[str, bytes] | None = None,
         ends_wait: bool = False,
         spent: Sequence[str] = (),
+        also: Callable[[], dict[str, bytes]] = dict,
     ) -> None:
         """Commit `change` to the run's record, and create those keys of `new` that do not exist.
 
-        The keys that are `spent` are deleted.
+        The keys that are `spent` are deleted. `also` gives more to put, before each try.
         """
         catalog, new = self._runs.catalog, dict(new or {})
         while True:
@@ -336,7 +348,7 @@ class FencedRun:
             put, delete = catalog_changes_for(run)
             delete += [f"live/{run.id}"] if ends_wait and not run.paused else []
             expect = {"leader": self._fence, f"runs/{run.id}": version} | dict.fromkeys(new, ABSENT)
-            if catalog.commit(expect, put | new, [*delete, *spent]) is not None:
+            if catalog.commit(expect, put | new | also(), [*delete, *spent]) is not None:
                 self.run, self.record_bytes = run, len(put[f"runs/{run.id}"])
                 return
             check_fence(catalog, self._fence)

@@ -4,7 +4,7 @@ Nothing that has finished is rewritten, so an upgrade cannot harm it, takes no t
 well on a backup that is restored later. Each function here is given what any of these formats
 stored, and makes up for what the earlier ones lack. A new field with a default needs none.
 
-The one thing that an upgrade rewrites is a run that `must_begin_again`: see `service.replanning`.
+The one thing that an upgrade rewrites is a run that `must_begin_again`: see `service.planning`.
 """
 
 import re

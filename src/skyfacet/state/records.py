@@ -284,6 +284,18 @@ class Agenda:
 
 
 @dataclass(frozen=True)
+class HeldResult:
+    """The result of the step under way, which cannot end until a spare plan has been sought.
+
+    Whether there is room for one decides whether the result is kept, or is made again.
+    """
+
+    manifest: Ref
+    statistics: dict[str, float]
+    order: Ref | None  # for that plan, until the run's workflow has the answer
+
+
+@dataclass(frozen=True)
 class Provenance:
     """The software version, settings and inputs of a run, which its output files carry."""
 
@@ -321,6 +333,8 @@ class Run:
     off_grid: int | None = None  # from the manifest, so that a status never needs the store
     dishes: dict[str, float] = field(default_factory=dict)  # metres, by the observations' ids
     format: int = 0  # of the version that planned it. Those before format 4 did not say.
+    provisional: bool = False  # its workflow and plans are of a sample, and are never carried out
+    held: HeldResult | None = None
 
     @property
     def steps(self) -> tuple[Step, ...]:
@@ -373,6 +387,11 @@ class Run:
         """
         chooses = self.kind in ("solve", "selfcal") or self.cleans
         return self.format < FORMAT_VERSION and self.state in ("queued", "running") and chooses
+
+    @property
+    def lacks_plan(self) -> bool:
+        """Whether a worker must plan before it can go on: see `service.planning`."""
+        return self.provisional or self.must_begin_again or self.held is not None
 
     @property
     def cleans(self) -> bool:

@@ -144,7 +144,9 @@ def with_final_state(run: Run, state: RunState, now: float | None = None) -> Run
     """Return the record in a final state. It now counts for only what it has stored."""
     run = replace(run, state=state, finished=now or time.time(), stored_bytes=bytes_written(run))
     keeps_receipts = run.kind != "regroup" and run.progress > 0  # see `Runs.sweep`
-    return replace(run, checkpoints={}, paused=False, receipts=run.receipts * keeps_receipts)
+    return replace(
+        run, checkpoints={}, held=None, paused=False, receipts=run.receipts * keeps_receipts
+    )
 
 
 def is_lost_to_restore(run: Run, key: str) -> bool:
@@ -208,6 +210,14 @@ class Submission:
                 "This run has too many parts: share its observations, sub-bands or cycles between "
                 "several runs, or simplify its selection."
             )
+
+
+@dataclass(frozen=True)
+class Refusal:
+    """Why a queued run cannot be planned. It waits if that `may_pass`, and otherwise fails."""
+
+    sentence: str
+    may_pass: bool
 
 
 def _no_result(run: Run) -> ConflictError:
@@ -462,6 +472,11 @@ class Runs:
         tickets = [(key.removeprefix("queue/"), _decode_ticket(entry)) for key, entry in entries]
         return dict(sorted(tickets, key=lambda each: each[1].accepted))
 
+    def ticket_with_effort(self, id: str, effort: float | None) -> dict[str, bytes]:
+        """Return a queued run's new ticket, for a commit that expects the run's version."""
+        entry = self.catalog.get(key := f"queue/{id}")
+        return {key: encode(replace(_decode_ticket(entry), effort=effort))} if entry else {}
+
     def queued(self) -> list[Run]:
         """List the runs in the queue. Some may have ended by the time that they are read."""
         records = get_all(self.catalog, [f"runs/{id}" for id in self.waiting()])
@@ -580,9 +595,12 @@ class Runs:
         yet.
         """
         step = self.predicting_step(run)
+        if run.provisional and 0 <= index < run.observation.accepted.chunks:
+            return None
         chunks = self._predicted_chunks(step.plan)
         if not 0 <= index < len(chunks):
-            raise NotFoundError(f"Run {run.id} has chunks 0 to {len(chunks) - 1}, not {index}.")
+            last = run.observation.accepted.chunks - 1
+            raise NotFoundError(f"Run {run.id} has chunks 0 to {last}, not {index}.")
         keys = {unit: receipt_key(run.id, step.name, unit) for unit in chunks.units(index)}
         entries = get_all(self.catalog, list(keys.values()))
         if len(entries) < len(keys):
@@ -649,6 +667,8 @@ class Runs:
         deletes what never was, and deleting a run deletes all that is.
         """
         named = [ref for step in run.steps_ever for ref in self._artifacts(run, step)]
+        if run.held:
+            named += refs_in(decode(Manifest, read(self.store, run.held.manifest)))
         named += refs_in(run)
         return [ref for ref in dict.fromkeys(named) if ref.key.startswith(folder(run.id))]
 

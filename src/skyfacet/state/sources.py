@@ -15,6 +15,7 @@ from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling
 from skyfacet.data.contents import Contents
 from skyfacet.data.parts import ChunkOrPart, ChunkPart, HeldBytes
 from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import (
     decode_coordinates,
     decode_visibilities,
@@ -73,6 +74,11 @@ class ChunkSource(ABC):
     def held_bytes(self) -> HeldBytes:
         """The memory of a chunk while parts are cut from it, which a plan must allow too."""
         return HeldBytes()
+
+    @property
+    def stands_for(self) -> float:
+        """How many chunks each of these stands for, which is over 1 only in a `TableSample`."""
+        return 1.0
 
     @abstractmethod
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
@@ -181,6 +187,15 @@ class WholeSource(ChunkSource):
         time.
         """
 
+    @property
+    @abstractmethod
+    def page_count(self) -> int:
+        """How many arrays `summaries` yields."""
+
+    @abstractmethod
+    def page(self, number: int) -> tuple[int, NDArray[np.void]]:
+        """Return one of those arrays, after the index of its first chunk."""
+
     def encoded(self, index: int) -> list[Bytes]:
         """Return a chunk encoded as a list of buffers.
 
@@ -288,6 +303,13 @@ class _StoredChunkSource(WholeSource):
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._table.summaries()
 
+    @property
+    def page_count(self) -> int:
+        return len(self._table.pages())
+
+    def page(self, number: int) -> tuple[int, NDArray[np.void]]:
+        return number * chunk_table.PAGE_ROWS, self._table.summaries_in(number)
+
     def expect(self, indices: Iterable[int]) -> None:
         self._table.expect(indices)
 
@@ -322,6 +344,13 @@ class _GeneratedChunkSource(WholeSource):
 
     def summaries(self) -> Iterator[NDArray[np.void]]:
         return self._simulation.summaries()
+
+    @property
+    def page_count(self) -> int:
+        return self._simulation.block_count
+
+    def page(self, number: int) -> tuple[int, NDArray[np.void]]:
+        return self._simulation.first_chunk(number), self._simulation.block_summaries(number)
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
         return map(self._simulation.block_footprints, range(self._simulation.block_count))

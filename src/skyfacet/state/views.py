@@ -84,6 +84,10 @@ class View(ChunkSource):
         return sum(source.working_bytes for source in self._sources)
 
     @property
+    def stands_for(self) -> float:
+        return max(source.stands_for for source in self._sources)
+
+    @property
     def held_bytes(self) -> HeldBytes:
         (row, sample), selection = super().held_bytes, self.observation.selection
         if selection.has_conditions:  # masks of rows, and a copy of the weights

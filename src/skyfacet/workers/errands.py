@@ -7,13 +7,18 @@ names, so it may be repeated anywhere, or be called off at any moment.
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
+from pkgutil import resolve_name
 from typing import Generic, Protocol, TypeVar
 
 from skyfacet.errors import DamagedError
 from skyfacet.scheduler.messages import WorkAbandonedError
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.probes import is_damaged
+from skyfacet.state.records import Run
+from skyfacet.state.runs import Refusal, Submission
 from skyfacet.store import Ref, Store, exists
+from skyfacet.system.killable import DeadlineError, ForkServer, StoppedError
 
 T = TypeVar("T", covariant=True)
 
@@ -22,6 +27,12 @@ ERRANDS_OF_A_KIND = 2
 
 ERRAND_THREADS = 8
 CHECKING_THREADS = 16
+
+PLAN_SECONDS, PLAN_BYTES = 3600.0, 16 * 2**30
+"""The most that planning one run may take. The true run takes a tenth and a third of these."""
+
+_PLANNING = "skyfacet.service.planning"  # which only a child process imports
+_PLANNERS = ForkServer(_PLANNING, "skyfacet.simulate")
 
 Wanted = Callable[[], bool]
 """A function that says whether the coordinator still waits for an errand."""
@@ -69,3 +80,25 @@ class ReadBack:
 
     def __call__(self, store: Store, wanted: Wanted) -> bool | None:
         return is_damaged(store, self.ref)
+
+
+@dataclass(frozen=True)
+class MakePlans:
+    """Make the plans that a run lacks, in a child process: see `service.planning.make_plans`."""
+
+    run: Run
+
+    def __call__(self, store: Store, wanted: Wanted) -> Submission | Ref | Refusal:
+        try:
+            with _PLANNERS.fork(PLAN_BYTES) as child:
+                return child.call(partial(_plan_in_child, self.run), PLAN_SECONDS, wanted)
+        except StoppedError:
+            raise WorkAbandonedError from None
+        except (DeadlineError, MemoryError):
+            limits = f"{PLAN_SECONDS:,.0f} seconds or {PLAN_BYTES >> 30} GiB"
+            sentence = f"Planning took more than {limits}: ask for less data or a smaller image."
+            return Refusal(sentence, may_pass=False)
+
+
+def _plan_in_child(run: Run) -> Submission | Ref | Refusal:
+    return resolve_name(f"{_PLANNING}:plan_on_this_node")(run)

@@ -147,7 +147,6 @@ class Gridder(WorkerActor[_State]):
         "receipts": MAX_WRITING,
         "adopted": 4,
         "log": 2,
-        "errands": 1,
     }
     # The page cache would speed up reading a prediction straight back. It is off because a gridder
     # writes much and reads none of it: past the cache, files of 2.4 MB were written at 1,412 and

@@ -12,11 +12,11 @@ import msgspec
 from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Map, Rewrite
 from skyfacet.state.commits import FencedRun
-from skyfacet.state.records import QueueEntry, Run, decode, encode
+from skyfacet.state.records import HeldResult, QueueEntry, Run, decode, encode
 from skyfacet.state.runs import Submission
 from skyfacet.state.versions import FORMAT_VERSION
 from skyfacet.store import Ref, Store, read
-from skyfacet.workflows.base import RunDocuments, Workflow
+from skyfacet.workflows.base import RunDocuments, SpareWantedError, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube import Cube
@@ -39,9 +39,7 @@ WORKFLOWS: list[type[Workflow]] = [
 def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -> Submission:
     """Return a run at the first step of its workflow. `fields` are the rest of its record."""
     history = workflow.replay(())
-    document = documents.add(
-        "workflow", encode([type(workflow).__name__, encode(workflow).decode()])
-    )
+    document = register_workflow(workflow, documents)
     stored_bytes = workflow.max_bytes(history.forecast)
     agenda = workflow.agenda(())
     run = Run(documents.run, workflow=document, agenda=agenda, stored_bytes=stored_bytes, **fields)
@@ -53,6 +51,10 @@ def new_submission(workflow: Workflow, documents: RunDocuments, **fields: Any) -
         run.owner, run.priority, needs=tuple(sorted(documents.needs)), effort=effort
     )
     return Submission(run, ticket, documents.contents, documents.max_facets)
+
+
+def register_workflow(workflow: Workflow, documents: RunDocuments) -> Ref:
+    return documents.add("workflow", encode([type(workflow).__name__, encode(workflow).decode()]))
 
 
 def workflow_of(store: Store, run: Run) -> Workflow:
@@ -70,9 +72,16 @@ def workflow_of(store: Store, run: Run) -> Workflow:
 def complete_step(fenced: FencedRun, manifest: Ref, statistics: dict[str, float]) -> list[Ref]:
     """Commit the step under way, and with it the step that the workflow wants next.
 
+    If that choice depends on a spare plan, the result is only held, and this is called again later.
+
     Returns:
         The objects that the run no longer names, for `FencedRun.delete`.
     """
     finished = fenced.finished_step(manifest, statistics)
     workflow = workflow_of(fenced.store, fenced.run)
-    return fenced.complete(workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress))
+    try:
+        agenda = workflow.agenda((*fenced.run.steps[:-1], finished), fenced.run.progress)
+    except SpareWantedError as wanted:
+        fenced.hold(HeldResult(manifest, finished.statistics, wanted.order))
+        return []
+    return fenced.complete(agenda)

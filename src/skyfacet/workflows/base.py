@@ -10,8 +10,9 @@ that clean stop at the next step instead, and have a `forecast` apart.
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, is_dataclass, replace
 from itertools import count
+from typing import Any, Self
 
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneNames
@@ -29,6 +30,21 @@ COARSE = "coarse-"
 
 _NOT_YET = Ref("", 0, "")
 _OTHER_VERSION = "Another version of Skyfacet began this run: submit it again."
+
+
+class SpareWantedError(Exception):
+    """A workflow cannot choose its next step until this order for a spare plan is answered."""
+
+    def __init__(self, order: Ref) -> None:
+        super().__init__(order)
+        self.order = order
+
+
+def finer_of(data: Dataset) -> Dataset | None:
+    """Return the same data with a finer kernel, or None if there is no room for one."""
+    if not data.finer and data.precision and data.precision.spare:
+        raise SpareWantedError(data.precision.spare)
+    return data.finer
 
 
 @dataclass(eq=False)
@@ -117,12 +133,12 @@ class StepHistory:
             return outcome
         if (reached := record.statistics.get("accuracy", 0)) <= operation.precision.wanted:
             return outcome
-        if not data.finer:
+        if not (finer := finer_of(data)):
             self.warn_of_accuracy(f"The product {name}", reached)
             return outcome
         outcome.name, outcome.discarded, outcome.expired = COARSE + name, True, True
-        again = replace(directly or operation, precision=data.finer.precision)
-        return self.run(name, again, data.finer, series)
+        again = replace(directly or operation, precision=finer.precision)
+        return self.run(name, again, finer, series)
 
     def warn_of_accuracy(self, result: str, reached: float) -> None:
         """Tell the user that a result misses the accuracy that was asked for."""
@@ -178,6 +194,26 @@ class Workflow(ABC):
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         """Return the bytes that a new run reserves from its owner's quota."""
         return sum(each.stored_bytes for each in forecast)
+
+    def with_spare(self, order: Ref, finer: Dataset | None) -> Self:
+        """Return the workflow with the answer to one of its orders for a spare plan."""
+
+        def answered(value: Any) -> Any:
+            if isinstance(value, Dataset):
+                if not (value.precision and value.precision.spare == order):
+                    return value
+                precision = replace(value.precision, spare=finer.plan if finer else None)
+                return replace(value, precision=precision, finer=finer)
+            if isinstance(value, dict):
+                return {key: answered(each) for key, each in value.items()}
+            if type(value) is tuple:
+                return tuple(map(answered, value))
+            if is_dataclass(value) and not isinstance(value, type):
+                old = {each.name: getattr(value, each.name) for each in fields(value)}
+                return value if (new := answered(old)) == old else replace(value, **new)
+            return value
+
+        return answered(self)
 
     def replay(self, finished: Sequence[Step]) -> StepHistory:
         history = StepHistory(finished)

@@ -9,7 +9,7 @@ from skyfacet.science.deconvolution import MAX_ITERATIONS, Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor, chance_peak
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.store import Ref
-from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
+from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow, finer_of
 from skyfacet.workflows.candidate import Candidate, cleaning_of, gains_of
 from skyfacet.workflows.forecast import CLEANING, Forecaster, label_of
 from skyfacet.workflows.image import invert_or_residual
@@ -181,7 +181,7 @@ class Cleaner(Generic[C]):
     ) -> C:
         """Add a step to a candidate. The replay ends here if the step has yet to finish."""
         if isinstance(operation, Invert) and self.settings.needs_finer(self.history):
-            data = data.finer or data
+            data = finer_of(data) or data
         step = self.history.run(name, operation, data, series)
         if not step.finished:
             raise _UnfinishedError(candidate)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
@@ -50,6 +51,7 @@ from skyfacet.scheduler.schedule import (
 )
 from skyfacet.state.commits import DeposedError, FencedRun
 from skyfacet.state.identity import IdentifiedStore
+from skyfacet.state.records import LivePassProgress
 from skyfacet.store import Ref, Store, exists
 from skyfacet.system.killable import ChildDiedError
 from skyfacet.workers.actor import WorkerActor
@@ -109,6 +111,12 @@ async def retry_until_available(step: Callable[P, T], *args: P.args, **kwargs: P
             if error.unwritten_bytes and (watch := STORE_WATCH.get()):
                 watch.suspect_own_node(error.unwritten_bytes)
             await asyncio.sleep(error.retry_after)
+
+
+async def say_waiting(fenced: FencedRun, reason: str) -> None:
+    """Tell users what a run that has no pass under way is waiting for."""
+    live = LivePassProgress(fenced.run.progress, 0.0, 0, reason, time.time())
+    await retry_until_available(fenced.publish, live)
 
 
 async def is_back(store: Store, lost: MissingObjectError) -> bool:

@@ -106,7 +106,7 @@ def _is_deleted(context: Context, observation: Observation) -> bool:
 def _coverage(context: Context, id: str) -> Coverage:
     run = context.runs.get(id)
     observation = max((each.observation for each in run.steps), key=lambda x: x.accepted.chunks)
-    if _is_deleted(context, observation):
+    if run.provisional or _is_deleted(context, observation):
         return Coverage(reach=1.0, counts=[0] * UV_CELLS**2, share=0.0)
     source, farthest, total = open_source(context.store, observation), 0.0, 0
     for page in source.footprint_pages():  # a mean of sub-bands accepts some chunks twice
@@ -141,7 +141,7 @@ def _outline(context: Context, id: str) -> PassOutline:
     run = context.runs.get(id)
     plan = context.runs.plan(run)
     has_tasks = run.kind == "regroup" or "planes" in run.step.makes  # which are not chunks
-    if has_tasks or _is_deleted(context, run.step.observation):
+    if has_tasks or run.provisional or _is_deleted(context, run.step.observation):
         sample = np.empty(0, FOOTPRINT)
     else:
         sample = open_source(context.store, run.step.observation).footprints(plan.sample()[0])

@@ -3,7 +3,8 @@
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
+from typing import TypeVar
 
 import numpy as np
 
@@ -32,7 +33,6 @@ from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize
 from skyfacet.operations.solve import Solver
 from skyfacet.planning import ExtraPassWork, Plan, WorkerResources
-from skyfacet.planning.faceting import FINE_KERNELS, FINEST_ACCURACY
 from skyfacet.science.calibration import (
     Calibration,
     GainSolveSetup,
@@ -46,21 +46,23 @@ from skyfacet.service.cancelling import kernel_for
 from skyfacet.service.context import Context
 from skyfacet.service.extents import extent_of
 from skyfacet.service.inputs import ImageData
+from skyfacet.service.spares import SpareOrder, finer_kernels
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import covers, gains_of
 from skyfacet.state.migration import setup_of
-from skyfacet.state.records import Observation, Run, encode
+from skyfacet.state.records import Observation, Run, decode, encode
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.window_times import as_recorded
-from skyfacet.store import checksum, read
+from skyfacet.store import Ref, checksum, read
 from skyfacet.transform.direct import can_be_summed
-from skyfacet.workflows.base import RunDocuments
+from skyfacet.workflows.base import RunDocuments, Workflow
+
+W = TypeVar("W", bound=Workflow)
 
 _SAME_AIM = 1e-4  # radians, which is far less than any dish's beam
 
 
 _BRIGHTEST = 1e30  # Jy, so that single precision holds a sum of sources
-_FINER_ACCURACIES = min(FINE_KERNELS), max(FINE_KERNELS), FINEST_ACCURACY
 
 
 Planner = Callable[
@@ -107,21 +109,11 @@ class WorkflowBuilder:
     observation: Observation
     """The observation, or the view of several, that the run reads. It is set by `build`."""
 
-    def __init__(
-        self,
-        context: Context,
-        run: str,
-        planner: Planner,
-        longer: float = 1.0,
-        finer_planner: Planner | None = None,
-    ) -> None:
-        """`longer` is only for forecasts: it leaves room for so many times the dumps.
-
-        `finer_planner` makes the plans by which an image is repeated if it misses its accuracy.
-        """
-        self._finer_planner = finer_planner
+    def __init__(self, context: Context, run: str, planner: Planner, longer: float = 1.0) -> None:
+        """`longer` is only for forecasts: it leaves room for so many times the dumps."""
         self.longer = longer
         self.model_errors = 0.0, 0.0
+        self._ordered: dict[Ref, ChunkSource] = {}  # by the order for their spare plan
         self.documents = RunDocuments(run)
         self.fingerprints: dict[str, str] = {}
         """The checksums of the model and the gains, for the run's provenance."""
@@ -152,29 +144,24 @@ class WorkflowBuilder:
         duties: ExtraPassWork,
         thin: bool = False,
     ) -> Dataset:
-        """Register data whose image bounds its error, with the finest plan that there is room for.
-
-        Only a request can plan, so that plan is made now, though few runs will use it.
-        """
+        """Register data whose image bounds its error, with an order for a plan that is finer."""
         wanted = new.options.accuracy
+        precision = Precision(wanted, min(wanted, duties.finer_accuracy), None, *self.model_errors)
+        data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
+        data = replace(data, precision=precision)
+        if not finer_kernels(precision.kernel):
+            return data
+        ref = self.documents.add("order", encode(SpareOrder.of(data, plan.layout.image, duties)))
+        self._ordered[ref] = portion.source
+        return replace(data, precision=replace(precision, spare=ref))
 
-        def dataset(plan: Plan, kernel: float) -> Dataset:
-            data = self.documents.dataset(portion.observation, plan, portion.picks, thin)
-            return replace(data, precision=Precision(wanted, kernel, None, *self.model_errors))
-
-        data = dataset(plan, first := min(wanted, duties.finer_accuracy))
-        for kernel in (each for each in _FINER_ACCURACIES if each < first):
-            if self._finer_planner:
-                with suppress(BadInputError, MemoryError):
-                    work = replace(duties, finer_accuracy=kernel)
-                    finer = self._finer_planner(portion.source, plan.layout.image, work, None)[0]
-                    spare = dataset(finer, kernel)
-                    return replace(
-                        data,
-                        precision=Precision(wanted, first, spare.plan, *self.model_errors),
-                        finer=spare,
-                    )
-        return data
+    def with_spares(self, workflow: W) -> W:
+        """Make every spare plan now, for a workflow that is known to need them."""
+        for ref, source in self._ordered.items():
+            order = decode(SpareOrder, self.documents.contents[ref])
+            finer = order.fulfil(partial(self.planner, source), self.documents)
+            workflow = workflow.with_spare(ref, finer)
+        return workflow
 
     def refer_to(self, image: StoredImage | None, name: str = "model") -> Input | None:
         return self.documents.image(name, image) if image else None

@@ -200,7 +200,8 @@ def _tasks(
 
 def _scratch_bytes(whole: ImageData) -> int:
     pages = whole.source.footprint_pages()
-    return sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
+    size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
+    return round(whole.source.stands_for * size)
 
 
 def _too_large(resources: WorkerResources) -> BadInputError:

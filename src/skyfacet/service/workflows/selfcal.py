@@ -119,7 +119,7 @@ def selfcal_workflow(
     whole_dirty = bool(thinned) and (has_room or "dirty" in copies)
     if parent and ("dirty" if whole_dirty or not thinned else THIN_DIRTY) in copies:
         clean = replace(clean, inherits_finer=needed_finer(builder, parent))
-    return SelfCalibrate(
+    workflow = SelfCalibrate(
         **vars(clean),
         stages=tuple(stages),
         outliers=new.strategy.outliers if stages or parent else 0.0,
@@ -143,6 +143,7 @@ def selfcal_workflow(
         given_model=given_model,
         given_model_id=legacy.model_id,
     )
+    return builder.with_spares(workflow) if clean.inherits_finer else workflow
 
 
 def _plan_like(

@@ -1,0 +1,82 @@
+"""Having a worker make the plans that a run lacks, and committing them.
+
+Planning may take minutes and gigabytes, which the coordinator's own process cannot spare. The
+run's record says what it lacks, so the next coordinator asks again if this one is lost.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from skyfacet.coordinator.passes.base import (
+    PATIENCE,
+    PassContext,
+    retry_until_available,
+    say_waiting,
+)
+from skyfacet.coordinator.run_queue import RETRY_SECONDS
+from skyfacet.scheduler.messages import describe_error
+from skyfacet.state.commits import FencedRun
+from skyfacet.state.runs import Refusal, Submission
+from skyfacet.store import Ref
+from skyfacet.workers.errands import PLAN_SECONDS, MakePlans
+from skyfacet.workflows import complete_step
+
+log = logging.getLogger(__name__)
+
+POLL_SECONDS = 0.25
+REST_FOR_EACH_SECOND = 2  # of a try that came to nothing
+
+_REFUSED = "Skyfacet was upgraded, and this version refuses the run. "
+
+
+class RunPlanner:
+    """The part of the coordinator that sees to runs which cannot go on without a plan."""
+
+    def __init__(self, context: PassContext, may_go_on: Callable[[str], bool]) -> None:
+        """`may_go_on` says whether a run is not paused, and the cluster has gridders."""
+        self._errands, self._now, self._may_go_on = context.errands, context.clock.now, may_go_on
+
+    async def advance(self, fenced: FencedRun) -> None:
+        """Take a run that `lacks_plan` one commit further, or else rest before its next try."""
+        run = fenced.run
+        if run.held and not (run.held.order or run.must_begin_again):
+            return await self._end_held_step(fenced)
+        wanted = "its new plan, since Skyfacet was upgraded" if run.must_begin_again else "its plan"
+        wanted = "a plan with a finer kernel" if run.held else wanted
+        await say_waiting(fenced, wanted)
+        await self._await_turn(run.id)
+        began = self._now()
+        try:
+            made = await self._errands.run(MakePlans(run), PLAN_SECONDS + PATIENCE)
+        except Exception as error:  # which may be that node's alone
+            log.warning("Run %s was not planned: %r", run.id, error, extra={"run": run.id})
+            made = Refusal(describe_error(error), may_pass=True)
+        rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
+        await self._await_turn(run.id)
+        match made:
+            case Submission():
+                await retry_until_available(fenced.begin_again, made)
+            case Ref():
+                await retry_until_available(fenced.name_spare, made)
+            case Refusal(sentence, may_pass=True):
+                await say_waiting(fenced, f"{wanted}. {sentence}".removesuffix("."))
+                await asyncio.sleep(rest)
+            case Refusal(sentence):
+                await retry_until_available(fenced.fail, _REFUSED * run.must_begin_again + sentence)
+        return None
+
+    async def _end_held_step(self, fenced: FencedRun) -> None:
+        if not await retry_until_available(fenced.start):
+            await say_waiting(fenced, "its owner to resume it")
+            await asyncio.sleep(POLL_SECONDS)
+            await self._await_turn(fenced.run.id)
+        elif held := fenced.run.held:
+            spent = await retry_until_available(
+                complete_step, fenced, held.manifest, held.statistics
+            )
+            await retry_until_available(fenced.delete, spent)
+
+    async def _await_turn(self, id: str) -> None:
+        while not self._may_go_on(id):
+            await asyncio.sleep(POLL_SECONDS)

@@ -1,0 +1,99 @@
+"""Making the plans that a queued run lacks. This runs in a child process of a facet worker.
+
+A run lacks its plans if it was accepted by a sample of its chunks, or by an earlier version. It is
+then planned afresh from its own request, so no workflow need know another version's rules. Or it
+may lack a spare plan. Either way this only stores objects, and the coordinator commits.
+"""
+
+import os
+from dataclasses import replace
+from functools import partial
+
+from pydantic import TypeAdapter, ValidationError
+
+from skyfacet.api.schemas import NewRun, NewSelfcal, RunOptions
+from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.planning.parts import TooManyPartsError
+from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.service.admission import build_submission, plan_pass
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.service.spares import SpareOrder
+from skyfacet.state.backends import NODE_CATALOG, NODE_STORE, open_catalog
+from skyfacet.state.identity import open_cluster_store
+from skyfacet.state.records import Run, decode
+from skyfacet.state.runs import Refusal, Submission
+from skyfacet.state.views import open_source
+from skyfacet.store import Ref, read, write
+from skyfacet.workflows import register_workflow, workflow_of
+from skyfacet.workflows.base import RunDocuments
+
+
+def plan_on_this_node(run: Run) -> Submission | Ref | Refusal:
+    """Do `make_plans` with the node's own catalog and store. `workers.errands` calls this."""
+    return make_plans(_context_of_node(), run)
+
+
+def _context_of_node() -> Context:
+    catalog = open_catalog(os.environ[NODE_CATALOG])
+    return Context(catalog, open_cluster_store(os.environ[NODE_STORE], catalog), Limits())
+
+
+def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
+    """Make and store what a run lacks.
+
+    Returns:
+        The run as it should begin; or its workflow, now with the spare plan that it waits for; or
+        why there is neither.
+    """
+    if run.held and run.held.order and not run.must_begin_again:
+        return _with_spare(context, run, run.held.order)
+    try:
+        new: NewRun = TypeAdapter(NewRun).validate_python(run.provenance.settings)
+    except ValidationError:
+        return Refusal("Submit it again with the options that this version has.", may_pass=False)
+    try:
+        submission = _build(context, run, new)
+    except SkyfacetError as error:
+        return Refusal(str(error), _may_pass(context, new, error))
+    _store(context, submission.documents)
+    return replace(submission, documents={})
+
+
+def _build(context: Context, run: Run, new: NewRun) -> Submission:
+    """A sample cannot show that facets would refold for long, so that is no ground to refuse."""
+    try:
+        return build_submission(context, run.id, new)
+    except TooLittleMemoryError as refusal:
+        if not run.provisional:
+            raise
+        try:
+            slow = build_submission(context, run.id, new, may_refold=True)
+        except TooLittleMemoryError:
+            raise refusal from None
+        return replace(slow, run=replace(slow.run, warnings=(*slow.run.warnings, str(refusal))))
+
+
+def _may_pass(context: Context, new: NewRun, error: SkyfacetError) -> bool:
+    """Tell whether a refusal is for want of a node, of an object, or of a parent's cycle."""
+    if isinstance(error, ConflictError) and isinstance(new, NewSelfcal) and new.parent:
+        return new.parent.run in context.runs.waiting()
+    return isinstance(
+        error, TooLittleMemoryError | TooManyPartsError | UnavailableError | DamagedError
+    )
+
+
+def _with_spare(context: Context, run: Run, ref: Ref) -> Ref:
+    order, documents = decode(SpareOrder, read(context.store, ref)), RunDocuments(run.id)
+    wishes = RunOptions.model_validate(run.provenance.settings["options"])
+    source = open_source(context.store, order.observation)
+    planner = partial(plan_pass, context, wishes, source, is_spare=True, last={})
+    workflow = workflow_of(context.store, run).with_spare(ref, order.fulfil(planner, documents))
+    revised = register_workflow(workflow, documents)
+    _store(context, documents.contents)
+    return revised
+
+
+def _store(context: Context, documents: dict[Ref, bytes]) -> None:
+    for ref, document in documents.items():
+        write(context.store, ref.key, document)
