@@ -588,7 +588,6 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
         assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
 
 
-@open_bug("thinned-run-loses-diffuse-flux")
 def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads():
     assert "diffuse_flux" not in of_diffuse_sky(417, 4.3, antennas=32, dumps=12)[1]
 

@@ -80,14 +80,16 @@ class JoinedPsf:
     ) -> None:
         self.shares, self.basis, self.beam = shares, basis, max(beam, 1.0)
         self.size = _fast_size(box + min(box, MARGIN))
+        self.reach = min(MARGIN, (psfs.shape[-1] - 1) // 2)
+        """The pixels from its peak within which the PSF is known in any box."""
         # A PSF is symmetric but for the w term, so its transform is real.
         self.spectra = np.empty((len(psfs), self.size, self.size // 2 + 1), np.float32)
         for spectrum, psf in zip(self.spectra, psfs, strict=True):
             spectrum[...] = scipy.fft.rfft2(_around_origin(psf, self.size)).real
-        self.scales = [_Scale(self, 0.0, psfs)]
+        self.scales = [Scale(self, 0.0, psfs)]
         width = SMALLEST_SCALE * self.beam
         while multiscale and width <= min(_WIDEST_SCALE * MARGIN, box / 3):
-            scale = _Scale(self, width)
+            scale = Scale(self, width)
             if scale.response < _MIN_RESPONSE / (1 + 2 * (width / self.beam) ** 2):
                 break
             self.scales.append(scale)
@@ -120,7 +122,7 @@ class JoinedPsf:
         return out
 
 
-class _Scale:
+class Scale:
     """One shape of component, a point or a Gaussian, with the grid on which it is cleaned.
 
     Attributes:
@@ -149,7 +151,7 @@ class _Scale:
             squares = self.taper**2
             typical = np.vdot(np.tensordot(psf.shares, self.psfs, 1), squares) / squares.sum()
             self.psfs = np.maximum(self.psfs, np.float32(_DAMPING * typical))
-            psfs = scipy.fft.fftshift(self._image(self.psfs * squares), axes=(1, 2))
+            psfs = scipy.fft.fftshift(self.image(self.psfs * squares), axes=(1, 2))
             peaks = psfs[:, self.size // 2, self.size // 2]
             self.response = float(psf.shares @ peaks)
             weights = psf.shares * np.maximum(peaks, _MIN_BAND_RESPONSE * abs(self.response))
@@ -183,7 +185,8 @@ class _Scale:
         if not self.width:
             return spectrum
         half = self.size // 2
-        return np.concatenate([spectrum[:, :half, : half + 1], spectrum[:, -half:, : half + 1]], 1)
+        spectrum = spectrum[..., : half + 1]
+        return np.concatenate([spectrum[..., :half, :], spectrum[..., -half:, :]], -2)
 
     def subtract(self, spectrum: Spectrum, part: Spectrum) -> None:
         """Subtract a transform on this grid from one on the finest."""
@@ -195,8 +198,8 @@ class _Scale:
         """Return the matched filter of an image of a box, given its transform: [term, y, x]."""
         rows, columns = map(len, self.points_in(shape))
         if not self.width:
-            return np.ascontiguousarray(self._image(spectrum)[:, :rows, :columns])
-        smooth = self._image(self.crop(spectrum) * self.taper)[:, :rows, :columns]
+            return np.ascontiguousarray(self.image(spectrum)[:, :rows, :columns])
+        smooth = self.image(self.crop(spectrum) * self.taper)[:, :rows, :columns]
         whitening = self.whitening[: len(spectrum), : len(spectrum)]
         return np.tensordot(np.float32(whitening.T), smooth, 1)
 
@@ -214,7 +217,8 @@ class _Scale:
             fluxes = fluxes.take(points, axis=1 + axis)
         return sides[0] @ (fluxes @ sides[1].T)
 
-    def _image(self, spectrum: NDArray[np.number]) -> Pixels:
+    def image(self, spectrum: NDArray[np.number]) -> Pixels:
+        """Return the image of a transform on this grid, in the units of the finest one."""
         pixels: Pixels = scipy.fft.irfft2(spectrum, (self.size, self.size))
         if self.size != self._whole:
             pixels *= (self.size / self._whole) ** 2
@@ -225,7 +229,7 @@ class _Scale:
 class _ScaleState:
     """What one scale has found in a box so far, and the limits on it there."""
 
-    scale: _Scale
+    scale: Scale
     fluxes: Pixels  # [term, y, x] on its grid, in Jy
     permitted: Mask | bool  # by the user's mask
     known: Mask | bool  # where the automatic mask is open
@@ -266,6 +270,8 @@ class ClarkCleaner:
         self._spectrum: Spectrum = scipy.fft.rfft2(residual, self._grid)
         self._states = [self._begin(scale) for scale in psf.scales]
         self._open_masks_on_model()
+        self.depth = math.inf
+        """Jy/beam, above which `run` has left nothing on any scale."""
 
     def add(self, model: Pixels, in_bands: NDArray[np.float64]) -> None:
         """Add the dirty image of a model, [plane, y, x], to the residual.
@@ -305,6 +311,7 @@ class ClarkCleaner:
                 lowest = math.inf
             elif level <= floors[0]:
                 break
+        self.depth = math.inf if failed or done >= most else max(floors)
         ending = Ending.REACHED
         if done >= most:
             ending = Ending.OUT_OF_ITERATIONS
@@ -317,6 +324,10 @@ class ClarkCleaner:
         if self._masks.user is not None:
             found *= self._masks.user
         return found, done, ending
+
+    @property
+    def found_gaussians(self) -> bool:
+        return any(state.fluxes.any() for state in self._states[1:])
 
     @property
     def _deepest_gaussian(self) -> float:
@@ -343,7 +354,7 @@ class ClarkCleaner:
         least = SWEEP_DEPTH if self._states[1:] else 0.1
         return float(np.clip(3 * self._psf.scales[0].sidelobe, least, 0.7))
 
-    def _begin(self, scale: _Scale) -> _ScaleState:
+    def _begin(self, scale: Scale) -> _ScaleState:
         """Find a scale's masks and noise in this box."""
         masks, points, level = (
             self._masks,

@@ -15,11 +15,8 @@ from skyfacet.data import linear
 from skyfacet.data.spectra import ImagedBand, TaylorTerms, weight_shares
 from skyfacet.science.deconvolution import Cleaning, Ending, MinorCycleLimits
 from skyfacet.science.deconvolution.clark import BoxMasks, ClarkCleaner, JoinedPsf
-from skyfacet.science.deconvolution.minor_cycles import (
-    BoxImages,
-    Pixels,
-    dilate,
-)
+from skyfacet.science.deconvolution.diffuse import refit_diffuse_sources
+from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels, dilate
 from skyfacet.science.deconvolution.subpixel import SubBands
 
 MAX_CONDITION = 100.0
@@ -147,13 +144,22 @@ class JoinedBoxImages(BoxImages):
             if change is None:
                 return nothing, 0, Ending.REACHED
             return change[:, *self.box.inner], int(change[:, *self.box.inner].any()), Ending.REACHED
-        residual = np.tensordot(np.float32(spectra.basis.T * spectra.shares), self.residuals, 1)
+        to_basis = spectra.basis.T * spectra.shares
+        residual = np.tensordot(np.float32(to_basis), self.residuals, 1)
         cleaner = ClarkCleaner(residual, prepared, self._masks(cleaning), cleaning, orders)
         if cleaning.afresh:
             cleaner.add(self.terms, spectra.in_bands)
         elif change is not None:
             cleaner.add(-change, spectra.in_bands)
         found, iterations, ending = cleaner.run(check)
+        refits = orders.refits and prepared.scales[1:] and cleaner.depth <= orders.mask_level
+        refits = refits and (cleaner.found_gaussians or self._has_gaussians)
+        del cleaner  # whose memory the fit needs
+        if refits:
+            to_basis = to_basis @ spectra.in_bands
+            new = found if change is None else found + mix(to_basis, change)
+            images = residual, mix(to_basis, self.terms), new
+            found += refit_diffuse_sources(*images, prepared, self.mask, orders.noise, check)
         found = np.tensordot(np.float32(spectra.from_bands @ spectra.basis), found, 1)
         found, own, _ = self._own_part(found, iterations, ending, cleaning)
         if change is not None:
@@ -172,13 +178,21 @@ class JoinedBoxImages(BoxImages):
         heights = np.abs(before + found).max(axis=0) * self.beam**2
         np.copyto(found, -before, where=heights < _FAINTEST_WING * noise)
 
-    def _masks(self, cleaning: Cleaning) -> BoxMasks:
-        """Tell the model's points from its smooth part, by how sharply it curves."""
+    @cached_property
+    def _sharp(self) -> NDArray[np.bool_]:
+        """Where the model has points, which are told from its smooth part by how it curves."""
         model, padded = self.model, np.pad(self.model, 1, "edge")
         around = padded[2:, 1:-1] + padded[:-2, 1:-1] + padded[1:-1, 2:] + padded[1:-1, :-2]
-        sharp = np.abs(model - around / 4) > _SHARP * np.abs(model)
+        return np.abs(model - around / 4) > _SHARP * np.abs(model)
+
+    @property
+    def _has_gaussians(self) -> bool:
+        """Whether the model is smooth anywhere over more pixels than points are by chance."""
+        return not dilate(self._sharp | (self.model <= 0)).all()
+
+    def _masks(self, cleaning: Cleaning) -> BoxMasks:
         if not cleaning.multiscale:
             return BoxMasks(self.mask, dilate(self.model_above_noise_mask), None)
-        smooth = np.where(sharp, 0, model)
-        compact = dilate(self.model_above_noise_mask & sharp)
+        smooth = np.where(self._sharp, 0, self.model)
+        compact = dilate(self.model_above_noise_mask & self._sharp)
         return BoxMasks(self.mask, compact, smooth if smooth.any() else None)

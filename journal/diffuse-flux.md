@@ -1,0 +1,54 @@
+# Diffuse flux that no baseline measures
+
+## The problem
+
+Small arrays [lost 11 to 18% of their faint diffuse flux](bugs/thinned-run-loses-diffuse-flux.md), and 31% under a limit on reads. Two fixes had blamed thinning and the limit.
+
+The skies here are `dishes` with 512 pixels, 60 sources, a dynamic range of 20,000 and Briggs weights of 0, as `of_diffuse_sky` in `tests/science/test_no_harm.py` makes them.
+Runs with no thinning have 128 channels, and the others 2,048. A figure is `TrueSky.judge`'s error of diffuse flux, in one run unless there is a range.
+
+| the code before | seed 900, 40 antennas, 8 dumps | seed 417, 32 and 12 | seed 904, 40 and 8 |
+|---|---|---|---|
+| cleaning with no errors, over four draws of the noise | -9.9 to -10.9% | -3.2 to -11.4% | -1.4 to -7.5% |
+| the same by WSClean's multiscale, one draw | -28.1% | | |
+| self-calibration with no thinning | -12.6% | -8.7% | |
+| thinned | -17.1% | -14.4% | -12.2% |
+| and with `--max-reads 4.3` | -17.6% | -31.2% | -10.3% |
+
+So the noise decides up to 4% rms. Cleaning loses 4 to 10%, the gains 1 or 2% more, thinning 5% more, and the limit up to 17% more.
+
+## The cause
+
+A map of the error showed one smooth bowl, and the PSF's transform a hole of 4 cells in radius. **The missing flux lay in that hole.** With seed 900 the model lacked 11.7% and the residual showed 1.2%.
+
+- CLEAN takes peaks of the residual, so it stops when what is missing no longer shows. [The floor under a Gaussian's PSF](joined-cleaning.md) holds it back further.
+- Errors of gain open the automatic mask widely while the data are thinned. Thousands of faint points then fit the negative bowl, which would have led cleaning to the flux. That is what thinning adds.
+
+## The fix
+
+`science/deconvolution/diffuse.py` ends each deep round. It cancels the smooth part of the faint points outside all emission, and then fits each diffuse source by least squares within its outline.
+It reads no data, and took 0.1 to 1.0 core-seconds a round on 512 pixels, on a busy machine. A box whose model has no Gaussian skips it.
+
+These were tried on the last model and residual of the runs above.
+
+| option | seed 900, cleaning alone | seed 900, thinned | why not |
+|---|---|---|---|
+| none | -10.9% | -17.1% | |
+| Gaussians cleaned to 0.5 sigma in place of 2, as a whole run | -9.4% | | a small gain, for a read |
+| a lower bound on a scale's noise, as a whole run | -11.7% | | no gain |
+| matching pursuit with positive Gaussians, all refitted | -5.4% | | the error on `galaxy` rose to 14.7 sigmas, and it took 17 s |
+| least squares, with one spectrum and the PSF's transform clipped at 0 | -6.6% | -11.4% | clipping pretends that the data see the hole |
+| not clipped | -2.0% | -6.0% | one spectrum cannot serve a bright source |
+| every term free, and the points outside left alone | -4.3% | -13.0% | they hold the bowl |
+| and cancelled, with a ridge on the change | -2.6% | -4.6% | it ran away, as below |
+| **and faint places drawn towards 0** | **-1.8%** | **-4.8%** | |
+
+## What failed
+
+- **Fitting too early ruined a bright galaxy**, to an error of 13 sigmas with natural weights. Its "noise" was still sidelobes, and its outline was as wide as the PSF is known, so the matrix was probably not positive.
+  A round must now have cleaned every scale to the mask's level, an outline must be narrower than the PSF's reach, and a fit that raises the misfit by half is dropped. The three were not tried apart.
+- **Repeated fits ran away**, to +26% in eight rounds. Each gained a little in the hole, which widened the outline and freed the next. Drawing faint places towards 0 gives the fit a fixed point:
+  from a model with twice the flux it returns to 0.95 of the truth, where without that it goes to 3.3.
+- **That pull was first set by the pixels' noise.** With more noise on short baselines the flux was then 13% too high. It follows the smoothed residual's now.
+
+The constants were tuned on seeds 402, 406, 408, 417, 900, 904 and 906, and on the sky of `tests/science/test_diffuse.py`.

@@ -1,0 +1,202 @@
+"""Diffuse sources, fitted by least squares within their outlines. See journal/diffuse-flux.md.
+
+No baseline measures the middle of the uv plane, where a diffuse source has most of its flux. The
+data still fix that flux if the sky around the source is empty (Papoulis 1975, IEEE Trans. Circuits
+Syst. 22, 735). But what is missing hardly shows in the residual, so CLEAN stops long before it has
+found it, and faint points that it has fitted to noise and errors hold the bowl around the source.
+
+So a deep round ends by taking the smooth part of those points out of the model. Within each
+source's outline it then adds the Gaussians z that solve (G P G + ridge) z = G r, for the residual
+r, the PSF P and the smallest Gaussian G, by conjugate gradients.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import cached_property
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.data.sky import HALF_POWER
+from skyfacet.science.deconvolution.clark import JoinedPsf, Mask, Spectrum
+from skyfacet.science.deconvolution.minor_cycles import Pixels, dilate, robust_deviation
+
+_WIDTH = math.sqrt(2 * HALF_POWER)  # of a Gaussian at half maximum, in standard deviations
+_COMPACT = 5.0  # sigmas above its background, from which a peak is a source of its own
+_BACKGROUND = 7  # beams across the median filter that finds that background
+_OUTLINE, _DETECTION = 3.0, 6.0  # sigmas of the smoothed image
+_SCALES = 3  # the image is smoothed by so many of the smallest Gaussians, in turn
+_RIDGE = 0.003  # of the PSF's transform on short baselines: what they see less is left as it is
+_CURVATURE_RIDGE = 30  # times that, for the terms of a spectrum beyond its slope
+_FAINT = 14.0  # times the misfit: emission so bright is drawn towards 0 as strongly as that
+_FAINTEST = 0.5  # likewise
+_WORSE = 1.5  # times the misfit that cleaning left, which shows that the sky outside is not empty
+_SWEEPS, _ITERATIONS = 2, 100  # a source's outline grows with what the first sweep gives it
+
+
+def refit_diffuse_sources(
+    residual: Pixels,
+    model: Pixels,
+    found: Pixels,
+    psf: JoinedPsf,
+    mask: Mask | None,
+    noise: float,
+    check: Callable[[], None],
+) -> Pixels:
+    """Return the change in a box's model that completes its diffuse sources, if it has any.
+
+    Images are [term, y, x], in the polynomials of `psf`.
+
+    Args:
+        residual: In Jy/beam, with which the round began.
+        model: In Jy/pixel, likewise.
+        found: What the round has added to the model so far.
+        psf: The PSFs, with at least one Gaussian.
+        mask: [y, x], where components are allowed.
+        noise: Jy/beam.
+        check: Is called often, and may raise.
+    """
+    grid = psf.size, psf.size
+    left = scipy.fft.rfft2(residual, grid) - psf.convolve(scipy.fft.rfft2(found, grid), psf.basis)
+    fit = _Fit(left, model + found, psf, mask, noise)
+    allowed = _WORSE * fit.misfit
+    for _ in range(_SWEEPS):
+        check()
+        emission, sources = fit.outlines()
+        if not sources:
+            break
+        fit.empty_sky_outside(emission)
+        for source in sources:
+            check()
+            fit.solve_within(source)
+    change = psf.scales[1].draw(fit.fluxes * (fit.misfit <= allowed), residual.shape[1:])
+    return change if mask is None else change * mask
+
+
+class _Fit:
+    """The fit in one box, on the grid of the smallest Gaussian, whose points are a beam apart.
+
+    Attributes:
+        fluxes: [term, y, x] in Jy, of the Gaussians that it has added.
+    """
+
+    def __init__(
+        self, residual: Spectrum, model: Pixels, psf: JoinedPsf, mask: Mask | None, noise: float
+    ) -> None:
+        self._psf, self._scale = psf, (scale := psf.scales[1])
+        self._step, shape = psf.size / scale.size, model.shape[1:]
+        points = np.ix_(*scale.points_in(shape))
+        self._area = math.pi / HALF_POWER * psf.beam**2  # pixels
+        self._psfs, self._residual = scale.crop(psf.spectra), scale.crop(residual)
+        self._allowed = True if mask is None else ~dilate(~mask)[points]
+
+        model = scipy.ndimage.gaussian_filter(model, psf.beam / _WIDTH, axes=(1, 2))
+        restored = psf.scales[0].heights(residual[:1], shape)[0] + self._area * model[0]
+        background = scipy.ndimage.median_filter(restored[points], _BACKGROUND)
+        y, x = (np.rint(np.arange(side) / self._step).astype(np.intp) for side in shape)
+        background = background.take(y, 0, mode="clip").take(x, 1, mode="clip")
+        compact = dilate(np.abs(restored - background) > _COMPACT * noise)
+        self._image = self._on_grid(np.where(compact, background, restored))
+        self.fluxes = np.zeros((len(model), points[0].size, points[1].size), np.float32)
+        self._faint = self._step**2 * self._pixels(self._on_grid(model * ~compact))  # Jy
+
+    @property
+    def misfit(self) -> float:
+        """The rms of the smoothed residual in the box, in Jy/beam."""
+        return float(self._pixels(self._residual[0] * self._scale.taper).std())
+
+    def outlines(self) -> tuple[Mask, list[Mask]]:
+        """Return where there is extended emission, and the outline of each source to be fitted.
+
+        The PSF must be known between any two points of a source, and the box must hold all of it.
+        """
+        emission, diffuse = np.zeros((2, *self.fluxes.shape[1:]), bool)
+        for place, scale in enumerate(self._psf.scales[1 : 1 + _SCALES]):
+            smooth = self._smoothed(scale.width)
+            sigmas = smooth / (robust_deviation(smooth) or math.inf)
+            seen = scipy.ndimage.binary_propagation(sigmas > _DETECTION, mask=sigmas > _OUTLINE)
+            emission |= seen
+            diffuse |= seen & bool(place)
+        return emission, [each for each in self._islands(emission) if (each & diffuse).any()]
+
+    def _islands(self, emission: Mask) -> Iterator[Mask]:
+        labels, _ = scipy.ndimage.label(emission)
+        widest = (self._psf.reach - 2 * self._scale.width) / self._step
+        for label, region in enumerate(scipy.ndimage.find_objects(labels), 1):
+            sides = zip(region, labels.shape, strict=True)
+            if all(
+                0 < side.start < side.stop < min(end, side.start + widest) for side, end in sides
+            ):
+                yield (labels == label) & self._allowed
+
+    def empty_sky_outside(self, emission: Mask) -> None:
+        """Cancel the smooth part of all that the model has beside emission and compact sources."""
+        self._add(-(self._faint + self.fluxes) * ~emission * self._allowed)
+
+    def solve_within(self, outline: Mask) -> None:
+        """Add the Gaussians within an outline that leave the least misfit to the data.
+
+        The fainter a place is, the more it is drawn towards 0. Otherwise what the data hardly see
+        would wander, and widen the outline, and so wander further in the next round.
+        """
+        y, x = np.nonzero(outline)
+        wanted = self._scale.image(self._residual * self._scale.taper)[:, y, x].astype(float)
+        sigmas = self._smoothed(2 * self._scale.width)[y, x] / (self.misfit or math.inf)
+        pull = self._ridge[0] * (_FAINT / np.maximum(sigmas, _FAINTEST)) ** 2
+        wanted -= pull * (self._faint + self.fluxes)[:, y, x]
+        ridge = self._ridge + pull
+        inside = slice(None), y - y.min(), x - x.min()
+        sides = [scipy.fft.next_fast_len(2 * int(np.ptp(each)) + 1, real=True) for each in (y, x)]
+        lags = np.ix_(*(np.rint(scipy.fft.fftfreq(each, 1 / each)).astype(int) for each in sides))
+        responses = scipy.fft.rfft2(self._responses[..., *lags].astype(float)).real
+
+        def times(fluxes: NDArray[np.float64]) -> NDArray[np.float64]:
+            fluxes, pixels = fluxes.reshape(wanted.shape), np.zeros((len(wanted), *sides))
+            pixels[inside] = fluxes
+            dirty = np.einsum("klyx,lyx->kyx", responses, scipy.fft.rfft2(pixels))
+            return (scipy.fft.irfft2(dirty, sides)[inside] + ridge * fluxes).ravel()
+
+        operator = scipy.sparse.linalg.LinearOperator((wanted.size,) * 2, times, dtype=float)
+        solution, _ = scipy.sparse.linalg.cg(operator, wanted.ravel(), maxiter=_ITERATIONS)
+        fluxes = np.zeros_like(self.fluxes)
+        fluxes[:, y, x] = solution.reshape(wanted.shape)
+        self._add(fluxes)
+
+    @cached_property
+    def _responses(self) -> Pixels:
+        """The PSF smoothed twice, as [term, term, y, x] about [0, 0].
+
+        Unlike minor cycles' own, its transform has no floor, which would hide the missing flux.
+        """
+        psf = self._psf
+        factors = np.einsum("b,bk,bl->klb", psf.shares, psf.basis, psf.basis).astype(np.float32)
+        return self._scale.image(np.tensordot(factors, self._psfs, 1) * self._scale.taper**2)
+
+    @cached_property
+    def _ridge(self) -> NDArray[np.float64]:
+        """As [term, 1], in the units of `_responses`."""
+        short = self._scale.taper**4
+        typical = np.vdot(np.tensordot(self._psf.shares, self._psfs, 1), short) / short.sum()
+        by_term = np.where(np.arange(len(self.fluxes)) < 2, 1, _CURVATURE_RIDGE)
+        return _RIDGE * typical / self._step**2 * by_term[:, None]
+
+    def _add(self, fluxes: Pixels) -> None:
+        scale = self._scale
+        spectrum = scipy.fft.rfft2(fluxes, (scale.size, scale.size)) * scale.taper
+        dirty = self._psf.convolve(spectrum, self._psf.basis, self._psfs)
+        self._residual = self._residual - dirty
+        self._image += self._area * spectrum[0] - dirty[0]
+        self.fluxes += fluxes
+
+    def _smoothed(self, width: float) -> Pixels:
+        """Return the restored image less its compact sources, smoothed to `width` pixels."""
+        return self._pixels(self._image * self._scale.taper ** ((width / self._scale.width) ** 2))
+
+    def _on_grid(self, pixels: Pixels) -> Spectrum:
+        """Return the part of an image's transform that the grid holds."""
+        return self._scale.crop(scipy.fft.rfft2(pixels, (self._psf.size, self._psf.size)))
+
+    def _pixels(self, spectrum: Spectrum) -> Pixels:
+        rows, columns = self.fluxes.shape[1:]
+        return self._scale.image(spectrum)[..., :rows, :columns]
