@@ -589,7 +589,9 @@ def test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux(max_reads):
 
 
 def test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads():
-    assert "diffuse_flux" not in of_diffuse_sky(417, 4.3, antennas=32, dumps=12)[1]
+    run, misses = of_diffuse_sky(417, 4.3, antennas=32, dumps=12)
+    assert not misses and run.reads <= 4.3
+    assert sum(e.reads_visibilities and not e.data.thin for e in run.history.outcomes) == 3
 
 
 @pytest.mark.parametrize(("max_reads", "whole"), [(None, True), (7, True), (6, False)])

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from skyfacet.operations.base import Dataset
 from skyfacet.science.calibration import safeguards
 from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepOutcome
@@ -9,7 +10,7 @@ from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
 from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle
 from skyfacet.workflows.selfcal.imaging import Imager
-from skyfacet.workflows.selfcal.settings import FULL_READS
+from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
 
 NOISIER = 3.0
 """New gains may rightly raise the peak, so a cycle is judged by the noise instead: it has diverged
@@ -51,8 +52,8 @@ def with_starting_model(imager: Imager, attempt: Attempt) -> Attempt:
 def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     """Run the first of the cycles that are left."""
     stage, later = attempt.stages[0], attempt.stages[1:]
-    has_reads = imager.data_for(attempt, stage).thin or imager.may_read(2)
-    attempt = replace(attempt, stages=later, in_cycle=has_reads)
+    attempt = replace(attempt, stages=later)
+    attempt = replace(attempt, in_cycle=_has_reads_for(imager, attempt, stage))
     for place in range(stage.cycle.cleaning.nmiter):
         major_cycle = MajorCycle(stage, place)
         if attempt.in_cycle:
@@ -67,6 +68,29 @@ def next_cycle(imager: Imager, attempt: Attempt) -> Attempt:
     if attempt.first_cycle is FirstCycle.PROMISING:
         attempt = replace(attempt, first_cycle=FirstCycle.OVER)
     return replace(attempt, in_cycle=False)
+
+
+def _has_reads_for(imager: Imager, attempt: Attempt, stage: SelfcalStage) -> bool:
+    """Return whether the limit on reads leaves room to begin a cycle.
+
+    A thinned one between two others is left out if it would cost a whole read of all the data.
+    """
+    data = imager.data_for(attempt, stage)
+    if not data.thin:
+        return imager.may_read(2)
+    is_between = attempt.rounds and any(each.cycle.thin for each in attempt.stages)
+    needed = _reads_after_thinned_cycle(imager, attempt, data)
+    spares_a_read = imager.may_read(needed) and not imager.may_read(
+        needed + imager.settings.share(data)
+    )
+    return not (is_between and spares_a_read)
+
+
+def _reads_after_thinned_cycle(imager: Imager, attempt: Attempt, sample: Dataset) -> float:
+    """Return the reads for later thinned cycles, the image of the outliers, and all the data."""
+    share = imager.settings.share
+    later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
+    return FULL_READS + later + share(sample) * bool(attempt.outliers and not attempt.screened)
 
 
 def _clean(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> Attempt:
@@ -133,10 +157,8 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
         return True
     if _has_no_sky(attempt, round):
         return False
-    # After this pass, the next must leave room for later cycles and the image of the outliers.
-    later = sum(share(imager.data_for(attempt, e)) for e in attempt.stages if e.cycle.thin)
-    later += share(data) * bool(attempt.outliers and not attempt.screened)
-    if not imager.may_read(2 * share(data) + (FULL_READS + later if data.thin else 1)):
+    later = _reads_after_thinned_cycle(imager, attempt, data) if data.thin else 1
+    if not imager.may_read(2 * share(data) + later):  # this pass and the next must leave those
         return True
     is_own = round is attempt.last and round.data.thin == data.thin
     if not is_own or round is imager.round_after_cleaning_alone:
