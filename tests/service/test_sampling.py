@@ -74,13 +74,15 @@ def test_it_ends_up_with_the_plans_that_the_request_would_have_made(service, con
     assert all(context.store.get(ref.key) == data for ref, data in direct.documents.items())
 
 
-def test_accepting_reads_only_a_few_pages(context, monkeypatch):
+@pytest.mark.parametrize("kind", ["invert", "predict"])
+def test_accepting_reads_only_a_few_pages(service, context, monkeypatch, kind):
     real, pages = chunk_table.ChunkTable.summaries_in, []
     monkeypatch.setattr(
         chunk_table.ChunkTable, "summaries_in", lambda *each: pages.append(1) or real(*each)
     )
-    admission.quick_submission(context, "run", INVERT)
-    assert 2 <= len(pages) <= 3 < SIMULATION.chunk_count // 2
+    model = Model.from_array(np.ones((IMAGE.size, IMAGE.size)), IMAGE.pixel)
+    getattr(service.client, kind)("obs", IMAGE if kind == "invert" else model)
+    assert 2 <= len(pages) <= 6 < SIMULATION.chunk_count // 2
 
 
 @pytest.mark.parametrize("streamed", [False, True])

@@ -212,9 +212,12 @@ class Api:
         answer = self._request("PUT", f"/models/{escape(model)}", LABORIOUS, json=new.model_dump())
         return ImageInfo(**answer.json())
 
-    def estimate(self, request: PlanRequest, chunks: int = 0) -> dict[str, float]:
-        manner = _planning_retry_policy(chunks)
-        return self._request("POST", "/plans", manner, json=request.model_dump()).json()
+    def estimate(
+        self, request: PlanRequest, chunks: int = 0, check: bool = False
+    ) -> dict[str, float]:
+        """Return a pass's memory and time. With `check`, only raise if it would be refused."""
+        manner, path = _planning_retry_policy(chunks), "/plans" + "?check=true" * check
+        return self._request("POST", path, manner, json=request.model_dump()).json()
 
     def estimate_selfcal(self, request: SelfcalPlanRequest, chunks: int = 0) -> dict[str, float]:
         """Return the memory, reads and time that a self-calibration would need."""

@@ -424,7 +424,9 @@ class Jobs(Api):
 
         if model.check_pointing:
             model.check_pointing(pointing)
-        self.plan(name, model.geometry, options)  # to be refused before anything is stored
+        request = PlanRequest(observation=name, image=model.geometry, options=options)
+        chunks = self.observation(name).accepted.chunks
+        self.estimate(request, chunks, check=True)  # to be refused before anything is stored
         self.nodes()
         if model.centre and not is_rounding_of(model.centre, pointing.direction):
             pointing = pointing.at(model.centre)

@@ -21,7 +21,6 @@ from skyfacet.errors import BadInputError, ConflictError, NotFoundError, Unavail
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, capacity
 from skyfacet.planning.parts import (
     LastTable,
-    TooManyPartsError,
     plan_with_parts,
     regrouping_would_help,
 )
@@ -38,7 +37,7 @@ from skyfacet.service.quotas import (
 )
 from skyfacet.service.regrouping import regrouping_workflow
 from skyfacet.service.room import unwritten_bytes
-from skyfacet.service.sampling import SampledContext
+from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.state.drains import all_drains
@@ -104,19 +103,18 @@ def _submit_regrouping(
 
 
 def quick_submission(context: Context, id: str, new: NewRun) -> Submission:
-    """Check a request, and plan its run, or only a sample of its chunks if they are many.
+    """Check a request, and plan its run, or only a sample of its chunks if they are many."""
 
-    What lacks the memory for a sample lacks it for the whole. Any other refusal may be the sample's
-    alone, so the whole then decides.
-    """
-    if sampled := SampledContext.if_vast(context, new):
-        try:
-            return sampled.provisional(build_submission(sampled, id, new))
-        except (TooLittleMemoryError, TooManyPartsError):
-            raise
-        except BadInputError:
-            pass
-    return build_submission(context, id, new)
+    def build(context: Context) -> Submission:
+        made = build_submission(context, id, new)
+        return context.provisional(made) if isinstance(context, SampledContext) else made
+
+    return on_a_sample_if_vast(context, new, build)
+
+
+def check_fit(context: Context, request: PlanRequest) -> None:
+    """Raise if a pass would be refused, as quickly as a submission does."""
+    on_a_sample_if_vast(context, request, partial(forecast, request=request))
 
 
 def build_submission(

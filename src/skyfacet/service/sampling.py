@@ -5,16 +5,23 @@ sample, and the run is queued as `provisional`. A worker then plans it: see `pla
 """
 
 import math
+from collections.abc import Callable
 from copy import copy
 from dataclasses import replace
+from typing import TypeVar
 
 from skyfacet.api.schemas import NewRegroup, NewRun, PlanRequest
 from skyfacet.data.chunks import Tally
+from skyfacet.errors import BadInputError
+from skyfacet.planning.parts import TooManyPartsError
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.context import Context
 from skyfacet.state.records import Observation
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import WholeSource
 from skyfacet.state.table_sample import TableSample
+
+T = TypeVar("T")
 
 MANY_CHUNKS = 50_000
 """The most chunks that are planned while the user waits, which takes a few seconds."""
@@ -38,16 +45,6 @@ class SampledContext(Context):
         }
         self.observations = copy(context.observations)
         self.observations.get = self._get  # type: ignore[assignment]
-
-    @classmethod
-    def if_vast(cls, context: Context, new: NewRun) -> "SampledContext | None":
-        """Return the context for a request, or None if that can be planned as it is."""
-        if isinstance(new, NewRegroup):
-            return None
-        names = new.observations if isinstance(new, PlanRequest) else [new.observation]
-        whole = list(map(context.observations.get, names))
-        is_vast = sum(each.accepted.chunks for each in whole) > MANY_CHUNKS
-        return cls(context, whole) if is_vast else None
 
     def source(self, observation: Observation) -> WholeSource:
         return self._samples[observation.id]
@@ -82,3 +79,23 @@ class SampledContext(Context):
             scale = round(self._stands_for)
             accepted = Tally(scale * found.chunks, scale * found.visibilities)
         return replace(sampled, members=members, accepted=accepted)
+
+
+def on_a_sample_if_vast(
+    context: Context, request: NewRun | PlanRequest, plan: Callable[[Context], T]
+) -> T:
+    """Call `plan` with a `SampledContext` if the request has many chunks, and else with `context`.
+
+    What lacks the memory for a sample lacks it for the whole. Any other refusal may be the sample's
+    alone, so the whole then decides.
+    """
+    names = request.observations if isinstance(request, PlanRequest) else [request.observation]
+    whole = [] if isinstance(request, NewRegroup) else list(map(context.observations.get, names))
+    if sum(each.accepted.chunks for each in whole) > MANY_CHUNKS:
+        try:
+            return plan(SampledContext(context, whole))
+        except (TooLittleMemoryError, TooManyPartsError):
+            raise
+        except BadInputError:
+            pass
+    return plan(context)

@@ -24,13 +24,14 @@ router = APIRouter(tags=["runs"])
 
 
 @router.post("/plans")
-async def plan_run(context: Shared, request: PlanRequest) -> dict[str, float]:
+async def plan_run(context: Shared, request: PlanRequest, check: bool = False) -> dict[str, float]:
     """Work out the memory and time that a run would need, without starting it.
 
-    Refused as the run itself would be.
+    Refused as the run itself would be. With `check`, no figures are returned, and so even a vast
+    observation takes only seconds.
     """
-    forecast = partial(admission.forecast, context, request)
-    return await context.planning.run(partial(context.run_in_child_process, forecast))
+    work = partial(admission.check_fit if check else admission.forecast, context, request)
+    return await context.planning.run(partial(context.run_in_child_process, work)) or {}
 
 
 @router.post("/plans/selfcal")
