@@ -144,7 +144,7 @@ def test_stray_rows_are_planned_for_only_if_they_must_be_filled(service, client,
 
 
 def test_a_run_whose_record_could_outgrow_a_commit_is_refused(client):
-    many = {"channels_out": 4, "psf": True, "selection": Selection(windows=(0,) * 140_000)}
+    many = {"channels_out": 4, "psf": True, "selection": Selection(windows=(0,) * 128_000)}
     with pytest.raises(BadInputError, match="too many parts"):
         client.submit("a", INVERT.model_copy(update=many))
     assert not client.runs()
