@@ -502,7 +502,9 @@ thin, GAUSSIAN, one, {ra:.9f}deg, {dec - step:.9f}deg, 1, , , {3 * width}, 0, 11
     subtracting = f"{IMAGE} --subtract bbs.skymodel"
     shell.run(f"invert bbs.ms --column MODEL_DATA {subtracting} -o nothing.fits")
     assert np.abs(fits.getdata(shell.folder / "nothing.fits")).max() < 2e-6  # of at least 2 Jy
-    assert "outside the image" in shell.refusal(f"invert sky {subtracting} --niter 1")
+    assert "outside the image" in shell.refusal(
+        f"invert sky {IMAGE} --continue bbs.skymodel --niter 1"
+    )
 
 
 @pytest.mark.parametrize("logarithmic", ["true", "false"])

@@ -220,7 +220,9 @@ def test_cleaning_can_begin_from_a_model_of_any_form(client, cleaned, form):
     middles = (edges[1:] + edges[:-1]) / 2
     planes = fit_terms(np.tensordot(ordinary.powers(middles).T, pixels, 1), middles, terms)
     model = Model(SKY.image, lambda y, x: planes[:, y, x], "float64", terms=terms)
-    run = client.invert("points", SKY.image, FOUR, weighting=BRIGGS, cleaning=DEEP, subtract=model)
+    run = client.invert(
+        "points", SKY.image, FOUR, weighting=BRIGGS, cleaning=DEEP, continue_from=model
+    )
     client.wait(run.id)
     assert client.image(run.id, "residual").std() < 1.2 * client.image(cleaned[0], "residual").std()
 
@@ -231,7 +233,7 @@ def test_a_model_of_steps_that_leaves_nothing_to_clean_is_restored_with_its_own_
     terms, planes = TaylorTerms(edges.mean(), 6, edges=tuple(edges)), np.zeros((6, SIZE, SIZE))
     planes[:, 100, 100] = [1, 3, 0, 2, -1, 1]
     model = Model(SKY.image, lambda y, x: planes[:, y, x], "float64", terms=terms)
-    run = client.invert("points", SKY.image, cleaning=Cleaning(threshold=1e3), subtract=model)
+    run = client.invert("points", SKY.image, cleaning=Cleaning(threshold=1e3), continue_from=model)
     assert not client.wait(run.id).warnings
     again = client.wait(client.invert("points", SKY.image, subtract=run.id).id)
     assert reference.error(client.image(run.id, "residual"), client.image(again.id)) < 1e-5

@@ -47,7 +47,7 @@ def submitted(place, line):
         "--min-uv 10m --max-uv 2klambda --spw 0 --channel-range 2 100 --freq-range 1.1GHz 1.3GHz "
         f"--interval 0 3 --time-range {TIMES} --channels-out 2 --stokes I {RUNNING}",
         "invert obs --niter 50 --nmiter 2 --gain 0.2 --mgain 0.5 --threshold 3mJy --auto-mask 4 "
-        f"--auto-threshold 1 --multiscale --no-negative --mask sky.fits --subtract sky.fits {SKY}",
+        f"--auto-threshold 1 --multiscale --no-negative --mask sky.fits --continue sky.fits {SKY}",
         f"predict obs --model sky.fits {RUNNING}",
         "solve obs --model sky.fits --mode amplitude --seconds 90min --bands 2 --reference A0003 "
         "--min-snr 1 --min-baselines 3 --min-uv 0.05klambda --no-normalise --balanced",

@@ -35,6 +35,7 @@ def image(path, run, product):
         ("solve obs --model m --refine 3 --regions field.reg -o field.h5", "field.reg"),
         ("invert obs --subtract sky.fits -o ./sky.fits", "sky.fits"),
         ("invert obs --subtract sky-model.fits --niter 9 -o sky.fits", "sky-model.fits"),
+        ("invert obs --continue sky-model.fits --niter 9 -o sky.fits", "sky-model.fits"),
         ("invert obs --subtract old -o sky.fits --psf old-0000-model.fits", "old-0000-model.fits"),
         ("invert obs --mask sky-0001-image.fits --niter 9 -o sky.fits", "sky-0001-image.fits"),
         ("invert obs --subtract a-MFS-image.fits --channels-out 2 -o a", "a-MFS-image.fits"),

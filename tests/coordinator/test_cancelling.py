@@ -239,7 +239,7 @@ def test_any_residual_takes_the_kernel_that_its_model_needs(client, job, width):
     pixels = np.exp(-((y - 60.3) ** 2 + (x - 69.6) ** 2) / (2 * width**2))
     model, seen = Model.from_array(pixels, IMAGE.pixel), np.nonzero(pixels > 1e-17)
     if job != "solve":
-        run = client.invert(job, IMAGE, subtract=model, cleaning=Cleaning(niter=1, nmiter=1))
+        run = client.invert(job, IMAGE, continue_from=model, cleaning=Cleaning(niter=1, nmiter=1))
     else:
         run = client.solve(job, model, residual=True)
     run, product = client.wait(run.id), "image" if job == "solve" else "dirty"

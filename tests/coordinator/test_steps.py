@@ -16,6 +16,7 @@ from skyfacet.errors import BadInputError, ConflictError, DamagedError, NotFound
 from skyfacet.operations import operation_of
 from skyfacet.operations.base import Job
 from skyfacet.planning import Plan
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import write_tile
 from skyfacet.state.records import SimulationSpec
@@ -94,7 +95,9 @@ def test_a_result_says_how_it_was_made(client: Client) -> None:
     with pytest.raises(NotFoundError, match="no product psf"):
         client.image(first.id, "psf")
     with pytest.raises(BadInputError, match="--size 256"):
-        client.invert("sky", replace(SKY.image, size=128), subtract=first.id)
+        client.invert(
+            "sky", replace(SKY.image, size=128), cleaning=Cleaning(), continue_from=first.id
+        )
 
     id = client.invert("sky", SKY.image, weighting=BRIGGS, psf=True, subtract=first.id).id
     provenance = client.wait(id).provenance

@@ -15,6 +15,7 @@ from skyfacet.data.directions import direction_at
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.errors import BadInputError
 from skyfacet.formats.source_lists import ListedSource
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.state.models import Models
 from skyfacet.state.runs import Runs
 from tests.support.service import NEW, SIMULATION
@@ -66,7 +67,7 @@ def test_data_are_shifted_to_a_model_that_is_all_but_centred_on_them(service):
     model = replace(model, centre=centre)
     assert centre_of(service, service.client.predict("obs", model)) == centre
     with pytest.raises(BadInputError, match="give --centre"):
-        service.client.invert("obs", IMAGE, subtract=model)
+        service.client.invert("obs", IMAGE, cleaning=Cleaning(), continue_from=model)
 
 
 @pytest.mark.parametrize("digits", [12, 13, 15])

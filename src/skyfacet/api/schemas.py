@@ -400,7 +400,8 @@ class PlanRequest(RequestBody):
     psf: bool = Field(default=False, description="Make the product `psf` too, and fit its beam.")
     subtract: Identifier | None = Field(
         default=None,
-        description="A model or invert run to take from the data. A plan needs no real one.",
+        description="A model or invert run, with any pixels and centre, to take from the data for "
+        "good. A plan needs no real one.",
     )
     gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
     combined: list[str] = Field(default=[], description="More observations to image with it.")
@@ -442,6 +443,9 @@ class NewInvert(PlanRequest):
     owner: Owner
     cleaning: Cleaning | None = Field(default=None, description="`image` is then the restored one.")
     mask: Identifier | None = Field(default=None, description="A model, 0 where not to clean.")
+    continue_from: Identifier | None = Field(
+        default=None, description="A model to go on cleaning from. It is restored with the rest."
+    )
 
     @model_validator(mode="after")
     def _check_cleaning(self) -> Self:
@@ -450,9 +454,16 @@ class NewInvert(PlanRequest):
                 "A run cleans one Stokes parameter: give each a run of its own."
             )
         spectra = (self.cleaning.spectral_terms, self.cleaning.sub_bands) if self.cleaning else ()
-        if self.plane_count > 1 and any((each or 1) > 1 for each in spectra):
+        is_planes = self.plane_count > 1 or self.subtract
+        if is_planes and any((each or 1) > 1 for each in spectra):
             raise errors.BadInputError(
-                "Each plane has a flat model: leave out --spectral-terms and --sub-bands."
+                "A plane of a cube, or an image less a model, is cleaned with a flat spectrum: "
+                "leave out --spectral-terms and --sub-bands, or go on from a model with --continue."
+            )
+        if self.continue_from and (is_planes or not self.cleaning):
+            raise errors.BadInputError(
+                "--continue goes on cleaning one image: give --niter, and leave out --subtract, "
+                "--channels-out and --intervals-out."
             )
         if self.mask and not self.cleaning:
             raise errors.BadInputError("A mask is for cleaning: give --niter too.")

@@ -115,6 +115,10 @@ def invert(
     applied: gains.Applied = None,
     clean: AnyCleaning,
     mask: cleaning.Mask = None,
+    continue_from: Annotated[
+        str | None,
+        typer.Option("--continue", metavar="MODEL", help="Go on cleaning from this model."),
+    ] = None,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed,
     output: outputs.ImageOutput = None,
@@ -146,10 +150,11 @@ def invert(
         ]
     if clash:
         raise BadInputError("An image and the PSF would overwrite each other: name two files.")
-    given = subtract, applied, mask, primary_beam, _file
+    given = subtract, continue_from, applied, mask, primary_beam, _file
     inputs = side_files.files_read(*given, sets=files.files_among(names))
     side_files.protect(inputs, written)
     sky = None if subtract is None else model_named(subtract)
+    start = None if continue_from is None else model_named(continue_from)
     window = None if mask is None else model_named(mask, "mask")
     sizing.check(size, scale)
     h5parm = applied if applied and "." in applied else None  # no run's id has a dot
@@ -175,6 +180,7 @@ def invert(
                 gains=None if h5parm else applied,
                 cleaning=clean,
                 mask=window,
+                continue_from=start,
                 pointing=aim,
                 progress=update,
             )

@@ -15,6 +15,8 @@ from skyfacet.client.display import print_kept, progress_bar
 from skyfacet.client.wording import split_name
 from skyfacet.errors import BadInputError
 
+_NAMED_FILES = 10
+
 ImageOutput = Annotated[
     Path | None, typer.Option("--output", "-o", help="Write the image: IMAGE.fits or IMAGE.zarr.")
 ]
@@ -97,7 +99,10 @@ def write_planes(client: Client, run: str, path: Path, kinds: Sequence[str]) -> 
 
 
 def print_written(files: list[Path]) -> None:
-    print(f"Wrote {len(files):,} files, from {files[0]} to {files[-1]}.")
+    if len(files) > _NAMED_FILES:
+        print(f"Wrote {len(files):,} files, from {files[0]} to {files[-1]}.")
+    else:
+        print("\n".join(f"Wrote {each}." for each in files))
 
 
 def planes_beside(status: RunStatus) -> list[str]:

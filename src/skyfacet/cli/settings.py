@@ -20,6 +20,7 @@ from skyfacet.errors import BadInputError
 _NOT_OPTIONS = ("kind", "owner", "observation", "combined")
 _RENAMED = {
     "psf": "make-psf",
+    "continue_from": "continue",
     "windows": "spw",
     "channels": "channel-range",
     "frequencies": "freq-range",

@@ -127,6 +127,7 @@ class Jobs(Api):
         gains: str | None = None,
         cleaning: Cleaning | None = None,
         mask: AnyModel | None = None,
+        continue_from: AnyModel | None = None,
         pointing: Direction | None = None,
         progress: Progress | None = None,
     ) -> RunStatus:
@@ -137,7 +138,8 @@ class Jobs(Api):
         gains correct the data. Several observations are imaged together. `channels_out`,
         `intervals_out`, or `stokes` such as "IQUV", gives products for each. With `cleaning`,
         `image` is the restored image, and there are `dirty`, `psf`, `model` and `residual` too.
-        `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
+        A clean goes on from the model `continue_from` and restores it, but never what `subtract`
+        took. `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -148,7 +150,7 @@ class Jobs(Api):
             image,
             selection.centre,
             weighting.max_uv,
-            may_sum=not cleaning,
+            may_sum=continue_from is None,
         ) as stored:
             new = NewInvert(
                 owner=self.owner,
@@ -157,7 +159,8 @@ class Jobs(Api):
                 options=options,
                 weighting=weighting,
                 psf=psf,
-                subtract=None if subtract is None else stored(subtract),
+                subtract=None if subtract is None else stored(subtract, any_pixels=True),
+                continue_from=None if continue_from is None else stored(continue_from),
                 cleaning=cleaning,
                 mask=None if mask is None else stored(mask),
                 gains=gains,
@@ -363,10 +366,11 @@ class Jobs(Api):
         max_uv: float | None = None,
         flagged: bool = False,
         may_sum: bool = False,
-    ) -> Iterator[Callable[[AnyModel], str]]:
+    ) -> Iterator[Callable[..., str]]:
         """Yield a function that uploads a model and returns its id.
 
-        The model must have the pixels of `image`, if that is given. A source list is drawn
+        The model must have the pixels of `image`, if that is given, and the data's centre, unless
+        the function is told that it may have `any_pixels`. A source list is drawn
         for the baselines up to `max_uv` wavelengths at least, and for `flagged` samples if asked.
         If the run `may_sum`, a short list is summed where drawing is dearer or is refused.
 
@@ -374,7 +378,7 @@ class Jobs(Api):
         """
         sent = []
 
-        def stored(model: AnyModel) -> str:
+        def stored(model: AnyModel, any_pixels: bool = False) -> str:
             if isinstance(model, str):
                 return model
             from skyfacet.client.models import SourceList  # which loads NumPy
@@ -385,7 +389,13 @@ class Jobs(Api):
                 extents = [self.extent(each.name, flagged, band=True) for each in found]
                 pointing = _with_whole_band(pointing, extents)
             if not isinstance(model, SourceList):
-                return upload(model, pointing)
+                if (
+                    any_pixels
+                    and model.centre
+                    and not is_rounding_of(model.centre, pointing.direction)
+                ):
+                    pointing = pointing.at(model.centre)
+                return upload(model, pointing, any_pixels)
             baselines = _baselines(found, extents, pointing.direction, flagged)
             if not may_sum:
                 return upload(model.drawn(pointing, image, baselines, max_uv), pointing)
@@ -396,8 +406,8 @@ class Jobs(Api):
                     return upload(make(), pointing)
             return upload(last(), pointing)
 
-        def upload(model: Model, pointing: Pointing) -> str:
-            if image:
+        def upload(model: Model, pointing: Pointing, any_pixels: bool = False) -> str:
+            if image and not any_pixels:
                 image.require_pixels_of(model.geometry)
             sent.append(self._upload(names[0], model, options, progress, pointing))
             return sent[-1]

@@ -73,12 +73,17 @@ def export_planes(
             f"Run {run} has no {kinds[0]}: choose from {', '.join(names.products)}."
         )
     stem, suffix = split_name(path)
+    is_alone = names.count == 1 and len(products_called(names, kinds[0])) == 1
+    stem = stem.removesuffix("-image") if is_alone else stem
 
     def write(which: PlaneProduct) -> Path:
         image = RemoteImage(api, run, name := names.name(which))
         labels = {"run": run, "product": name} | provenance
         label = ImageMetadata(image.info.beam, labels, image.info.unit)
-        image.write(place := path.with_name(f"{stem}-{name}{suffix}"), image.pieces(), label)
+        place = (
+            path if is_alone and name == products[0] else path.with_name(f"{stem}-{name}{suffix}")
+        )
+        image.write(place, image.pieces(), label)
         return place
 
     images = finished_images(api, status, products, names.has_means)

@@ -23,6 +23,15 @@ from skyfacet.state.sources import whole_source
 from skyfacet.store import Store
 
 
+def with_request_renamed(run: Run) -> Run:
+    """Before format 4, a clean that was given `subtract` went on from that model."""
+    settings = run.provenance.settings
+    if run.format >= 4 or not (settings.get("cleaning") and settings.get("subtract")):
+        return run
+    renamed = settings | {"subtract": None, "continue_from": settings["subtract"]}
+    return replace(run, provenance=replace(run.provenance, settings=renamed))
+
+
 def with_sample_named(agenda: Agenda) -> Agenda:
     """Rename the dirty image of a sample, which format 2 called that of the data."""
     every: list[Step | Forecast] = [*agenda.abandoned.steps, *agenda.steps, *agenda.forecast]

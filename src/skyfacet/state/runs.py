@@ -409,7 +409,7 @@ class Runs:
 
     def decode(self, record: bytes, steps: Mapping[str, Entry] | None = None) -> Run:
         """Decode a run's record, and add its earlier steps from the catalog or from `steps`."""
-        run = decode(Run, record)
+        run = migration.with_request_renamed(decode(Run, record))
         agenda, count = run.agenda, run.agenda.abandoned.count
         if numbers := range(agenda.step_number - bool(run.step.manifest)):
             read = self._earlier_steps if steps is None else partial(_decode_steps, steps)

@@ -29,12 +29,13 @@ def build_workflow(
     builder.warnings += inputs.warnings
     if isinstance(new, NewSelfcal):
         return selfcal_workflow(builder, new, inputs)
-    model = builder.find_model(new.subtract, new) if new.subtract else None
     found = builder.find_gains(new.gains)
     gains = builder.documents.gains(found) if found else None
     duties = duties_of(new).needing(builder.chain_size(found))
-    if new.plane_count > 1 and (cube := cube_workflow(builder, new, inputs, duties, model, gains)):
+    if cube := cube_workflow(builder, new, inputs, duties, gains):
         return cube
+    named = new.subtract or new.continue_from
+    model = builder.find_model(named, new) if named else None
     if new.cleaning:
         return clean_workflow(builder, new, inputs, duties, [new.cleaning], model, gains)[0]
     return image_workflow(builder, new, inputs, duties, model, gains)

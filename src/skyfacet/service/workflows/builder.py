@@ -210,7 +210,7 @@ class WorkflowBuilder:
         self, id: str, observation: Observation, asked: Direction | None
     ) -> Direction | None:
         """Return a model's centre if it is all but the data's, and otherwise what was asked for."""
-        model = self._stored_image(id)
+        model = self.stored_image(id)
         centres = model.pointing.direction, asked or observation.pointing.direction
         is_near = same_centre(*centres, model.geometry, NEARLY_CENTRED)
         return centres[0] if is_near and not same_centre(*centres, model.geometry) else asked
@@ -223,13 +223,20 @@ class WorkflowBuilder:
                 f"use one that is, or give --centre {direction_text(centres[0])}."
             )
 
-    def _stored_image(self, id: str) -> StoredImage:
+    def stored_image(self, id: str) -> StoredImage:
         """Return the upload, or the image of the complete run, that has this id."""
         model, runs = self.context.models.find(id), self.context.runs
         if model is None:
             with suppress(NotFoundError):
                 run = runs.complete(id)
-                model = runs.manifest(run, "model" if run.cleans else "image").image
+                cube = run.agenda.planes
+                cleans = run.cleans or (cube and "model" in cube.products)
+                if cube and cube.count > 1 and (cleans or cube.intervals > 1):
+                    raise BadInputError(
+                        f"Run {id} has a model for each of its planes: export the one that you "
+                        "want, or name a run that made one image."
+                    )
+                model = runs.manifest(run, "model" if cleans else "image").image
         if model is None:
             raise NotFoundError(
                 f"There is no model {id}: name a FITS file or a complete invert run."
@@ -238,7 +245,7 @@ class WorkflowBuilder:
 
     def find_image(self, id: str, geometry: ImageGeometry | None) -> StoredImage:
         """Return an upload or a run's image, if it suits the observation and has these pixels."""
-        model = self._stored_image(id)
+        model = self.stored_image(id)
         if model.pointing.stokes != (stokes := self.observation.pointing.stokes):
             raise BadInputError(
                 f"The model is of Stokes {model.pointing.stokes}: give one of {stokes}."

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
 from skyfacet.data.planes import PlaneAxes, PlaneNames
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import ImageGeometry, same_centre
 from skyfacet.errors import BadInputError
 from skyfacet.operations import ScatterPlanes
 from skyfacet.operations.base import Dataset, Input, Precision
@@ -34,6 +34,10 @@ _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
 _CLEANING_PASSES = 8  # a usual clean, in inverts
+_LACKS_THE_MODEL = (
+    "The restored image lacks the subtracted model, which is never put back: to go on cleaning "
+    "from a model, give --continue."
+)
 
 
 @dataclass(frozen=True)
@@ -49,29 +53,39 @@ def cube_workflow(
     new: NewInvert,
     inputs: InvertInputs,
     duties: ExtraPassWork,
-    model: StoredImage | None,
     gains: Input | None,
 ) -> Cube | None:
     """Build the workflow that makes each plane on one gridder.
 
-    Returns None if the whole cluster should rather make one plane after another. That is for dirty
-    sub-bands only: those that are few, or too large for a gridder, or too few for its cores.
+    Returns None if passes of the whole cluster should rather make one image after another. They
+    can clean one image, and make dirty sub-bands: those that are few, too large for a gridder, or
+    too few for the cores. But any model must have the image's pixels, and a clean restores it.
     """
-    count = new.plane_count
-    could_pass = not (new.cleaning or new.intervals_out > 1)
+    count, centre = new.plane_count, inputs.whole.observation.pointing.direction
+    stored = builder.stored_image(new.subtract) if new.subtract else None
+    is_elsewhere = stored and not same_centre(stored.pointing.direction, centre, stored.geometry)
+    is_unlike = is_elsewhere or (stored and not new.image.has_pixels_of(stored.geometry))
+    could_pass = not (
+        is_unlike or new.intervals_out > 1 or (new.cleaning and (stored or count > 1))
+    )
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
     if could_pass and count <= FEW_SUB_BANDS:
         return None
+    selection = new.selection
+    if stored and is_elsewhere:  # the data are read about the model's centre, and then shifted
+        selection = replace(selection, centre=stored.pointing.direction)
+    portions = {each: inputs.data_for_stokes(each, selection) for each in inputs.stokes}
+    first = portions[inputs.stokes[0]]
+    model = _model_for(builder, new, first, stored.geometry) if stored else None
     contents = builder.contents() if count > 1 else []
     axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
     duties = replace(duties, antialiasing=False, terms=term_count(model)).needing(
         ScatteringMemory()
     )
-    duties = builder.fine_enough(duties, model, inputs.whole, new.options)
+    duties = builder.fine_enough(duties, model, first, new.options)
     field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
     data = {}
-    for stokes in inputs.stokes:
-        portion = inputs.data_for_stokes(stokes, new.selection)
+    for stokes, portion in portions.items():
         plan, resources = builder.planner(portion.source, field, duties, None)
         data[stokes] = portion, plan
     try:
@@ -79,10 +93,12 @@ def cube_workflow(
     except TooLittleMemoryError:
         if could_pass:
             return None
-        raise _too_large(resources) from None
+        raise _too_large(new, resources) from None
     if could_pass and _passes_are_quicker(new, trial, resources):
         return None
 
+    if model and new.cleaning:
+        builder.warnings.append(_LACKS_THE_MODEL)
     recipe, documents = trial.recipe, builder.documents
     has_means = new.channels_out > 1 and not new.cleaning
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
@@ -91,7 +107,12 @@ def cube_workflow(
         names=names,
         axes=stored_axes,
         recipe=recipe,
-        scatter=ScatterPlanes(axes=stored_axes, model=builder.refer_to(model), gains=gains),
+        scatter=ScatterPlanes(
+            axes=stored_axes,
+            model=builder.refer_to(model),
+            gains=gains,
+            centre=centre if is_elsewhere else None,
+        ),
         data={
             stokes: documents.dataset(portion.observation, plan, portion.picks)
             for stokes, (portion, plan) in data.items()
@@ -100,6 +121,19 @@ def cube_workflow(
         averagings=tuple(_averagings(builder, inputs.whole, names, recipe)),
         scratch_bytes=_scratch_bytes(inputs.whole),
     )
+
+
+def _model_for(
+    builder: WorkflowBuilder, new: NewInvert, data: ImageData, pixels: ImageGeometry
+) -> StoredImage:
+    """Check the model as one for a dirty image with its own pixels, of data at its own centre."""
+    assert new.subtract
+    imaged, builder.observation = builder.observation, data.observation
+    model = builder.find_model(
+        new.subtract, new.model_copy(update={"image": pixels, "cleaning": None})
+    )
+    builder.observation = imaged
+    return model
 
 
 def _fit_plane(
@@ -204,9 +238,14 @@ def _scratch_bytes(whole: ImageData) -> int:
     return round(whole.source.stands_for * size)
 
 
-def _too_large(resources: WorkerResources) -> BadInputError:
+def _too_large(new: NewInvert, resources: WorkerResources) -> BadInputError:
+    what, otherwise = "Each of these planes", "give each plane a run of its own"
+    if new.plane_count == 1 and new.cleaning:
+        what, otherwise = "A clean with --subtract", "go on from the model with --continue"
+    elif new.plane_count == 1:
+        what, otherwise = "An image less a model with other pixels", "take the model's pixels"
     return BadInputError(
-        f"Each of these planes is made by one gridder, and needs more than its "
+        f"{what} is made by one gridder, and needs more than its "
         f"{resources.gridder_memory // MIB:,} MiB: raise the nodes' --gridder-memory, ask for a "
-        "smaller image, or give each plane a run of its own."
+        f"smaller image, or {otherwise}."
     )

@@ -1,0 +1,103 @@
+"""Gains and a model in the cube's one read, and going on from a model instead."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from skyfacet import reference
+from skyfacet.api.schemas import NewInvert
+from skyfacet.client.models import Model
+from skyfacet.data.directions import PhaseShift
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.spectra import TaylorTerms
+from skyfacet.errors import BadInputError
+from skyfacet.science.calibration import Calibration
+from skyfacet.science.deconvolution import Cleaning
+from skyfacet.simulate import Simulation
+from skyfacet.state.backends import open_store
+from skyfacet.state.records import encode
+from skyfacet.state.runs import Runs
+from tests.cubes.truth import IMAGE, OPTIONS, SKY, blocks_of, image_of, parts
+from tests.support.commands import Shell
+
+DEEP = Cleaning(niter=10_000, auto_mask=5, auto_threshold=1)
+
+
+@pytest.mark.parametrize("count", [1, 5])
+def test_a_model_may_have_any_size_scale_centre_and_spectrum(client, count):
+    hertz, pixel = float(SKY.frequencies.mean()), 0.8 * IMAGE.pixel
+    terms = np.random.default_rng(1).normal(size=(2, 96, 96)).astype(np.float32) / 96
+    centre = SKY.pointing.right_ascension + 0.01, SKY.pointing.declination - 0.004
+    model = Model(ImageGeometry(96, pixel), lambda y, x: terms[:, y, x])
+    model = replace(model, centre=centre, terms=TaylorTerms(hertz, 2))
+    run = client.wait(client.invert("sky", IMAGE, subtract=model, channels_out=count).id)
+
+    # Each baseline's predictions at the model's centre, times the fringe of that direction.
+    (ra, dec), shift = SKY.pointing.direction, PhaseShift(SKY.pointing.direction, centre)
+    l = np.cos(centre[1]) * np.sin(centre[0] - ra)
+    m = np.sin(centre[1]) * np.cos(dec) - np.cos(centre[1]) * np.sin(dec) * np.cos(centre[0] - ra)
+    place = [l, m, np.sqrt(1 - l * l - m * m) - 1]
+    for product, own in zip(run.products, parts(0, 20, count), strict=False):
+        blocks = blocks_of(own)
+        there = [(shift.uvw(uvw), band) for uvw, band, *_ in blocks]
+        predicted = reference.predict_spectral_blocks(there, terms, hertz, pixel)
+        left = [
+            (
+                uvw,
+                band,
+                values - sky * np.exp(2j * np.pi * np.outer(uvw @ place, band / SPEED_OF_LIGHT)),
+                weights,
+            )
+            for (uvw, band, values, weights), sky in zip(blocks, predicted, strict=True)
+        ]
+        assert reference.error(client.image(run.id, product), image_of(left)) <= 1e-6
+        assert client.manifest(run.id, product).image.pointing.direction == (ra, dec)
+    assert client.verify(run.id) == []
+
+
+def test_gains_and_their_model_leave_nothing_in_any_snapshot(client):
+    options = OPTIONS | {"noise": 0, "gain_phase": 30, "flagged": 0}
+    client.simulate("standin", "spoilt", seed=5, options=options)
+    model = Model(IMAGE, Simulation("standin", 5, **options).model)
+    gains = client.wait(
+        client.solve("spoilt", model, Calibration("phase", seconds=1, min_snr=0)).id
+    ).id
+
+    def largest(**keywords):
+        run = client.invert("spoilt", IMAGE, subtract=model, intervals_out=6, **keywords)
+        return max(abs(client.image(run.id, each)).max() for each in client.wait(run.id).products)
+
+    assert largest(gains=gains) < 1e-4 * largest()
+
+
+def test_a_subtracted_model_stays_out_and_a_continued_one_is_restored(cluster, client, tmp_path):
+    first = client.wait(client.invert("sky", IMAGE, cleaning=replace(DEEP, spectral_terms=1)).id)
+    shell, peak = Shell(cluster.home, tmp_path), client.image(first.id).max()
+    clean = f"invert sky --size 64 --scale {IMAGE.pixel!r}rad --niter 100 --auto-threshold 3"
+    shell.run(f"{clean} --subtract {first.id} -o less.fits")
+    less = max(client.runs(), key=lambda run: run.submitted)
+    shell.run(f"{clean} --continue {first.id} --spectral-terms 1 -o more.fits")
+
+    assert abs(fits.getdata(tmp_path / "less.fits")).max() < 0.1 * peak
+    assert fits.getdata(tmp_path / "more.fits").max() == pytest.approx(peak, rel=0.05)
+    assert (tmp_path / "less-model.fits").exists()
+    assert any("lacks the subtracted model" in each for each in less.warnings)
+    assert "--niter" in shell.refusal(f"invert sky --size 64 --scale 1amin --continue {first.id}")
+    cube = client.wait(client.invert("sky", IMAGE, channels_out=2, cleaning=DEEP).id)
+    with pytest.raises(BadInputError, match="a model for each of its planes"):
+        client.invert("sky", IMAGE, subtract=cube.id)
+
+
+@pytest.mark.parametrize(("format", "meant"), [(0, "continue_from"), (4, "subtract")])
+def test_an_earlier_clean_that_subtracted_is_read_as_one_that_continues(
+    cluster, client, format, meant
+):
+    runs = Runs(cluster.catalog, open_store(str(cluster.home / "store")))
+    run = runs.get(client.wait(client.invert("sky", IMAGE).id).id)
+    request = {"owner": "me", "observation": "sky", "image": vars(IMAGE)}
+    request |= {"subtract": "old", "cleaning": {"niter": 5}}
+    run = replace(run, format=format, provenance=replace(run.provenance, settings=request))
+    new = NewInvert.model_validate(runs.decode(encode(run)).provenance.settings)
+    assert {name for name in ("subtract", "continue_from") if getattr(new, name)} == {meant}
