@@ -131,13 +131,24 @@ def test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost(seed):
 
 @pytest.mark.parametrize(
     ("seed", "most"),
-    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6)],  # or 1.46, 2.13, 37 and 15 without
+    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6)],
     ids=["as deep as its rival", "ghosts of steady errors", "taper and diffuse", "taper and few"],
 )
 def test_good_gains_are_not_given_up(seed, most):
     case = Case.random(seed)
     run = case.service.selfcal(**case.request)
     assert run.has_gains and case.errors(run).image < most
+
+
+@open_bug("good-gains-thrown-away")
+def test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sources():
+    case = Case.random(820145)
+    assert case.service.selfcal(**case.request).has_gains
+
+
+def test_the_delays_of_a_misplaced_flare_do_not_move_the_sky():
+    case = Case.random(820140)
+    assert case.errors(case.service.selfcal(**case.request)).position < 0.1
 
 
 def test_true_gains_are_kept_though_they_brighten_the_artefacts_of_a_flare():

@@ -20,6 +20,7 @@ from skyfacet.science.calibration.refinement.newton import weighted_mean
 from skyfacet.science.calibration.shrinkage import times
 
 _SHIFT_CHI_SQUARED = 25.0
+_HEAVIEST_INTERVAL = 3.0  # times the median one
 DISPLACING_PHASE = 0.1  # rms radians: less moves the sky by less than delays can be trusted to show
 _HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
 _UNWRAPPED_PHASE = 0.7  # rms radians, of which half a turn is 4.5 times
@@ -44,8 +45,12 @@ def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats
     """Return the part of the phases that only follows a model which is out of place.
 
     It shows as delays in proportion to the antennas' places. It is believed only if it explains
-    most of the delays, since real clocks would otherwise move the sky.
+    most of the delays, since real clocks would otherwise move the sky. No interval may rule the
+    fit, since the delays of one with a flare show only that the flare is out of place.
     """
+    weights = precisions[..., 1, 1].sum(axis=1)
+    most = _HEAVIEST_INTERVAL * np.median(weights[weights > 0]) if weights.any() else 1
+    precisions = precisions * (most / weights.clip(most))[:, None, None, None]
     patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
     roots = np.sqrt(precisions[..., 1, 1]).ravel()
     design, delays = patterns[..., 1].reshape(2, -1) * roots, phases[..., 1].ravel() * roots
