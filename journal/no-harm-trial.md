@@ -101,6 +101,8 @@ A run whose survey finds a line or a flare now rejects nothing from its image, w
 | 810266 | compact, 18 × 19 × 8 | 30°, 0% | natural | 15.35, 1.95, 0.94 | 21.1%, 1.0%, 0.3% | 0.04, 0.02, 0.00 |
 | 810280 | compact, 5 × 344 × 128 | 4°, 0% | natural, edge, thinned | 31.49, 16.20, 6.65 | 2.7%, 1.4%, 0.3% | 0.02, 0.02, 0.00 |
 
+The misses of both trials [have since been traced](known-misses.md).
+
 ## Earlier trials
 
 These counted only harm. An option `--plain`, which is gone, gave cleaning alone the settings of `invert --niter`.

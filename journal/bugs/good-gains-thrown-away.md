@@ -37,7 +37,9 @@ Going on in a thinned cycle too took the run of `tests/test_thinning.py` from 7.
 **Tried and dropped.** In seed 730120 the delays move the sky to and fro. Allowing one move gave it 2.83 sigmas, but made 7 of 20 other such cases over 20% worse, and allowing two gave it 6.98.
 Seed 700205 has 8 Jy of diffuse emission, and its first, shallow model gives phases of 41 degrees where the truth is 15. Cleaning alone first takes it from 37 to 6.7 sigmas, but only a higher bar for clear errors would send it there, and that took another run from 19 reads to 31.
 
-**What is left.** That seed, and arrays of about six antennas with faint skies, such as seed 700039, whose model absorbs steady errors so well that the gains lower the residual by under 2%.
+That seed, 700039, 800184 and 810174 [now keep their gains](../known-misses.md), though two are not near the ideal. The test is `test_good_gains_are_not_given_up`.
+
+**What is left.** On few antennas, the ghosts of large steady errors can count as lost sources, as in [seed 820145](../known-misses.md#new-seeds), which is an expected failure.
 
 **Review of those fixes.** An independent review found that the excuse for interference had no bound. It grew as the image with gains lost its sources, so a blank image was excused a loss of 61%, and kept gains that no source had measured.
 It is now at most a fifth (`test_interference_does_not_excuse_the_loss_of_every_source`). A resolved source that brightens smoothly for a quarter of the track escaped the survey, and that run gave up its gains: an error of 13.9 sigmas, where the true gains give 9.6.

@@ -129,13 +129,13 @@ Having no directions inside the image mended most misses, but the trial has no t
 ## What is left
 
 Most misses had a bright source on the edge or outside, and no rule could tell their gains from good ones. [The survey](../sky-survey.md) puts such sources, and lines and flares, into the model before the first solve.
-In [the trial](../no-harm-trial.md#with-the-survey), a few cases still come to a harm that the true gains do not do. The known seed 33033 lies 0.13 beams off, and seed 800213, of 300 new ones, has 6% more error. Of 300 later ones, seed 810006 [loses flux beside a flare](../no-harm-trial.md#a-second-trial-after-the-review).
+[The known misses](../known-misses.md) that remained were then traced. Seeds 60005, 810006 and 820140 are mended, and so is the flare of 33033. The rest of that seed's miss is a shift that the data cannot show, and 800213's is the scatter of cleaning a line.
 
-- The survey can miss a faint flare, as in seed 60005 without a tenth of its rows. Its error is then 12% above cleaning alone's.
+- **Open:** on six antennas, the gains can move a flare that is a hundred times the steady sky to a sidelobe. [Seed 820061](../known-misses.md#seed-820061) has 39% more error than cleaning alone.
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
 - With four channels, a line or a far source still raises the estimate of the thermal noise.
 - Under a firm limit on reads there is seldom room to begin again, and clear errors still excuse the comparison. A run with a `--model` keeps that model, and its own test of whether to compare. The trial has neither kind.
 
 **Review of the misses.** [An independent review](../replaced-tests.md#gradual-outliers-the-survey-of-the-sky-and-the-limits-of-cleaning) closed seeds 50251, 301557 and 61495, but not 33033 or 800213.
 
-Seed 800213 is an expected failure of `tests/science/test_no_harm.py::test_it_does_no_harm_that_the_true_gains_do_not`.
+That review came before those two were traced. The new tests are those of flares in `tests/science/test_sky_survey.py`, and `test_the_delays_of_a_misplaced_flare_do_not_move_the_sky` and `test_gains_beside_a_bright_line_do_the_steady_sky_no_harm` in `tests/science/test_no_harm.py`.

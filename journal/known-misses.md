@@ -1,0 +1,129 @@
+# The known misses of self-calibration
+
+**The problem.** [The trial](no-harm-trial.md) had left four cases of harm and four of good gains given up. Each was traced with `python -m benchmarks.no_harm SEED SEED+1 --steps`.
+The repairs were chosen with these seeds in view, so only [the new seeds](#new-seeds) test them.
+
+| seed | error in sigmas: cleaning alone, before, after, true gains | state |
+|---|---|---|
+| 33033 | 82.5, 28.9, 28.6, 22.1 | its flare is mended, and [its shift cannot be decided](#seed-33033s-shift) |
+| 60005 | 4.24, 4.49, 4.26, 4.02 | mended, also without a tenth of its rows |
+| 810006 | 19.0, 19.0, 19.0, 19.0 | had already been mended |
+| 800213 | 20.7, 22.0, 22.0, 21.1 | not mended: [the noise scatters the comparison](#seed-800213) |
+| 700205 | 37.2, 37.2, 6.36, 3.00 | keeps its gains, but is not near the ideal |
+| 810174 | 15.5, 15.5, 2.36, 1.48 | likewise |
+| 700039 | 2.13, 2.13, 1.02, 0.95 | mended |
+| 800184 | 1.46, 1.46, 0.95, 0.94 | mended |
+
+## Causes and repairs
+
+**A flare was put on a sidelobe (33033).** One dump of ten antennas with errors of 30 degrees showed 8.9 Jy at a sidelobe, and 8.0 at the flare, 85 pixels away. The gains then moved the flare there, and the whole dump became outliers.
+Phases cannot change amplitudes, in which the flare beats with the steady sky: those misfit by 1.3 Jy at the true place and 3.1 at the false one.
+The survey now chooses by a likelihood in which amplitudes have a variance of their own (`transients._misfit`). That took the fluxes from 29% to 25% off, and the position from 0.13 beams to 0.11.
+
+**A faint flare was missed (60005).** Its dump was loud only once the brightest points had gone, so the survey had not fitted the others, and took the flare for one of them. It now searches again in that case.
+The flare also had just 0.8 of the usual amplitude, which errors of phase can scatter. It now needs only 0.3, as in corrected data, if its beats show in the power (`_shows_in_power`). Neither change found it alone.
+With `--missing 0.1 --draws 5`, the error was 0.96 to 1.01 of cleaning alone's.
+
+**A taper left the gains ill determined (700205, 810174).** Solves had the image's whole taper, which ties each antenna only to its neighbours. Seed 700205's first solve found phases of 39 degrees even with no errors at all. With its errors of 15 degrees it found 41, and without the taper 15.6.
+Solves of phases now have half of its width, and those of amplitudes 0.7.
+
+| share of the taper, for phases and amplitudes | 700205 | 810174 | 800169 | 800053 | the test of resolved sources under a taper |
+|---|---|---|---|---|---|
+| 1 and 1, as before | 37.2 | 15.5 | 31.1 | 3.74 | passes |
+| 0 and 0 | 7.54 | 3.00 | 25.2 | 2.33 | not run |
+| 0.5 and 0.5 | 7.58 | 2.44 | 17.3 | 1.89 | fails, with fluxes 5.9% off |
+| 0.5 and 1 | 6.65 | 15.5 | 30.2 | 3.74 | passes |
+| 0.7 and 0.7 | 37.2 | 2.46 | 23.8 | 3.24 | passes |
+| **0.5 and 0.7** | 6.36 | 2.36 | 24.2 | 3.24 | passes |
+
+**The final clean stopped sooner than its rival (800184).** It had begun again, to differ from cleaning alone only by the gains. But only runs with gains skip a round at the noise, so it had three rounds against five, and a residual 7% higher.
+It now skips none if cleaning alone came first. That cost this run 3 reads.
+
+**Steady errors passed for slight ones (700039).** Their significance in each interval was 1.7, so the run kept the model of cleaning alone, with its ghosts, and found half of the phases. But a refinement has already shrunk whatever is not significant, over all the intervals, so its phases now count.
+That gave the true gains, which the judge then refused: three ghosts of up to 18 mJy had gone, which were 8.9% of the brightness. Only a halved residual excused that, and cleaning alone was already at the noise.
+Reaching the noise now excuses the power that the phases scatter, up to the 10% that amplitudes already had. This eases a rule, on the evidence of one seed, which lies near that limit.
+
+**A branch lost its parent's survey.** One had been seen to end with 21 times its parent's residual, but its settings were not kept, so this cause is only a likely one. A branch that gave up its gains no longer subtracted the sources outside the image.
+Beside one of 1 Jy, its error was 5.8 sigmas, and is now 1.2. Its gains were also judged against that worse image. It now copies the parent's table of those sources. It still does not inherit a line or a flare.
+
+## What the data cannot decide
+
+### Seed 800213
+
+Its line is its brightest source, and fills one of four channels. With the line subtracted, the error is 1.32 sigmas with the gains and 1.38 without, so they do no harm.
+The final image has the line back, and the clean fits its artefacts, which give an error of over 20. How it does so is a matter of chance:
+
+    python -m benchmarks.no_harm 800213 800214 --draws 15 --jobs 4
+
+| of 15 draws | mean error | above cleaning alone's: mean, scatter and range | over 5% above it |
+|---|---|---|---|
+| cleaning alone | 21.5 | | |
+| self-calibration | 21.8 | 1.5%, 3.0%, and -4.2% to 6.7% | 2 |
+| the true gains | 22.1 | 2.8%, 3.5%, and -3.7% to 9.3% | 4 |
+
+So the true gains miss more often than the run does. The seed's own draw still counts as harm, by 6.0%. Its expected failure is replaced by a test of the steady sky, which chance does not rule.
+Only leaving the line out of the residual would remove these artefacts, and that was [decided against](sky-survey.md#options).
+
+### Seed 33033's shift
+
+Its steady errors hold a shift of the sky, which is exactly a set of phases. Only delays could show it, and the band is 1% wide. This prints the trial of the case with no steady errors, and then with no flare:
+
+    python -c "
+    from dataclasses import replace
+    from tests.support.random_skies import Case
+    c = Case.random(33033)
+    for e in replace(c, steady=0), replace(c, sources=c.sources[:-2] + c.sources[-1:]):
+        print(e.trial(e.service.selfcal(**e.request)))"
+
+| case | position in beams: cleaning alone, self-calibration, true gains |
+|---|---|
+| as it is | 0.01, 0.11, 0.06 |
+| errors as large, but none steady | 0.28, 0.06, 0.06 |
+| no flare | 0.20, 0.10, 0.00 |
+
+So the run matches the true gains if no shift is hidden, and the 0.01 of cleaning alone is luck. The seed now passes the trial's margin, but by under 0.01 beams, so its test checks the flare's place instead.
+
+## What failed
+
+| tried | result |
+|---|---|
+| Going on from the steady model in the final clean | 22.1 sigmas in 800213, and fluxes 35% off in 33033 |
+| Fitting the flare's place by the same likelihood | the flare lay better, but 33033's position was 0.14 beams off, as the whole sky is shifted |
+| A least flare of 0.3 with no test of its power | a false flare took seed 820007 from 1.01 to 1.52 sigmas. That seed is therefore no longer new |
+| No skipped round in any clean that begins again | seed 33103 kept gains that raise its error from 2.22 to 2.45, by absorbing diffuse flux. So it is partly the skipped rounds that make it give them up |
+| Excusing all the power that phases scatter, at the noise | it failed the test that 20% of the sources may never be lost |
+| Models made afresh, more cycles, or no cap on the baselines' weights | seeds 700205 and, for the first two, 810174 still gave up their gains |
+
+I first blamed seed 700205 on its diffuse emission, and 33033 on its source at the edge. Neither was the cause.
+
+## New seeds
+
+Seeds 820000 to 820165 were run before the repairs above, and after them, at `f879ecde`.
+
+| | harm beyond the true gains' | given up | near the ideal | mean reads |
+|---|---|---|---|---|
+| before | 2 of 166 | 1 of 31 | 157 | 15.3 |
+| after | the same 2 | the same 1 | 158 | 15.5 |
+
+Five images became over 5% better, and two worse: seed 820112 from 1.50 to 1.67 sigmas, and 820139 from 1.78 to 2.35. The three misses were then traced, so these seeds do not test the repair that followed.
+
+**A flare's delays moved the sky (820140).** Its flare lay a pixel out of place, which gave its dump false delays. With 3 Jy beside a sky of under 0.2, that dump ruled the fit of a shift, and the whole sky moved by 0.16 beams.
+No interval now weighs more than three times the median one, and the position is 0.03 beams off.
+
+**Ghosts are counted as lost sources (820145), which is not mended.** The gains lowered the residual 45 times, but took 21% from the false peaks of cleaning alone, where 19% is allowed. That is half of the amplitude that phases scatter, but the loss is a share of power.
+Allowing half of the power, here 31%, took the error from 103 to 18.5 sigmas, where the true gains give 1.4. The tests of harm to random skies passed with it.
+But it allows 21% at 30 degrees, where `test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources` forbids 20%. It was not kept, since that test would have to be weakened, and a factor between the two would only fit this seed.
+
+### Seed 820061
+
+**It is not mended**: its error is 297 sigmas, where cleaning alone has 213 and the true gains 208. Another draw of the noise gives the same. Six antennas see a flare of 164 Jy in one dump, and the gains move it to a sidelobe.
+On one point, any place is exactly a set of phases. The steady sky could tell the places apart, but it is a hundredth as bright, and the errors of amplitude are a tenth.
+The uncorrected dump has 132 Jy at the true place and 150 to 161 at eight others, and the amplitudes misfit by 17.5 to 17.6 Jy at all nine. So the false place needs smaller gains than the true one.
+This prints the survey's place and flux, which are (16.5, 24.0) and 161 Jy, where the flare is at (-0.4, 31.6):
+
+    python -c "
+    from tests.science.test_sky_survey import Case, places, surveyed
+    flare = surveyed(Case.random(820061)).transients[0]
+    print(places([flare]), flare.fluxes)"
+
+The data cannot place this flare. But a run could leave that dump's gains alone, and would then not sharpen the false source, so the bug stays open.
