@@ -52,3 +52,50 @@ These were tried on the last model and residual of the runs above.
 - **That pull was first set by the pixels' noise.** With more noise on short baselines the flux was then 13% too high. It follows the smoothed residual's now.
 
 The constants were tuned on seeds 402, 406, 408, 417, 900, 904 and 906, and on the sky of `tests/science/test_diffuse.py`.
+
+## A read that was left unused
+
+With 32 antennas the sample is 0.195 of the data. Each thinned cycle took a pass however little room was left, so a limit of 4.3 ended after 3.37 reads, with only two of all the data.
+A thinned cycle between two others is now left out if that saves the third. By itself, after the fit:
+
+| seed | error, in sigmas | diffuse |
+|---|---|---|
+| 417 | 1.39, and now 1.07 | -5.7%, and now -4.6% |
+| 925 | 1.21, and now 1.07 | -19.0%, and now -10.0% |
+| 927 | 1.28, and now 1.05 | -13.7%, and now -5.4% |
+
+## The result
+
+Nothing was tuned on these seeds, though 925 showed the unused read.
+
+| seed | antennas and dumps | no limit | `--max-reads 5.3` | `--max-reads 4.3` |
+|---|---|---|---|---|
+| 924 | 40, 8 | -3.4% | | -6.0% |
+| 926 | 40, 8 | +0.5% | | +0.3% |
+| 933 | 40, 8 | | | +1.8% |
+| 929 | 40, 16 | | | +0.3% |
+| 928 | 56, 6 | | | -0.7% |
+| 925 | 32, 12 | -2.2% | -4.8% | -10.0% |
+| 927 | 32, 12 | -0.2% | | -5.4% |
+| 930 | 32, 12 | -4.9% | -6.8% | -11.7% |
+| 931 | 32, 12 | | -5.3% | +9.7% |
+| 932 | 32, 12 | | | +0.4% |
+
+To repeat one, call `of_diffuse_sky(930, 4.3, antennas=32, dumps=12)`. With no errors and four draws of the noise, cleaning gave -2.8 to +1.5% for seed 930, and -0.1 to -1.2% for seed 900.
+So what a tight limit still costs is not the noise's doing. Those runs end at 1.03 to 1.18 times the noise, and more passes mend them.
+
+[The guide's skies](selfcal-measured.md) gave these, one run each. All but the last two ran before the pull was changed, as did the bug page's figures with no limit.
+The four real sets are too narrow in band or too wide in field to have Gaussians.
+
+| sky and seed | error | artefact | faint | diffuse, before and now |
+|---|---|---|---|---|
+| `dishes` 404 | 1.01 | 5 | -0.2% | -0.7%, +1.1% |
+| `stations` 408 | 1.01 | 13 | -1.6% | -9.5%, -1.0% |
+| `galaxy` 402 | 1.03 | 16 | +6.4% | +0.6%, +0.8% |
+| `faint` 403 | 1.00 | 5 | +0.1% | -3.3%, -1.5% |
+| `stations` 401 | 1.01 | 5 | +0.6% | -3.1%, +1.5% |
+| `dishes` 405 | 0.99 | 13 | +3.7% | -3.9%, -5.8% |
+
+Of 39 random skies with a diffuse source, from seed 920000, the fit acted on 4, and changed their errors by -4 to +1%. Their images have 128 pixels, which limits an outline to about 45.
+
+**Not tried:** averaging the short baselines, thinning the smallest arrays by more than 3 now that this fit exists, and refusing a limit that is too tight.

@@ -59,5 +59,5 @@ Six skies of the guide kept their errors to 0.01 and their fluxes to 0.1%.
 
 An independent review put a bright, straight jet before 12 antennas in an east-west line. They see it only while they look along it, and in one dump a fan beam cannot tell it from a point.
 The survey took it for a flare, and the error was 7.1 sigmas where `111f88ec` had 2.4. But steady sky within the image changes little in half a uv cell, so samples of other times beside the run's see it too (`transients._flux_beside`).
-Two jets had 2.1 and 2.2 times the point's flux there, and the lines and flares of nine seeds at most 0.02. The error is now 3.0. This came after the trial of seeds from 800000.
+Two jets had 2.1 and 2.2 times the point's flux there, and the lines and flares of nine seeds at most 0.02. The error was then 3.0, and a later run of the test's jet gave 2.43, beside 2.38 at `111f88ec`. This came after the trial of seeds from 800000.
 The test is `test_a_jet_that_an_east_west_array_sees_only_briefly_is_no_flare`.

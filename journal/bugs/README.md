@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 362 bugs, 335 are fixed, 11 went with their feature, 13 leave a stated limit, and 3 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit, and 2 are open or only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -194,7 +194,7 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 13 leave a stated limit,
 | [A snapshot from the last moments before a crash cannot be told from the disk itself](snapshot-after-the-last-count.md) | fixed |
 | [With a starting model, the gains could move a far source onto the model's brightest](starting-model-draws-a-far-source.md) | fixed |
 | [A run completed with its tiles in an old copy of the store](store-swapped-under-a-worker.md) | fixed |
-| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | **partly fixed** |
+| [A thinned self-calibration of few dumps loses a part of the faint diffuse flux](thinned-run-loses-diffuse-flux.md) | a stated limit remains |
 | [Interference could give a faint direction a gain of exp(25)](wild-gains-of-a-faint-direction.md) | fixed |
 | [Gridders took more memory than their plan](workers-pass-their-plan.md) | fixed |
 | [A monitor that once started with the wrong keys refused the right ones for ever](wrong-keys-spoil-a-monitor.md) | fixed |

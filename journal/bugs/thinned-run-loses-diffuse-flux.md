@@ -1,6 +1,6 @@
 # A thinned self-calibration of few dumps loses a part of the faint diffuse flux
 
-Scripts: none. State: partly fixed.
+Scripts: none. State: fixed, but for a stated limit.
 
 Found by: the project's trials of self-calibration.
 
@@ -13,7 +13,7 @@ Found by: the project's trials of self-calibration.
 
 **Fix.** Up to 1e11 visibilities there is no default limit on reads. Up to 64 antennas with up to 12 dumps are thinned only by 3 (`thinning.safe_thinning`), unless a limit is asked for. Seed 405 then loses 4.9% with 8 dumps of 40 antennas, and 4.8% with 10 dumps of 48 and 16,000 channels. Those two bounds are a judgement: 80 antennas with 4 dumps were 7% too high, and three other seeds with 8 dumps lost under 6% without this rule.
 
-**What is left.** A run that must keep a tight limit still loses the flux. That is one with `--max-reads`, or with over 1e11 visibilities, where the only run that was measured, of 2,000 antennas, was 3.8% too high.
+**What that left.** A run that had to keep a tight limit still lost the flux. That is one with `--max-reads`, or with over 1e11 visibilities, where the only run that was measured, of 2,000 antennas, was 3.8% too high.
 One more solve against a model of all the data gave 14.6%. Leaving the shortest baselines out of the solves gave 9.6%, but with 2,048 channels only went from 8.4% to 7.4%, and to 10.2% with half that limit. Reading all the data from cycle 3 on gave 10.3% where it was 13.7%.
 
 **Test.** `tests/science/test_no_harm.py::test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux[default]` and `test_by_default_only_a_large_observation_has_a_limit_on_reads`. The first one's case `[firm limit]` was an expected failure, and passes since the second fix.
@@ -46,8 +46,15 @@ The tests are `[firm limit]`, which also counts the three reads, and `test_a_run
 | 406, 40, 16 | 3.38, 4.25 | 1.70, 1.37 | -35.8%, -23.0% |
 | 417, 32, 12, which still has two reads of all the data | 3.57, 3.37 | 3.14, 3.16 | -44.2%, -44.4% |
 
-**Still open.** Eight new seeds, 900 to 907, were run with that limit. The four with 56 antennas and 6 dumps lost 2 to 9.9%. Those with 40 and 8 lost 17.5, 0.9, 12.2 and 11.9%.
+**What that left in turn.** Eight new seeds, 900 to 907, were run with that limit. The four with 56 antennas and 6 dumps lost 2 to 9.9%. Those with 40 and 8 lost 17.5, 0.9, 12.2 and 11.9%.
 With no limit, seeds 900, 904 and 906 lost 17.6, 10.5 and 6.0%. With no thinning either, the first two lost 12.6 and 8.8%, and on data without errors, 14.2 and 3.8%.
 So the limit is not their cause, and most of seed 900's loss is cleaning's own. A run that has converged gives no warning of such a loss.
 
-Seed 417 now loses 30.7% with that limit, and 15.5% with none. The first is the expected failure `tests/science/test_no_harm.py::test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads`.
+Seed 417 lost 30.7% with that limit, and 15.5% with none.
+
+**Third fix.** The flux lay where no baseline does, so it hardly showed in the residual. Deep rounds now fit each diffuse source within its outline.
+Under a limit, a thinned cycle is left out if it would cost a read of all the data. [The journal](../diffuse-flux.md) splits the loss into its parts, and has every run.
+Seeds 900, 904 and 417 lose 4.0, 2.5 and 0.6% with no limit, and seed 417 loses 4.6% with 4.3 reads.
+The tests are `tests/science/test_diffuse.py` and `test_a_small_array_keeps_its_diffuse_flux_under_a_tight_limit_on_reads`, which was an expected failure.
+
+**The limit that remains.** With 32 antennas and `--max-reads 4.3`, five new seeds were from 11.7% too low to 9.7% too high. The data can do better: the three worst were within 7% with a limit of 5.3.
