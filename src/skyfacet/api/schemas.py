@@ -447,8 +447,22 @@ class NewInvert(PlanRequest):
         default=None, description="A model to go on cleaning from. It is restored with the rest."
     )
 
+    cube: bool = Field(
+        default=False, description="Make the planes fit for one FITS file, each with its beam."
+    )
+    rest_frequency: float | None = Field(default=None, gt=0, description="Hz, for that file.")
+    # Lets spectra be compared and summed in Jy/beam. It is off because it blurs every plane to the
+    # worst one's beam. Turn it on for moment maps. It has no gain to measure. See journal/cubes.md.
+    common_beam: bool = Field(default=False, description="Smooth every plane's image to one beam.")
+
     @model_validator(mode="after")
     def _check_cleaning(self) -> Self:
+        if (self.cube or self.common_beam) and self.plane_count == 1:
+            raise errors.BadInputError(
+                "--cube and --common-beam are for planes: give --channels-out or --intervals-out."
+            )
+        if self.rest_frequency and not self.cube:
+            raise errors.BadInputError("A rest frequency is for one file: give --cube too.")
         if self.cleaning and len(self.stokes) > 1:
             raise errors.BadInputError(
                 "A run cleans one Stokes parameter: give each a run of its own."

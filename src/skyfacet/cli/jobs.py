@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from skyfacet.api.schemas import NewSelfcal, SelfcalPlanRequest
+from skyfacet.api.schemas import NewInvert, NewSelfcal, SelfcalPlanRequest
 from skyfacet.cli import cleaning, files, gains, outputs, selecting, settings, side_files, sizing
 from skyfacet.cli.runs import Json, follow
 from skyfacet.cli.service import connect_with_workers, service_exists
@@ -25,8 +25,10 @@ from skyfacet.client.options import (
     Weights,
 )
 from skyfacet.client.parallel import in_daemon_thread
+from skyfacet.data import quantities
 from skyfacet.errors import BadInputError
 from skyfacet.science.calibration import Refinement
+from skyfacet.science.deconvolution import Cleaning
 
 if TYPE_CHECKING:
     from skyfacet.client.models import AnyModel
@@ -49,6 +51,10 @@ def plan(
     scale: sizing.Scale = None,
     weighting: Weights,
     residual: Annotated[bool, typer.Option("--residual", help="As with --subtract.")] = False,
+    channels_out: selecting.ChannelsOut = 1,
+    intervals_out: selecting.IntervalsOut = 1,
+    cube: outputs.Cube = False,
+    niter: Annotated[int | None, typer.Option(help="With several planes: clean each.")] = None,
     selfcal: Annotated[bool, typer.Option("--selfcal", help="A whole self-calibration.")] = False,
     nodes: Annotated[
         int | None,
@@ -67,6 +73,11 @@ def plan(
     """Show how a run would be laid out and what it would need, without running it."""
     if (nodes or terabytes) and not selfcal:
         raise BadInputError("Give --selfcal too, or leave out --nodes and --terabytes.")
+    has_planes = channels_out * intervals_out > 1
+    if (has_planes and (selfcal or residual)) or ((cube or niter) and not has_planes):
+        raise BadInputError(
+            "Plan a cube with --channels-out or --intervals-out, and no --selfcal or --residual."
+        )
     with connect_with_workers() as (client, ensure_workers):
         chunks = client.observation(name).accepted.chunks
         image = sizing.geometry(client, name, size, scale)
@@ -87,6 +98,19 @@ def plan(
                 terabytes=terabytes,
             )
             summary = client.estimate_selfcal(request, chunks)
+        elif has_planes:
+            planes = NewInvert(
+                owner=client.owner,
+                observation=name,
+                image=image,
+                options=options,
+                weighting=weighting,
+                channels_out=channels_out,
+                intervals_out=intervals_out,
+                cube=cube,
+                cleaning=None if niter is None else Cleaning(niter),
+            )
+            summary = client.estimate_cube(planes, chunks)
         else:
             summary = client.plan(name, image, options, weighting=weighting, subtracting=residual)
     if json:
@@ -107,6 +131,9 @@ def invert(
     selection: Selecting,
     channels_out: selecting.ChannelsOut = 1,
     intervals_out: selecting.IntervalsOut = 1,
+    cube: outputs.Cube = False,
+    rest_frequency: selecting.RestFrequency = None,
+    common_beam: selecting.CommonBeam = False,
     stokes: selecting.StokesOption = None,
     weighting: Weights,
     subtract: Annotated[
@@ -135,6 +162,9 @@ def invert(
     for product, path in places.items():
         require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
+        if cube:
+            import_module("skyfacet.client.planes").require_fits(path)
+    hertz = None if rest_frequency is None else quantities.frequency(rest_frequency)
     written = [*places.values()]
     clash = psf and output and psf.resolve() == output.resolve()
     has_planes = channels_out * intervals_out > 1
@@ -173,6 +203,9 @@ def invert(
                 selection=selection,
                 channels_out=channels_out,
                 intervals_out=intervals_out,
+                cube=cube,
+                rest_frequency=hertz,
+                common_beam=common_beam,
                 stokes=stokes,
                 weighting=weighting,
                 psf=with_psf or bool(psf),
@@ -210,7 +243,7 @@ def write_while_following(
     """Follow a cube's run, and meanwhile write each plane that it has finished."""
     kinds = {"image": outputs.planes_beside(status), "psf": ["psf"]}
     writers = [
-        in_daemon_thread(partial(client.export_planes, status.id, path), kinds[product])
+        in_daemon_thread(partial(client.plane_exporter(status), status.id, path), kinds[product])
         for product, path in places.items()
     ]
     follow(client, status.id, ensure_workers)

@@ -23,6 +23,10 @@ ImageOutput = Annotated[
 PsfOutput = Annotated[
     Path | None, typer.Option(help="Make the PSF too, fit its beam, and write it here.")
 ]
+Cube = Annotated[
+    bool,
+    typer.Option("--cube", help="Write the planes as one file, such as IMAGE-cube-image.fits."),
+]
 Product = Annotated[str | None, typer.Option(help="Which of its images or gains, such as psf.")]
 ToMs = Annotated[
     list[Path] | None,
@@ -93,9 +97,12 @@ def write_image(client: Client, run: str, path: Path, product: str = "image") ->
     return None
 
 
-def write_planes(client: Client, run: str, path: Path, kinds: Sequence[str]) -> None:
+def write_planes(
+    client: Client, run: str, path: Path, kinds: Sequence[str], cube: bool = False
+) -> None:
     with progress_bar("Writing the planes") as update:
-        print_written(client.export_planes(run, path, kinds, update))
+        write = client.export_cube if cube else client.plane_exporter(client.status(run))
+        print_written(write(run, path, kinds, update))
 
 
 def print_written(files: list[Path]) -> None:
@@ -108,7 +115,9 @@ def print_written(files: list[Path]) -> None:
 def planes_beside(status: RunStatus) -> list[str]:
     """List the kinds of image that -o writes for each plane of a cube."""
     products = status.planes.products if status.planes else ()
-    return list(products) if "model" in products else ["image"]
+    if "model" in products:
+        return list(products)
+    return ["image", "psf"] if status.provenance.settings.get("cube") else ["image"]
 
 
 def write_ms(client: Client, run: str, patterns: list[Path], column: str | None) -> None:

@@ -145,6 +145,7 @@ def export(
     table: gains.Table = None,
     plot: gains.Plot = None,
     product: outputs.Product = None,
+    cube: outputs.Cube = False,
     primary_beam: cleaning.PrimaryBeam = "auto",
     aim: Pointed = None,
 ) -> None:
@@ -175,13 +176,14 @@ def export(
             client.check_gains(run, product)  # to be refused before any image is written
         if to_ms and applied and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
-        if output and not product and status.cycles and status.state == "complete":
+        if output and (cube or (status.planes and not product)):
+            kinds = [product] if product else outputs.planes_beside(status)
+            with side_files.replacing_earlier(output, run, inputs):
+                outputs.write_planes(client, run, output, kinds, cube)
+        elif output and not product and status.cycles and status.state == "complete":
             cleaning.check_outputs(output, calibrated=bool(status.chief_gains))
             with side_files.replacing_earlier(output, run, inputs):
                 cleaning.write_outputs(client, run, output, primary_beam, aim)
-        elif output and not product and status.planes:
-            with side_files.replacing_earlier(output, run, inputs):
-                outputs.write_planes(client, run, output, outputs.planes_beside(status))
         elif output:
             with side_files.replacing_earlier(output, run, inputs):
                 outputs.write_image(client, run, output, product or "image")

@@ -19,6 +19,13 @@ Names = Annotated[
 ]
 ChannelsOut = Annotated[int, typer.Option(min=1, help="Image this many sub-bands, and their mean.")]
 IntervalsOut = Annotated[int, typer.Option(min=1, help="Image this many intervals of time.")]
+RestFrequency = Annotated[
+    str | None,
+    typer.Option(metavar="FREQUENCY", help="For --cube's header. Default: the middle of the band."),
+]
+CommonBeam = Annotated[
+    bool, typer.Option("--common-beam", help="Smooth every plane's image to one beam.")
+]
 StokesOption = Annotated[
     str | None, typer.Option("--stokes", help="Such as Q or IQUV, if they were ingested.")
 ]

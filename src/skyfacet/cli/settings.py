@@ -130,6 +130,8 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 pass
             case "centre" | "pointing":
                 yield name, [f"{each!r}rad" for each in value]
+            case "rest_frequency":
+                yield name, f"{value!r}Hz"
             case "taper":
                 yield name, _format_angle(value)
             case "scheme":

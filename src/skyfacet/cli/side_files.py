@@ -12,7 +12,7 @@ from skyfacet.cli.outputs import expand_patterns
 from skyfacet.client.wording import split_name
 from skyfacet.errors import BadInputError
 
-_PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS)-"
+_PLANE = r"(?:t\d{4,5}-)?(?:t?\d{4,5}|MFS|cube)-"
 
 SERIES = rf"(?:{_PLANE}(?:[IQUV]-)?|[IQUV]-)(?:image|psf)"
 """The ends of the names of several planes or Stokes parameters, such as t0002-0001-Q-image."""

@@ -22,6 +22,7 @@ from skyfacet.api.schemas import (
     ManifestInfo,
     ModelInfo,
     NewDelivery,
+    NewInvert,
     NewModel,
     NewObservation,
     NewRun,
@@ -223,6 +224,11 @@ class Api:
         """Return the memory, reads and time that a self-calibration would need."""
         manner = _planning_retry_policy(chunks)
         return self._request("POST", "/plans/selfcal", manner, json=request.model_dump()).json()
+
+    def estimate_cube(self, new: NewInvert, chunks: int = 0) -> dict[str, float]:
+        """Return the size and time of a run of many planes, without running it."""
+        manner = _planning_retry_policy(chunks)
+        return self._request("POST", "/plans/cube", manner, json=new.model_dump(mode="json")).json()
 
     def submit(self, id: str, new: NewRun, chunks: int = 0) -> RunStatus:
         """Queue a run.

@@ -298,6 +298,25 @@ class Client(Jobs):
 
         return export_planes(self, run, Path(path), kinds, progress)
 
+    def plane_exporter(self, status: RunStatus) -> Callable[..., list[Path]]:
+        """Return `export_cube` if a run was asked for as one file, and else `export_planes`."""
+        return self.export_cube if status.provenance.settings.get("cube") else self.export_planes
+
+    def export_cube(
+        self,
+        run: str,
+        path: str | Path,
+        kinds: Sequence[str] = ("image",),
+        progress: Progress | None = None,
+    ) -> list[Path]:
+        """Write all of a run's planes as one FITS file of each kind, such as OUT-cube-image.fits.
+
+        It takes planes as `export_planes` does, holds only a few at once, and lists the files.
+        """
+        from skyfacet.client.planes import export_cube
+
+        return export_cube(self, run, Path(path), kinds, progress)
+
     def export_beam_corrected(
         self,
         run: str,

@@ -120,6 +120,9 @@ class Jobs(Api):
         selection: Selection = EVERYTHING,
         channels_out: int = 1,
         intervals_out: int = 1,
+        cube: bool = False,
+        rest_frequency: float | None = None,
+        common_beam: bool = False,
         stokes: str | None = None,
         weighting: Weighting = NATURAL,
         psf: bool = False,
@@ -140,6 +143,8 @@ class Jobs(Api):
         `image` is the restored image, and there are `dirty`, `psf`, `model` and `residual` too.
         A clean goes on from the model `continue_from` and restores it, but never what `subtract`
         took. `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
+        With `cube` the planes suit `export_cube`, whose file has the `rest_frequency` in Hz, and
+        with `common_beam` their images are smoothed to one beam.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -168,6 +173,9 @@ class Jobs(Api):
                 selection=selection,
                 channels_out=channels_out,
                 intervals_out=intervals_out,
+                cube=cube,
+                rest_frequency=rest_frequency,
+                common_beam=common_beam,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
                 pointing=pointing,
             )

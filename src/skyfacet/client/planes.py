@@ -1,7 +1,11 @@
 """Writing the planes of a cube to files, each as soon as the cluster has finished it."""
 
+import threading
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from skyfacet.api.schemas import RunStatus
@@ -67,11 +71,7 @@ def export_planes(
     """Write a file for each plane's images of these kinds, and return them: see `Client`."""
     status = api.status(run)
     names, provenance = names_of(status), status.provenance.model_dump()
-    products = [product for kind in kinds for product in products_called(names, kind)]
-    if not products:
-        raise BadInputError(
-            f"Run {run} has no {kinds[0]}: choose from {', '.join(names.products)}."
-        )
+    products = _products(status, kinds)
     stem, suffix = split_name(path)
     is_alone = names.count == 1 and len(products_called(names, kinds[0])) == 1
     stem = stem.removesuffix("-image") if is_alone else stem
@@ -89,3 +89,54 @@ def export_planes(
     images = finished_images(api, status, products, names.has_means)
     total = len(products) * (names.count + names.intervals * names.has_means)
     return sorted(reporting(in_threads(write, images, _FILES_AT_ONCE), total, progress))
+
+
+def export_cube(
+    api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
+) -> list[Path]:
+    """Write one FITS file for each product of these kinds, and return them: see `Client`."""
+    from skyfacet.formats.fits_cube import FitsCube, PlaneWriter  # astropy is slow to load
+
+    status = api.status(run)
+    rest_frequency = status.provenance.settings.get("rest_frequency")
+    names, products, (stem, suffix) = names_of(status), _products(status, kinds), split_name(path)
+    require_fits(path)
+    (axes := api.planes(run).axes).require_one_file()
+    if "psf" not in names.products:
+        raise BadInputError(f"Run {run} fitted no beams, which a cube lists: invert with --cube.")
+    paths = {each: path.with_name(f"{stem}-cube-{each}{suffix}") for each in products}
+    writers, opening = dict[str, PlaneWriter](), threading.Lock()
+
+    def write(which: PlaneProduct) -> None:
+        image = RemoteImage(api, run, names.name(which))
+        with opening:
+            if which.product not in writers:
+                info, labels = image.info, {"run": run, "product": f"cube-{which.product}"}
+                label = ImageMetadata(None, labels | status.provenance.model_dump(), info.unit)
+                cube = FitsCube(info.geometry, info.pointing, axes, label, rest_frequency)
+                writers[which.product] = files.enter_context(cube.writing(paths[which.product]))
+        writers[which.product](which.plane, image.pieces(), image.info.beam)
+
+    # The threads end before the files are closed, even after an error.
+    with ExitStack() as files, ThreadPoolExecutor(_FILES_AT_ONCE) as threads:
+        images = finished_images(api, status, products, means=False)
+        done = in_threads(
+            lambda which: threads.submit(write, which).result(), images, _FILES_AT_ONCE
+        )
+        deque(reporting(done, len(products) * names.count, progress), maxlen=0)
+    return list(paths.values())
+
+
+def require_fits(path: Path) -> None:
+    if split_name(path)[1].lower() != ".fits":
+        raise BadInputError("A cube is one FITS file: give -o NAME.fits, or leave out --cube.")
+
+
+def _products(status: RunStatus, kinds: Sequence[str]) -> list[str]:
+    names = names_of(status)
+    products = [product for kind in kinds for product in products_called(names, kind)]
+    if not products:
+        raise BadInputError(
+            f"Run {status.id} has no {kinds[0]}: choose from {', '.join(names.products)}."
+        )
+    return products

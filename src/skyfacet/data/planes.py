@@ -102,6 +102,18 @@ class PlaneAxes:
     def count(self) -> int:
         return self.band_count * (len(self.intervals) or 1)
 
+    def require_one_file(self) -> None:
+        """Raise unless the planes can be one FITS cube, whose readers want even frequencies."""
+        if bool(self.bands) == bool(self.intervals):
+            raise BadInputError(
+                "A cube has one axis: give --cube with either --channels-out or --intervals-out."
+            )
+        if self.bands and not even_step(self.bands):
+            raise BadInputError(
+                f"These {len(self.bands)} sub-bands are not evenly spaced, as a cube's must be: "
+                "select one window, and a number of channels that they divide, or leave out --cube."
+            )
+
     def pointing_of(self, plane: int, whole: Pointing, is_mean: bool = False) -> Pointing:
         """Narrow the band and the start of all the data to those of one plane, or of one mean."""
         interval, band = (plane, None) if is_mean else divmod(plane, self.band_count)
@@ -109,6 +121,13 @@ class PlaneAxes:
             own = self.bands[band]
             whole = replace(whole, frequency=own.middle, bandwidth=own.width)
         return replace(whole, start=self.intervals[interval].first) if self.intervals else whole
+
+
+def even_step(cells: Sequence[AxisCell]) -> float | None:
+    """Return the distance from each cell to the next, if that holds to a hundredth of itself."""
+    first, step = cells[0].middle, (cells[-1].middle - cells[0].middle) / (len(cells) - 1)
+    misses = (abs(each.middle - first - place * step) for place, each in enumerate(cells))
+    return step if max(misses) <= step / 100 else None
 
 
 def _bands(contents: Sequence[Contents], selection: Selection, count: int) -> tuple[AxisCell, ...]:

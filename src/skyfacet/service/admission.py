@@ -9,6 +9,7 @@ from pydantic import ValidationError
 
 from skyfacet import __version__
 from skyfacet.api.schemas import (
+    NewInvert,
     NewRegroup,
     NewRun,
     PlanRequest,
@@ -40,6 +41,7 @@ from skyfacet.service.room import unwritten_bytes
 from skyfacet.service.sampling import SampledContext, on_a_sample_if_vast
 from skyfacet.service.workflows import build_workflow
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.service.workflows.cube import cube_figures
 from skyfacet.state.drains import all_drains
 from skyfacet.state.nodes import all_nodes, live_nodes
 from skyfacet.state.observations import copy_bytes
@@ -213,6 +215,13 @@ def forecast(context: Context, request: PlanRequest) -> dict[str, float]:
     each = observation.chunk_bytes / max(observation.accepted.visibilities, 1)
     cluster = resources.facet_workers, resources.gridders
     return figures | capacity.estimate(figures, *cluster, source, each or capacity.VISIBILITY_BYTES)
+
+
+def forecast_cube(context: Context, new: NewInvert) -> dict[str, float]:
+    """Plan a run of many planes without running it, and estimate its size and time."""
+    builder = WorkflowBuilder(context, "plan", partial(plan_pass, context, new.options))
+    workflow, cores = build_workflow(builder, new), _resources(_known_nodes(context)).gridders
+    return {"planes": new.plane_count} | cube_figures(workflow, builder.documents, cores)
 
 
 def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str, float]:

@@ -23,6 +23,7 @@ from skyfacet.client.options import (
     Weights,
     with_options,
 )
+from skyfacet.data import quantities
 from skyfacet.data.quantities import Written
 from skyfacet.formats.fits import Role
 from skyfacet.science.suggestion import ImageSuggestion
@@ -108,6 +109,9 @@ class Cluster:
         height: int | None = None,
         channels_out: int = 1,
         intervals_out: int = 1,
+        cube: bool = False,
+        rest_frequency: "Written | None" = None,
+        common_beam: bool = False,
         stokes: str | None = None,
         make_psf: bool = False,
         subtract: Sky | None = None,
@@ -133,6 +137,11 @@ class Cluster:
                 selection=selection,
                 channels_out=channels_out,
                 intervals_out=intervals_out,
+                cube=cube,
+                rest_frequency=None
+                if rest_frequency is None
+                else quantities.frequency(rest_frequency),
+                common_beam=common_beam,
                 stokes=stokes,
                 weighting=weighting,
                 psf=make_psf,

@@ -62,6 +62,15 @@ class Run:
             product = last.psf or product  # self-calibration may have made it again
         return Image(self.client, self.id, product)
 
+    def write_planes(self, path: str | Path, *kinds: str) -> list[Path]:
+        """Write a cube's images, or other `kinds` such as "psf", and list the files.
+
+        They are one file of each kind if the run was given `cube`, and else one for each plane.
+        """
+        with display.progress_bar("Writing the planes") as update:
+            write = self.client.plane_exporter(self.status())
+            return write(self.id, path, kinds or ("image",), update)
+
     def sources(self) -> QTable:
         """Download the catalogue of sources of a run that has cleaned, brightest first."""
         return self.client.sources(self.id)

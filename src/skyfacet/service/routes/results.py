@@ -4,6 +4,7 @@ An image is readable once its step ends; a predicted chunk, once whole.
 """
 
 import time
+from base64 import b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -27,7 +28,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
-from skyfacet.data.planes import PlaneAxes
+from skyfacet.data.planes import PlaneAxes, PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.operations.base import Input
@@ -119,6 +120,35 @@ def get_fits_header(context: Shared, id: Identifier, product: Product = "image")
     header = image_header(image.geometry, image.pointing, image.dtype, label)
     rows, columns = ((each.start, each.stop) for each in image.geometry.window)
     return FitsHeader(header=header.tostring(), rows=rows, columns=columns)
+
+
+class CubeFrame(FitsHeader):
+    """All that one FITS file of a cube needs beside its planes, as big-endian float32 in order."""
+
+    tables: str = Field(description="In base 64: all that follows the last pixel.")
+
+
+@router.get("/cube-frame")
+async def get_cube_frame(context: Shared, id: Identifier, product: Product = "image") -> CubeFrame:
+    """Get the header and tables that `skyfacet export --cube` would write, for such as `psf`."""
+    find = partial(_cube_frame, context, id, product)
+    return await context.planning.run(partial(context.run_in_child_process, find))
+
+
+def _cube_frame(context: Context, id: str, product: str) -> CubeFrame:
+    from skyfacet.formats.fits_cube import FitsCube  # astropy is slow to load
+
+    run, planes = context.runs.complete(id), get_planes(context, id)
+    planes.axes.require_one_file()
+    names = (planes.names.name(PlaneProduct(each, product)) for each in range(planes.names.count))
+    images = [each for name in names if (each := context.runs.manifest(run, name).image)]
+    first, provenance = images[0], run_status(run).provenance.model_dump()
+    label = ImageMetadata(None, {"run": id, "product": f"cube-{product}"} | provenance, first.unit)
+    hertz = run.provenance.settings.get("rest_frequency")
+    cube = FitsCube(first.geometry, first.pointing, planes.axes, label, hertz)
+    rows, columns = ((each.start, each.stop) for each in first.geometry.window)
+    tables = b64encode(cube.tables([each.beam for each in images])).decode()
+    return CubeFrame(header=cube.header().tostring(), rows=rows, columns=columns, tables=tables)
 
 
 @router.get("/last-pass")

@@ -8,6 +8,7 @@ from fastapi.concurrency import run_in_threadpool
 
 from skyfacet.api.schemas import (
     Identifier,
+    NewInvert,
     NewRun,
     PlanRequest,
     Priority,
@@ -38,6 +39,13 @@ async def plan_run(context: Shared, request: PlanRequest, check: bool = False) -
 async def plan_selfcal(context: Shared, request: SelfcalPlanRequest) -> dict[str, float]:
     """Work out the memory, reads and time that a self-calibration would need."""
     forecast = partial(admission.forecast_selfcal, context, request)
+    return await context.planning.run(partial(context.run_in_child_process, forecast))
+
+
+@router.post("/plans/cube")
+async def plan_cube(context: Shared, new: NewInvert) -> dict[str, float]:
+    """Work out the size and time of a run of many planes. Its models must have been uploaded."""
+    forecast = partial(admission.forecast_cube, context, new)
     return await context.planning.run(partial(context.run_in_child_process, forecast))
 
 

@@ -22,6 +22,7 @@ from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import encode
+from skyfacet.workflows.base import RunDocuments, Workflow
 from skyfacet.workflows.cube import Averaging, Cube
 from skyfacet.workflows.cube.plane import PlaneRecipe
 
@@ -33,6 +34,7 @@ _LEAST_GRIDDER = 1024 * MIB
 _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
+_SMOOTHING_SECONDS = 5e-8  # a pixel
 _CLEANING_PASSES = 8  # a usual clean, in inverts
 _LACKS_THE_MODEL = (
     "The restored image lacks the subtracted model, which is never put back: to go on cleaning "
@@ -68,6 +70,7 @@ def cube_workflow(
     could_pass = not (
         is_unlike or new.intervals_out > 1 or (new.cleaning and (stored or count > 1))
     )
+    could_pass &= not (new.cube or new.common_beam)
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
     if could_pass and count <= FEW_SUB_BANDS:
         return None
@@ -79,6 +82,8 @@ def cube_workflow(
     model = _model_for(builder, new, first, stored.geometry) if stored else None
     contents = builder.contents() if count > 1 else []
     axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
+    if new.cube:
+        axes.require_one_file()
     duties = replace(duties, antialiasing=False, terms=term_count(model)).needing(
         ScatteringMemory()
     )
@@ -100,8 +105,9 @@ def cube_workflow(
     if model and new.cleaning:
         builder.warnings.append(_LACKS_THE_MODEL)
     recipe, documents = trial.recipe, builder.documents
-    has_means = new.channels_out > 1 and not new.cleaning
+    has_means = new.channels_out > 1 and not (new.cleaning or new.cube or new.common_beam)
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
+    smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     stored_axes = documents.add("axes", encode(axes))
     return Cube(
         names=names,
@@ -119,6 +125,9 @@ def cube_workflow(
         },
         planes=_tasks(builder, inputs.whole, count, trial.seconds, recipe),
         averagings=tuple(_averagings(builder, inputs.whole, names, recipe)),
+        smoothing=_tasks(builder, inputs.whole, count, smoothing, recipe)
+        if new.common_beam
+        else None,
         scratch_bytes=_scratch_bytes(inputs.whole),
     )
 
@@ -154,7 +163,7 @@ def _fit_plane(
         image=new.image,
         images=tuple(f"{each}-image" for each in stokes) if stokes[1:] else ("image",),
         weighting=new.weighting,
-        psf=new.psf,
+        psf=new.psf or new.cube or new.common_beam,
         cleaning=new.cleaning,
         mask=builder.refer_to(mask, "mask"),
         precision=Precision(
@@ -236,6 +245,20 @@ def _scratch_bytes(whole: ImageData) -> int:
     pages = whole.source.footprint_pages()
     size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)
+
+
+def cube_figures(workflow: Workflow, documents: RunDocuments, cores: int) -> dict[str, float]:
+    """Estimate the size and the time of a run of many planes, on so many cores."""
+    steps, scratch = workflow.replay(()).forecast, getattr(workflow, "scratch_bytes", 0)
+    units = [documents.unit_counts[each.data.plan] for each in steps]
+    rounds = [math.ceil(each / cores) / each for each in units]
+    return {
+        "steps": len(steps),
+        "result_bytes": sum(each.stored_bytes for each in steps),
+        "scratch_bytes": scratch,
+        "core_seconds": sum(each.effort for each in steps),
+        "seconds": sum(_STEP_SECONDS + s.effort * r for s, r in zip(steps, rounds, strict=True)),
+    }
 
 
 def _too_large(new: NewInvert, resources: WorkerResources) -> BadInputError:

@@ -4,19 +4,23 @@ from dataclasses import dataclass
 from itertools import count
 
 from skyfacet.data.planes import PlaneNames, PlaneProduct
-from skyfacet.data.sky import Stokes
+from skyfacet.data.sky import Beam, Stokes
 from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
+from skyfacet.science.common_beam import common_beam
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.cube.plane import PlaneRecipe
-from skyfacet.workflows.cube.tasks import AveragePlanes, ImagePlanes
+from skyfacet.workflows.cube.tasks import AveragePlanes, ImagePlanes, SmoothPlanes, beam_in
 
-OPERATIONS.extend([AveragePlanes, ImagePlanes])  # which take workflows' steps, and so live here
+OPERATIONS.extend(
+    [AveragePlanes, ImagePlanes, SmoothPlanes]
+)  # which take workflows' steps, and so live here
 
 TRIES = 3
 """How often the data are read, if the store keeps losing their pieces."""
 
+_NOT_YET = Beam(1.0, 1.0, 0.0)  # for a forecast
 _SHORTFALLS = {
     "niter": "The iterations ran out above the threshold in {}: raise --niter.",
     "nmiter": "The major cycles ran out above the threshold in {}: raise --nmiter.",
@@ -43,6 +47,7 @@ class Cube(Workflow):
     data: dict[Stokes, Dataset]  # as the scatter reads them
     planes: Dataset  # with a unit for each
     averagings: tuple[Averaging, ...] = ()
+    smoothing: Dataset | None = None  # if the planes are to have a common beam
     scratch_bytes: int = 0
 
     @property
@@ -52,6 +57,16 @@ class Cube(Workflow):
     def steps(self, history: StepHistory) -> None:
         tries = self._image_planes(history)
         last, given = tries[-1], self.names.channels
+        if self.smoothing:
+            beams = [b for each in tries if each.finished and (b := beam_in(each.statistics))]
+            smooth = SmoothPlanes(
+                axes=self.axes,
+                recipe=self.recipe,
+                source=last.result,
+                plane_count=self.names.count,
+                beam=common_beam(beams or [_NOT_YET]),
+            )
+            last = history.run("common-beam", smooth, self.smoothing)
         for each in self.averagings:
             average = AveragePlanes(
                 axes=self.axes,
@@ -90,6 +105,7 @@ class Cube(Workflow):
                 stokes=tuple(self.data),
                 earlier=earlier,
                 is_last_try=number == TRIES,
+                reports_beams=bool(self.smoothing),
             )
             tries.append(history.run(f"planes{suffix}", planes, self.planes))
             if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):

@@ -1,9 +1,10 @@
-"""The operations whose units are whole planes: making them, and averaging them over sub-bands."""
+"""The operations whose units are whole planes: making, smoothing and averaging them."""
 
 import secrets
 from abc import abstractmethod
 from collections import Counter
-from dataclasses import dataclass, replace
+from collections.abc import Mapping
+from dataclasses import astuple, dataclass, replace
 from typing import ClassVar
 
 import numpy as np
@@ -11,7 +12,7 @@ import numpy as np
 from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneAxes
-from skyfacet.data.sky import Stokes
+from skyfacet.data.sky import Beam, Stokes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.operations.base import (
     PIXEL_BYTES,
@@ -27,6 +28,7 @@ from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
 from skyfacet.science.amplitudes import error_of_mean
+from skyfacet.science.common_beam import common_beam, smoothed
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredPlanes
 from skyfacet.state.images import read_region
 from skyfacet.state.pieces import LostPieceError, PieceFinder, Scratch
@@ -50,6 +52,8 @@ from skyfacet.workflows.cube.samples import PlaneSamples
 REMEDIES = ("niter", "nmiter", "mgain")
 """The options that cleaning's warnings name. A step counts the planes that need each changed."""
 
+_COUNTED = *REMEDIES, "blank"
+_BEAM = "beam_major", "beam_minor", "beam_angle"
 _WHOLE = slice(None), slice(None)
 
 
@@ -61,6 +65,7 @@ class _PlaneTasks(Rewrite):
 
     axes: Ref  # the encoded `PlaneAxes`
     recipe: PlaneRecipe
+    reports_beams: bool = False  # and then its statistics have one that encloses them all
 
     @property
     @abstractmethod
@@ -87,7 +92,9 @@ class _PlaneTasks(Rewrite):
 
         images = [each.image for each in record.images.values() if each.image]
         tiles = list(dict.fromkeys(tile for image in images for tile in image.tiles if tile))
-        copies = unit.threads.map(lambda tile: written(read(held, tile)), tiles)
+        copies = unit.threads.map(
+            lambda t: written(held.get(t.key)) if t.key in held.objects else t, tiles
+        )
         stored, manifests = dict[Ref | None, Ref](zip(tiles, copies, strict=True)), {}
         for (name, manifest), image in zip(record.images.items(), images, strict=True):
             moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
@@ -97,6 +104,8 @@ class _PlaneTasks(Rewrite):
         worst = max(each.accuracy or 0 for each in manifests.values())
         figures |= {"accuracy": worst} if worst > self.recipe.precision.wanted else {}
         figures |= {} if counted.gridded_weight else {"blank": 1.0}
+        if self.reports_beams and (beam := images[0].beam):
+            figures |= dict(zip(_BEAM, astuple(beam), strict=True))
         return Receipt(
             Tally(visibilities=counted.visibilities, off_grid=counted.off_grid),
             written(encode(replace(record, images=manifests))),
@@ -117,11 +126,13 @@ class _PlaneTasks(Rewrite):
         reports = [
             decode(dict[str, float], each.report.encode()) for each in receipts if each.report
         ]
-        counts = Counter(name for each in reports for name in each if name != "accuracy")
+        counts = Counter(name for each in reports for name in each if name in _COUNTED)
         if counts["blank"] == self.count:
             raise BadInputError(NOTHING_TO_IMAGE)
         statistics = {f"{name}_planes": float(count) for name, count in counts.items()}
         statistics["missing_planes"] = records.count(None)
+        if beams := list(filter(None, map(beam_in, reports))):
+            statistics |= dict(zip(_BEAM, astuple(common_beam(beams)), strict=True))
         wanted = self.recipe.precision.wanted
         statistics["accuracy"] = max([wanted, *(each.get("accuracy", 0) for each in reports)])
         listing = write_document(
@@ -135,13 +146,15 @@ class _PlaneTasks(Rewrite):
 class ImagePlanes(_PlaneTasks):
     """The operation that images each plane from its pieces, and cleans it if that is asked for."""
 
-    KIND = PLANES
-
     plane_count: int
     scattered: tuple[Input, ...]  # for each Stokes parameter
     stokes: tuple[Stokes, ...]
     earlier: Input | None = None  # a try that lacked some pieces. Its planes are not made again.
     is_last_try: bool = False  # otherwise a plane that lacks a piece is left for the next
+
+    @property
+    def kind(self) -> str:
+        return "unsmoothed" if self.reports_beams else PLANES
 
     @property
     def count(self) -> int:
@@ -269,6 +282,50 @@ class AveragePlanes(_PlaneTasks):
 
     def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
         return _records_of(self.source, store)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SmoothPlanes(_PlaneTasks):
+    """The operation that smooths each plane's images to one beam. Its other products stay."""
+
+    KIND = PLANES
+
+    source: Input
+    plane_count: int
+    beam: Beam
+
+    @property
+    def count(self) -> int:
+        return self.plane_count
+
+    def result_bytes(self, data: Dataset) -> int:
+        return super().result_bytes(data) * len(self.recipe.images) // len(self.recipe.products)
+
+    def rewrite(self, unit: RewriteUnit) -> Receipt:
+        ref, held = unit.cached(self._source_records)[unit.index], OverlayStore(unit.store)
+        assert ref
+        record, geometry = read_plane(unit.store, ref), self.recipe.image
+        for name in self.recipe.images:
+            if (image := record.images[name].image) and image.beam:
+                pixels = read_region(unit.store, image, *_WHOLE)
+                tile = held.keep(
+                    smoothed(pixels, image.beam, self.beam, geometry.pixel).data.cast("B")
+                )
+                image = replace(image, tile=geometry.size, tiles=(tile,), beam=self.beam)
+                record.images[name] = replace(record.images[name], image=image, accuracy=None)
+        return self._store_plane(unit, held, record, [])
+
+    def result(self, gathered: PassResults) -> Result:
+        source = self.source.read(gathered.store)
+        assert source.planes
+        return self._result(gathered, source.counted[0], None, source.planes.scattered)
+
+    def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
+        return _records_of(self.source, store)
+
+
+def beam_in(figures: Mapping[str, float]) -> Beam | None:
+    return Beam(*(figures[each] for each in _BEAM)) if _BEAM[0] in figures else None
 
 
 def _records_of(step: Input, store: Store) -> list[Ref | None]:

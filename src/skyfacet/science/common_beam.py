@@ -1,0 +1,53 @@
+"""One beam for all the planes of a cube, and the smoothing that gives each plane that beam."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+import scipy
+from numpy.typing import NDArray
+
+from skyfacet.data.sky import HALF_POWER, Beam
+
+_REACH = 2.5  # widths of the smoothing, where it is 3e-8
+
+
+def common_beam(beams: Iterable[Beam]) -> Beam:
+    """Return a beam to which each of these can be smoothed.
+
+    It begins as the largest, and takes in each other by the least that it must grow. So it is the
+    smallest there is for two beams, or if one encloses the rest, and is otherwise a little larger.
+    """
+    first, *others = map(_squared_widths, sorted(beams, key=lambda b: -b.major * b.minor))
+    for other in others:
+        root = np.linalg.cholesky(first)  # in whose frame the first is a unit circle
+        squares, axes = np.linalg.eigh(np.linalg.solve(root, np.linalg.solve(root, other).T))
+        first = (root @ axes * np.maximum(squares, 1)) @ (root @ axes).T
+    squares, axes = np.linalg.eigh(first)
+    angle = math.remainder(math.atan2(axes[1, 1], axes[0, 1]), math.pi)
+    return Beam(math.sqrt(squares[1]), math.sqrt(squares[0]), angle)
+
+
+def smoothed(
+    pixels: NDArray[np.floating], own: Beam, wanted: Beam, pixel: float
+) -> NDArray[np.float32]:
+    """Convolve a square [y, x] image in Jy per its `own` beam, to one in Jy per a larger beam.
+
+    A point keeps its height. `pixel` is in radians, and the sky beyond the edges is taken as 0.
+    """
+    extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, len(pixels)
+    margin = min(math.ceil(_REACH * math.sqrt(max(extra.trace(), 0))), size)
+    side = scipy.fft.next_fast_len(size + margin, real=True)
+    north, east = np.fft.fftfreq(side)[:, None], -np.fft.rfftfreq(side)
+    form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
+    gain = wanted.major * wanted.minor / (own.major * own.minor)
+    spectrum = scipy.fft.rfft2(pixels, (side, side))
+    spectrum *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
+    return np.ascontiguousarray(scipy.fft.irfft2(spectrum, (side, side))[:size, :size], np.float32)
+
+
+def _squared_widths(beam: Beam) -> NDArray[np.float64]:
+    """Return the matrix along (north, east) that adds when beams are convolved."""
+    cos, sin = math.cos(beam.angle), math.sin(beam.angle)
+    axes = np.array([[cos, -sin], [sin, cos]]) * [beam.major, beam.minor]
+    return axes @ axes.T
