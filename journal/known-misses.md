@@ -114,6 +114,8 @@ No interval now weighs more than three times the median one, and the position is
 Allowing half of the power, here 31%, took the error from 103 to 18.5 sigmas, where the true gains give 1.4. The tests of harm to random skies passed with it.
 But it allows 21% at 30 degrees, where `test_no_residual_is_low_enough_to_excuse_moving_or_losing_sources` forbids 20%. It was not kept, since that test would have to be weakened, and a factor between the two would only fit this seed.
 
+Seeds 820200 to 820259 were run once with all the repairs, and not with the earlier code. None came to harm beyond the true gains', and none of 18 gave up good gains. 53 of the 60 are near the ideal, or 88%, which misses the aim.
+
 ### Seed 820061
 
 **It is not mended**: its error is 297 sigmas, where cleaning alone has 213 and the true gains 208. Another draw of the noise gives the same. Six antennas see a flare of 164 Jy in one dump, and the gains move it to a sidelobe.
