@@ -30,10 +30,27 @@ Later passes reject as before, but for the spared residuals. The survey's lines 
 | A flare on five antennas in a line was erased (910090) | 16,384 pixels were counted, but a fan beam tells only tens of places apart | the places come from the bin's own baselines |
 | Bursts of one size passed in a channel with faint sky (910037) | the smallest of them are those that oppose that sky, so sorting by size chose their phases | all the samples under the limit must bear it out |
 | A resolved flare on six antennas was erased, as it was before (910010) | rows with one outlier of noise counted as much as the flare's | such a row counts for its share of the usual row |
+| A run with a taper and no gains kept its interference, and had 38 sigmas for 7.7 (910292) | the noise of the other outliers was estimated as if a burst's 128 channels were independent | they are added up along each row first |
 
 ## The trial
 
-The design was worked out on about 140 skies from seed 910000, with interference, a line or a flare, or both.
+The design was worked out on about 140 skies from seed 910000, with interference, a line or a flare, or both. It was then checked on seeds 910200 to 910319, with the code from before and after.
+Each is `Case.random` without its own lines and flares, and most of the thinned ones have 16 channels. They were given interference of 10 to 300 sigmas, a line or a flare of 16 to 400 mJy, or both. A fifth of those sources are resolved, and three times as bright.
+
+| 40 skies with | median error in sigmas, before | after | over 10% better | over 10% worse | reads, before | after |
+|---|---|---|---|---|---|---|
+| interference | 1.17 | 1.16 | 4 | 2 | 19.4 | 18.4 |
+| a line or a flare | 2.49 | 2.49 | 0 | 1 | 17.9 | 18.7 |
+| both | 13.8 | 3.1 | 22 | 3 | 20.8 | 22.5 |
+
+Interference alone passed for sky in one run before, and in none after. The source's own pixel had under 80% of its flux in 21 of the 80 skies, both before and after. Why was not traced, but four that were run without their interference on the old code did the same.
+
+| worse | before | after | |
+|---|---|---|---|
+| 910292 | 7.7 | 38 | mended since, as the last row above says, and 7.7 again. The trial was not repeated |
+| 910280 | 31.9 | 35.5 | a resolved flare with errors of 30 degrees. The judge gives up good gains, because the sources lose 13% and the residual just fails to halve |
+| 910301 | 4.4 | 6.6 | a source among the outliers is now found and kept, and so are its artefacts |
+| 910209, 910284, 910219 | 1.04, 1.28, 1.40 | 1.17, 1.45, 1.55 | not traced. All have errors of 15 degrees or more, and the dirty image that they begin from has changed |
 
 ## What the data cannot decide
 

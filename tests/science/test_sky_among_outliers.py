@@ -10,7 +10,7 @@ from skyfacet.science.calibration.chain import towards
 from skyfacet.science.calibration.directions import Transient
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE
-from skyfacet.science.calibration.sky_among_outliers import evidence, find_sky
+from skyfacet.science.calibration.sky_among_outliers import evidence, find_sky, noise_of
 
 IMAGE = ImageGeometry(128, 5e-5)
 SHAPE = DUMPS, BASELINES, CHANNELS = 12, 120, 16
@@ -91,6 +91,16 @@ def test_what_the_survey_found_is_spared_though_its_phases_are_lost():
     data.samples["value"][FLARE] += np.exp(2j * np.pi * data.dice.random((BASELINES, 1)))
     assert not data.spared().any()
     assert data.spared(Transient(0, 0, "time", (6.5, 7.5), (1.0,)))[FLARE].all()
+
+
+@pytest.mark.parametrize("rate", [1, 0.3])
+def test_the_noise_of_bursts_allows_for_their_channels_adding_up(rate):
+    data = Observed(10)
+    data.samples["value"] = np.exp(2j * np.pi * data.dice.random((DUMPS, BASELINES, 1)))
+    drawn = data.samples[data.dice.random(SHAPE) < rate]
+    assert noise_of(drawn, rate) == pytest.approx(
+        CHANNELS * (DUMPS * BASELINES / 2) ** 0.5, rel=0.05
+    )
 
 
 def test_the_evidence_is_the_bound_on_the_chance_of_random_phases():

@@ -27,7 +27,7 @@ from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Samples, draw_sample
-from skyfacet.science.calibration.sky_among_outliers import find_sky
+from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -95,10 +95,10 @@ class MeasureOutliers(Residual):
         with ONE_FIT:
             spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
-        weights, sizes = samples["weight"] * (samples["rank"] < rate), np.abs(samples["value"])
+        even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])
-        rest = weights * sizes * (sizes >= limits)
-        return spared, float(weights @ fluxes / rate), float(rest @ rest / rate / 2) ** 0.5
+        rest = samples[even & (np.abs(samples["value"]) >= limits)]
+        return spared, float(samples["weight"][even] @ fluxes[even] / rate), noise_of(rest, rate)
 
 
 def _count_for(job: Job) -> int:

@@ -14,7 +14,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.chain import Floats, Visibilities, towards
 from skyfacet.science.calibration.directions import Axis, Spared, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Imager, Pursuit
@@ -63,6 +63,23 @@ def find_sky(
     return Findings((*known, *search.spared), search.fluxes)
 
 
+def noise_of(outliers: Samples, rate: float) -> float:
+    """Return the rms that outliers give an image near its middle, times its sum of weights.
+
+    A burst's channels add up there, so it may be far noisier than as many separate samples.
+
+    Args:
+        outliers: A sample of them, with their imaging weights.
+        rate: The chance that each had of being in it.
+    """
+    if not len(outliers):
+        return 0.0
+    terms, rows = outliers["weight"] * outliers["value"], _rows(outliers)
+    alone = np.sum(np.abs(terms) ** 2)
+    in_rows = sum(np.sum(np.bincount(rows, part) ** 2) for part in (terms.real, terms.imag))
+    return math.sqrt((alone / rate + max(in_rows - alone, 0) / rate**2) / 2)
+
+
 def evidence(cosines: Floats, counts: Floats) -> Floats:
     """Return minus the logarithm of the chance that random phases add up to so much.
 
@@ -86,8 +103,7 @@ class _Bins:
         order = np.lexsort((np.abs(outliers["value"]), numbers))
         self.members = np.split(order, np.flatnonzero(np.diff(numbers[order])) + 1)
         # A burst may have one phase in all its channels, so a row counts only once in a bin.
-        metres = np.round(outliers["uvw"][:, :2] * (3e8 / outliers["frequency"])[:, None], 3)
-        rows = _groups(numbers, outliers["time"], *metres.T)
+        rows = _groups(numbers, _rows(outliers))
         redundant = np.zeros(rows.max() + 1)
         np.maximum.at(redundant, rows, _sizes(_groups(rows, outliers["frequency"])))
         lengths = _sizes(rows) / redundant[rows]
@@ -172,6 +188,12 @@ class _Search:
             points = (sky.fit(e.l, e.m, e.pixel) for e in sky.peaks(1, 0)[:PEAKS_TRIED])
             if point := max(filter(None, points), key=sky.flux_of, default=None):
                 yield sign * self.wave(point.l, point.m)
+
+
+def _rows(outliers: Samples) -> NDArray[np.intp]:
+    """Number the samples' rows. The redundant baselines of one dump share a number."""
+    metres = outliers["uvw"][:, :2] * (SPEED_OF_LIGHT / outliers["frequency"])[:, None]
+    return _groups(outliers["time"], *np.round(metres, 3).T)
 
 
 def _groups(*keys: np.ndarray) -> NDArray[np.intp]:
