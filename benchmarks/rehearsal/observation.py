@@ -102,11 +102,11 @@ class SimulatedTable(WholeSource):
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
         for block in range(self.simulation.block_count):
-            yield self._cut[self._model_for(block)]["footprint"]
+            yield self.channel_blocks.footprints(self._cut[self._model_for(block)])
 
     def footprint(self, index: int) -> np.void:
         block, own = self._locate(index)
-        return self._cut[self._model_for(block)]["footprint"][own]
+        return self.channel_blocks.footprints(self._cut[self._model_for(block)][own : own + 1])[0]
 
     def open(self, index: int) -> OpenChunk:
         block, own = self._locate(index)

@@ -4,7 +4,7 @@ import math
 import multiprocessing
 import time
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
@@ -168,12 +168,14 @@ class _Sampler:
         count = min(len(members), math.ceil(len(members) * most / plan.sizes[number]))
         stretch = members[(len(members) - count) // 2 :][:count]
         allocator.reuse_buffers(HEAP_BYTES)
-        self._workspace.store(plan.sample_bytes).fill(0)
+        sample_bytes = plan.unit_sample_bytes(number, "gains" in self._operation.makes)
+        self._job = replace(self._job, sample_bytes=sample_bytes)
+        self._workspace.store(sample_bytes).fill(0)
         self._workspace.scratch(scratch_bytes(plan.layout)).fill(0)
         self._run(stretch[:1])  # so that what a gridder does once in a pass is done
         unit, seconds, terms, written = self._run(stretch)
 
-        estimates = CostModel(plan.layout, plan.sample_bytes)
+        estimates = CostModel(plan.layout, sample_bytes)
         own = self._box(
             np.concatenate([footprints(e.uvw, [e.frequencies]) for e in unit.samplings])
         )

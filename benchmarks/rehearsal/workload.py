@@ -67,6 +67,8 @@ class Workload:
             edges=np.r_[0, np.diff(whole.edges)[units].cumsum()],
             costs=whole.costs[units],
             sizes=whole.sizes[units],
+            sub_bands=whole.sub_bands[units[: len(whole.sub_bands)]],
+            more_sample_bytes=whole.more_sample_bytes[units[: len(whole.more_sample_bytes)]],
             parts=whole.parts[:0],
             part_places=whole.part_places[:0],
         )

@@ -27,6 +27,10 @@ def pages_of(simulation):
     return map(simulation.block_footprints, range(simulation.block_count))
 
 
+def merged(simulation, pages):
+    return groups.ChunkGroups.merge(simulation.image, pages, RESOURCES, ExtraPassWork())
+
+
 def sampling_of(simulation, member):
     if isinstance(member, ChunkPart):
         return member.sampling(simulation.sampling(member.chunk))
@@ -40,7 +44,7 @@ def image_bytes(plan, samplings):
 
 def test_a_plan_made_from_groups_has_every_chunk_once_and_keeps_its_bounds(simulation):
     count = simulation.chunk_count
-    assert len(groups.ChunkGroups.merge(simulation.image, pages_of(simulation)).sizes) < count / 3
+    assert len(merged(simulation, pages_of(simulation)).sizes) < count / 3
 
     plan = make_plan(simulation.image, pages_of(simulation), RESOURCES)
     assert np.array_equal(np.sort(plan.chunks), np.arange(count))
@@ -91,8 +95,8 @@ def test_narrow_chunks_that_cross_are_not_merged_into_a_wide_group(simulation):
     wavelengths = np.array([[3000, 100, 0], [100, 3000, 0]]) / simulation.image.size
     crossing["high"] = np.tile(wavelengths / simulation.image.pixel, (500, 1))
     crossing["low"] = -crossing["high"]
-    assert groups.ChunkGroups.merge(simulation.image, [crossing]).sizes.max() == 1
-    assert groups.ChunkGroups.merge(simulation.image, [crossing[::2]]).sizes.max() > 1
+    assert merged(simulation, [crossing]).sizes.max() == 1
+    assert merged(simulation, [crossing[::2]]).sizes.max() > 1
 
 
 def test_the_table_is_never_held_whole(simulation):

@@ -7,11 +7,13 @@ import numpy as np
 import pytest
 
 from skyfacet.data.parts import ChunkPart, chunk_index
+from skyfacet.data.spectra import even_band_edges
 from skyfacet.errors import BadInputError
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
 from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, parts, planner
+from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.science.calibration.selfcal import Strategy
 from skyfacet.simulate import Simulation
@@ -52,6 +54,19 @@ def test_its_passes_fit_500_nodes_of_8_cores_and_64_gib(karoo, monkeypatch):
     plan = plan_for(*karoo, monkeypatch)
     assert plan.gridder_bytes < CLUSTER.gridder_memory
     assert plan.facet_worker_bytes < CLUSTER.facet_memory
+
+
+def test_with_a_spectrum_each_unit_has_one_sub_band_and_no_chunk_is_cut(karoo, monkeypatch):
+    simulation, duties = karoo
+    channels, windows = simulation.frequencies, simulation.contents.windows
+    edges = between_blocks(even_band_edges(channels, 6), windows, channels)
+    plan = plan_for(simulation, duties.with_spectrum(3, edges, by_sub_band=True), monkeypatch)
+    assert plan.gridder_bytes < CLUSTER.gridder_memory
+    assert plan.facet_worker_bytes < CLUSTER.facet_memory
+    assert len(plan.parts) == 0
+    assert {plan.unit_sub_bands(unit) for unit in range(plan.unit_count)} == {
+        range(band, band + 1) for band in range(6)
+    }
 
 
 def test_chunks_that_ingest_has_cut_are_refused_without_advice_to_regroup(karoo, monkeypatch):

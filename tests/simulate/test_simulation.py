@@ -22,7 +22,7 @@ def chunks_of(simulation):
 
 def assert_same_footprint(stated, sampling):
     (true,) = footprints(sampling.uvw, [sampling.frequencies])
-    assert stated == true
+    assert stated == true[list(stated.dtype.names)]
 
 
 @pytest.mark.parametrize("preset", PRESETS)

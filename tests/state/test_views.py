@@ -83,7 +83,9 @@ def assert_holds(footprint, sampling):
     assert footprint[["rows", "channels"]] == exact[["rows", "channels"]]
     for side, sign in (("low", -1), ("high", 1)):
         assert (sign * footprint[side] >= sign * exact[side]).all()
-    for name in ("low", "high", "track", "span"):
+    lowest, highest = footprint["hertz"].tolist()
+    assert lowest <= sampling.frequencies.min() and sampling.frequencies.max() <= highest
+    for name in ("low", "high", "track", "span", "hertz"):
         np.testing.assert_allclose(footprint[name], exact[name], rtol=1e-5)
 
 

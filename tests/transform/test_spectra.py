@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.chunks import Chunk, Tally, footprints
 from skyfacet.data.spectra import TaylorTerms, band_of, even_band_edges, imaged_bands
 from skyfacet.planning.request import ExtraPassWork
 from skyfacet.transform import (
@@ -132,12 +132,14 @@ def test_a_plan_allows_for_every_sub_band_that_a_chunk_reaches(width: int) -> No
     edges = even_band_edges(frequencies, 8)
     duties = ExtraPassWork().with_spectrum(1, edges)
     for own in np.lib.stride_tricks.sliding_window_view(frequencies, width):
-        assert len(set(band_of(edges, own))) <= duties.sub_bands_reached(1 - own[0] / own[-1])
+        planes = duties.unit_planes(footprints(np.ones((1, 3)), [own]))
+        assert len(set(band_of(edges, own))) == planes.of_chunk
 
 
+@pytest.mark.parametrize("is_in_one", [False, True])
 @pytest.mark.parametrize("memory", [2**30, 2**18])
 @pytest.mark.parametrize("case", CASES)
-def test_each_residual_is_gridded_into_its_own_sub_band(case: str, memory: int) -> None:
+def test_each_residual_is_gridded_into_its_own_sub_band(case, memory, is_in_one) -> None:
     samples = CASES[case]
     pixels, terms = spectral_model(samples, 3, "dense")
     pixels /= samples.image.size
@@ -146,6 +148,8 @@ def test_each_residual_is_gridded_into_its_own_sub_band(case: str, memory: int) 
     whole = replace(samples.chunk(), weights=weights)
     chunks, layout = in_pieces(whole), samples.plan().layout
     edges = even_band_edges(samples.frequencies, 4)
+    if is_in_one:
+        edges = 0.5 * edges[0], 0.999 * edges[0], 1.001 * edges[-1], 2 * edges[-1]
 
     samplings = [replace(each.sampling, weighted_rows=each.weighted_rows) for each in chunks]
     unit = SubBandUnit(layout, samplings, edges, True, memory=memory, terms=terms)
@@ -162,6 +166,9 @@ def test_each_residual_is_gridded_into_its_own_sub_band(case: str, memory: int) 
     for number, found in enumerate(imaged_bands(edges, unit.tally.band_sums)):
         own = (found.low <= samples.frequencies) & (samples.frequencies <= found.high)
         assert found.weight == pytest.approx(on_grid[:, own].sum(dtype=float), rel=1e-12)
+        if not own.any():
+            assert number not in {each.image_plane for each in unit.subgrids}
+            continue
         means = terms.powers(samples.frequencies[own]) @ on_grid[:, own].sum(axis=0) / found.weight
         np.testing.assert_allclose(terms.mean_powers([found])[0], means, atol=1e-6)
 

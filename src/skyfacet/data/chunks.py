@@ -209,7 +209,7 @@ class Tally:
         )
 
 
-FOOTPRINT = np.dtype(
+STORED_FOOTPRINT = np.dtype(
     [
         ("low", "<f4", 3),  # a box around the folded (u, v, w), in wavelengths
         ("high", "<f4", 3),
@@ -221,7 +221,10 @@ FOOTPRINT = np.dtype(
         ("channels", "<u4"),
     ]
 )
-"""The record of a chunk's size and its bounds in (u, v, w), which is all that the planner knows."""
+"""The record of a chunk's size and its bounds in (u, v, w), as an observation's table has it."""
+
+FOOTPRINT = np.dtype([*STORED_FOOTPRINT.descr, ("hertz", "<f4", 2)])
+"""The same with bounds on the chunk's frequencies, which is all that the planner knows."""
 
 EXTENT = np.dtype(
     [
@@ -238,8 +241,18 @@ EXTENT = np.dtype(
 PLACE = np.dtype([("window", "<u4"), ("first_channel", "<u4"), ("times", "<f8", 2)])
 """The record of a chunk's spectral window, first channel, and earliest and latest times."""
 
-SUMMARY = np.dtype([("footprint", FOOTPRINT), ("weight_sum", "<f8"), *PLACE.descr])
+SUMMARY = np.dtype([("footprint", STORED_FOOTPRINT), ("weight_sum", "<f8"), *PLACE.descr])
 """The record that is enough to select a chunk and to count it, without reading it."""
+
+
+def as_stored(found: NDArray[np.void]) -> NDArray[np.void]:
+    """View `FOOTPRINT` records without their frequencies, to be assigned to a `SUMMARY`."""
+    return found[list(STORED_FOOTPRINT.names or ())]
+
+
+def rounded_outwards(bounds: ArrayLike) -> NDArray[np.float32]:
+    """Round [..., (least, greatest)] to single precision, so that they are still bounds."""
+    return np.nextafter(np.asarray(bounds, np.float32), np.array([-np.inf, np.inf], np.float32))
 
 
 def tally_of(summaries: NDArray[np.void]) -> Tally:
@@ -349,7 +362,8 @@ def spread_over_bands(
 ) -> NDArray[np.void]:
     """Scale each group's bounds from metres to wavelengths, as a `FOOTPRINT` [group, band]."""
     out = np.empty((len(extents), len(bands)), FOOTPRINT)
-    least, most = np.array([(band.min(), band.max()) for band in bands]).T / SPEED_OF_LIGHT
+    hertz = np.array([(band.min(), band.max()) for band in bands])
+    out["hertz"], (least, most) = rounded_outwards(hertz), hertz.T / SPEED_OF_LIGHT
     for name, extreme, outwards in (("low", np.minimum, -np.inf), ("high", np.maximum, np.inf)):
         metres = extents[name][:, None]
         waves = extreme(metres * least[:, None], metres * most[:, None])

@@ -8,8 +8,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.chunks import Chunk, Sampling, rounded_outwards
 from skyfacet.data.contents import Contents
+from skyfacet.data.footprints import ChannelBlocks
 from skyfacet.data.selection import Selection
 
 
@@ -34,9 +35,8 @@ class ChunkSelector:
     """
 
     def __init__(self, selection: Selection, contents: Contents) -> None:
-        self._selection, self._contents = selection, contents
+        self._selection, self._blocks = selection, ChannelBlocks(contents)
         self._first, self._last = selection.times_of(contents)
-        self._numbers = np.sort([window.number for window in contents.windows])
         self._share = cache(self._find_share)
 
     def selected_chunks_mask(self, summaries: NDArray[np.void]) -> NDArray[np.bool_]:
@@ -48,11 +48,12 @@ class ChunkSelector:
         """Return the footprints, after selection, of the chunks that hold selected samples."""
         shares, bands = self._selected_bands(summaries)
         touched = self._in_time(summaries) & (shares[0] > 0)[bands]
-        out, bands = summaries["footprint"].compress(touched), bands[touched]
+        out, bands = self._blocks.footprints(summaries.compress(touched)), bands[touched]
         narrower = shares[0][bands] < out["channels"]
         own = out[narrower]
         own["channels"], lowest, highest, breadth, own["span"] = shares[:, bands[narrower]]
         own["track"] *= breadth
+        own["hertz"] = rounded_outwards(own["hertz"] * np.column_stack([lowest, highest]))
         for side, outwards in (("low", -np.inf), ("high", np.inf)):
             far = np.signbit(own[side]) == np.signbit(outwards)  # set by the highest frequency
             scaled = own[side] * np.where(far, highest[:, None], lowest[:, None])
@@ -114,19 +115,11 @@ class ChunkSelector:
 
         Returns the figures as [field of `_SelectedBand`, sub-band], and each chunk's sub-band.
         """
-        windows = self._numbers.searchsorted(summaries["window"])
-        columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
-        shape = [int(each.max()) + 1 for each in columns]
-        keys = np.ravel_multi_index(columns, shape)
-        distinct = np.unique(keys)
-        windows, firsts, counts = np.unravel_index(distinct, shape)
-        bands = self._numbers[windows].tolist(), firsts.tolist(), counts.tolist()
-        return np.array(list(map(self._share, *bands)), float).T, distinct.searchsorted(keys)
+        blocks, places = self._blocks.of(summaries)
+        return np.array([self._share(*each) for each in blocks], float).T, places
 
     def _find_share(self, number: int, first: int, count: int) -> _SelectedBand:
-        window = self._contents.window(number)
-        assert window is not None, "ingest checks every chunk against the contents"
-        whole = window.frequencies[first : first + count]
+        whole = self._blocks.frequencies(number, first, count)
         wanted = np.array(self._selection.continuum(number, first, whole))
         if not wanted.any():
             return _SelectedBand()

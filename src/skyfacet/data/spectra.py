@@ -207,7 +207,7 @@ def weight_shares(bands: Sequence[ImagedBand]) -> NDArray[np.float64]:
     return weights / (weights.sum() or 1)
 
 
-def band_of(edges: Sequence[float], frequencies: NDArray[np.float64]) -> NDArray[np.intp]:
+def band_of(edges: Sequence[float], frequencies: NDArray[np.floating]) -> NDArray[np.intp]:
     """Return the sub-band of each frequency. One beyond the outer edges joins the nearest."""
     import numpy as np
 

@@ -8,10 +8,10 @@
    and the thickness of a w-plane.
 4. A k-d tree cuts the chunks into `units`. The cheapest cut is made if memory or an even end of the
    pass needs it, or if it is nearly free. A pass that refines gains keeps chunks of the same rows
-   together (`bundles`).
+   together (`bundles`), and a vast one keeps its `sub_bands` apart.
 5. The costliest units go first. If a facet cannot hold every w-plane, they go plane by plane.
-6. The plan bounds each process's `memory`. Only the room for waiting samples rests on a guess, and
-   a wrong guess costs time alone.
+6. The plan bounds each process's `memory`, and shares a gridder's out for each unit
+   (`gridder_memory`). Only the room for waiting samples rests on a guess, which costs time alone.
 """
 
 from skyfacet.planning.plan import Plan

@@ -4,12 +4,14 @@ A region is bounded twice over, by a box in (u, v, w) and by a box in polar coor
 fits a broad unit of sparse data, and the second a narrow wedge that runs diagonally.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.data.spectra import band_of
 from skyfacet.errors import BadInputError
 from skyfacet.transform._native import BLOCK, TILE
 from skyfacet.transform.layout import Faceting
@@ -19,11 +21,12 @@ from skyfacet.transform.rows import MAX_JOINED_SAMPLES
 
 MAX_SLABS = 2**16
 
-U, V, SLAB, RADIUS, DIRECTION, SLOPE = range(6)
+U, V, SLAB, RADIUS, DIRECTION, SLOPE, SUB_BAND = range(7)
 """The axes of a region. All are in cells, but for slabs of w, the direction of
-`chunks.polar_coordinates`, and the slope, which is in slabs for each cell of radius."""
+`chunks.polar_coordinates`, the slope, which is in slabs for each cell of radius, and the numbers
+of the image's sub-bands."""
 
-AXES = 6
+AXES = 7
 
 Floats = NDArray[np.float64]
 
@@ -102,9 +105,9 @@ class UvBoundingBoxes:
         return self.counts[6]
 
     @property
-    def groups(self) -> NDArray[np.floating]:
-        """The number of footprints in each box. Each is of one block of channels, if need be."""
-        return self.counts[7]
+    def sub_bands(self) -> NDArray[np.floating]:
+        """The most sub-bands that each box has samples in."""
+        return np.minimum(self.bounds[AXES + SUB_BAND] + self.bounds[SUB_BAND] + 1, self.counts[7])
 
     @property
     def may_have_rays(self) -> NDArray[np.bool_]:
@@ -142,7 +145,10 @@ class UvBoundingBoxes:
 
 
 def chunk_boxes(
-    faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | None = None
+    faceting: Faceting,
+    footprints: NDArray[np.void],
+    chunks: NDArray[np.integer] | None = None,
+    band_edges: Sequence[float] = (),
 ) -> UvBoundingBoxes:
     """Convert chunks' footprints, in wavelengths, to bounding boxes in cells of the grid.
 
@@ -150,6 +156,7 @@ def chunk_boxes(
         faceting: The grid.
         footprints: [box] of `FOOTPRINT`.
         chunks: [box], how many chunks each stands for, if not one.
+        band_edges: Those of the image's sub-bands, in Hz.
     """
     count = len(footprints)
     boxes = UvBoundingBoxes(
@@ -158,7 +165,7 @@ def chunk_boxes(
     for first in range(0, count, _BLOCK):
         own = slice(first, first + _BLOCK)
         block = _footprints_to_boxes(
-            faceting, footprints[own], 1 if chunks is None else chunks[own]
+            faceting, footprints[own], 1 if chunks is None else chunks[own], band_edges
         )
         boxes.bounds[:, own], boxes.counts[:, own] = block.bounds, block.counts
     return boxes
@@ -192,7 +199,10 @@ def _sub_bands_per_ray(footprints: NDArray[np.void]) -> Floats:
 
 
 def _footprints_to_boxes(
-    faceting: Faceting, footprints: NDArray[np.void], chunks: NDArray[np.integer] | int
+    faceting: Faceting,
+    footprints: NDArray[np.void],
+    chunks: NDArray[np.integer] | int,
+    band_edges: Sequence[float],
 ) -> UvBoundingBoxes:
     ends = np.stack([footprints["low"].T, footprints["high"].T]).astype(np.float64, order="C")
     if not np.isfinite(ends).all():
@@ -234,8 +244,10 @@ def _footprints_to_boxes(
     )
     contents = [(1 - rays) * channels * on_grid, rays * steps * on_grid, track, area]
     counts = rows * np.array([channels, np.ones_like(rows), *contents])
-    lows, highs = [*low, inner, directions[0], slopes[0]], [*high, outer, directions[1], slopes[1]]
+    bands = band_of(band_edges, footprints["hertz"]).T
+    lows = [*low, inner, directions[0], slopes[0], bands[0]]
+    highs = [*high, outer, directions[1], slopes[1], bands[1]]
     return UvBoundingBoxes(
         np.vstack([np.negative(lows), highs]),
-        np.vstack([counts, rows * 0 + chunks, np.ones_like(rows)]),
+        np.vstack([counts, rows * 0 + chunks, bands[1] - bands[0] + 1]),
     )

@@ -29,12 +29,14 @@ def find_bundles(
         return NO_BUNDLES
     # These bounds do not change with frequency, so chunks of the same rows share them.
     rows = np.column_stack([footprints[name] for name in ("directions", "slopes", "rows")])
+    if duties.by_sub_band:
+        rows = np.column_stack([rows, duties.kinds_of(footprints)])
     starts = np.flatnonzero(np.r_[True, (rows[1:] != rows[:-1]).any(axis=1)])
-    reached = duties.sub_bands_reached(float(footprints["span"].max()))
+    planes = duties.unit_planes(footprints)
     while True:
         sizes = np.diff(starts, append=len(footprints))
         # Each sub-band of the image has subgrid images of its own, and a bundle reaches more.
-        copies = np.minimum(sizes, duties.sub_bands / reached)
+        copies = np.minimum(sizes, planes.of_unit / planes.of_chunk)
         large = (sizes > 1) & ~are_small(merged_footprints(footprints, starts), image, copies)
         if not large.any():
             return starts.astype(np.uint32).repeat(sizes)

@@ -69,6 +69,7 @@ _SERVICE_SECONDS = WorkAmounts(*[0.0] * len(WorkAmounts._fields))._replace(
 SECONDS_FOR_EACH = WorkAmounts(*np.add(TRANSFORM_SECONDS, _SERVICE_SECONDS).tolist())
 
 UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributions
+PULL = 2.5e-3  # for each of those calls, if they are many
 FOLD_POINT = 6e-9  # of a facet along one axis
 SCREEN_POINT = 8e-9
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
@@ -88,19 +89,21 @@ class CostModel:
 
     Attributes:
         layout: The grid.
-        sample_bytes: What a unit may hold in lattices and waiting samples.
+        sample_bytes: What a unit may hold in lattices and waiting samples, or what each may.
         lattice_copies: 2 if the pass goes in both directions at once, and otherwise 1.
+        hosts: The facet workers that pull each unit.
     """
 
     layout: Layout
-    sample_bytes: float
+    sample_bytes: Floats | float
     lattice_copies: int = 1
+    hosts: int = 1
 
     def seconds(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> Floats:
         """Estimate each unit's core-seconds, those of the facets that it feeds included."""
         work = self.work(units, any_lattice_fits)
         terms = (amount * each for amount, each in zip(work, SECONDS_FOR_EACH, strict=True))
-        return sum(terms, np.full(len(units), UNIT))
+        return sum(terms, np.full(len(units), max(UNIT, self.hosts * PULL)))
 
     def exchange_bytes(self, units: UvBoundingBoxes) -> Floats:
         return 16 * self.work(units).exchanged_bins

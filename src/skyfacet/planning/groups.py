@@ -14,7 +14,9 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import FOOTPRINT
 from skyfacet.data.sky import ImageGeometry
-from skyfacet.planning.request import LargestChunk
+from skyfacet.planning.estimates import estimated_bytes
+from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
+from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
 
 MIN_GROUPS = 100_000
 """The number of chunks up to which the planner takes them singly, and not in groups."""
@@ -30,8 +32,10 @@ _TURNS_PER_UNIT = 1 / 16
 _GROUP_BITS = 7
 _CURVE_BITS = 21
 
-# The chunks of a wider group stay alone. Every unit must leave room for the widest group's images.
-_MAX_MERGED_CELLS = 2600**2
+# A group's chunks stay alone if its images, with the model's, would take more than this share of a
+# gridder. Without a model they count twice, so that two results can wait.
+_IMAGE_SHARE, _FEWEST_SETS = 0.35, 2
+_OTHER_BYTES = PROCESS_BYTES + IO_BYTES
 
 _CHUNKS_IN_CACHE = 2**15
 
@@ -59,18 +63,18 @@ class ChunkGroups:
         cls,
         image: ImageGeometry,
         pages: Iterable[NDArray[np.void]],
-        narrowing: float = 0,
+        resources: WorkerResources,
+        duties: ExtraPassWork,
         single: int = 0,
-        by_blocks: bool = False,
     ) -> Self:
         """Merge an observation's neighbouring chunks into groups, from their footprints.
 
         Args:
             image: What they will be gridded for.
             pages: The chunks' footprints in order, in arrays of any length. None is kept.
-            narrowing: By what factor a group's area must be smaller than in a plain invert.
+            resources: The workers, whose memory limits how broad a group may be.
+            duties: What else the pass does. The chunks of a group have the same sub-bands.
             single: So many of the first chunks, at most `MIN_GROUPS`, stay alone and in order.
-            by_blocks: Whether each group must be of one block of channels, as for a spectrum.
         """
         footprints, sizes = [np.empty(0, FOOTPRINT)], [np.empty(0, np.uint8)]
         chunks, count, visibilities = [np.empty(0, np.uint32)], 0, 0
@@ -82,7 +86,7 @@ class ChunkGroups:
             order = starts = np.arange(len(batch))
             if max_size > 1:
                 kept = order[: 0 if count else single]
-                rest = _group_neighbours(image, batch[len(kept) :], max_size, narrowing, by_blocks)
+                rest = _group_neighbours(image, batch[len(kept) :], max_size, resources, duties)
                 order, starts = (np.r_[kept, len(kept) + each] for each in rest)
                 batch = merged_footprints(batch.take(order), starts)
             footprints.append(batch)
@@ -140,27 +144,28 @@ def _group_neighbours(
     image: ImageGeometry,
     footprints: NDArray[np.void],
     max_size: int,
-    narrowing: float,
-    by_blocks: bool,
+    resources: WorkerResources,
+    duties: ExtraPassWork,
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""
     keys = curve_keys(image, footprints)
     places = keys >> 3 * _GROUP_BITS
-    # Blocks of channels are told apart by their fractional widths, as footprints have no hertz.
-    blocks = footprints["span"] * by_blocks
-    order = np.lexsort((keys, blocks, places)) if by_blocks else np.argsort(keys, kind="stable")
-    differs = np.diff(places[order], prepend=-1) != 0
-    firsts = np.flatnonzero(differs | (np.diff(blocks[order], prepend=0) != 0))
+    order = np.argsort(keys, kind="stable")
+    differs = np.zeros(len(keys), bool)
+    if duties.sub_bands > 1:
+        kinds = duties.kinds_of(footprints).astype(np.int16)
+        order = order[np.argsort(kinds[order], kind="stable")]
+        differs = np.diff(kinds[order], prepend=-1) != 0
+    firsts = np.flatnonzero(differs | (np.diff(places[order], prepend=-1) != 0))
     ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))
     starts = np.flatnonzero(ranks % max_size == 0)
-    cells = np.ones(len(starts))
-    for axis in range(2):
-        low = np.minimum.reduceat(footprints["low"][order, axis], starts)
-        high = np.maximum.reduceat(footprints["high"][order, axis], starts)
-        cells *= (high - low.astype(float)) * image.size * image.pixel
-    alone = (cells * max(narrowing, 1) > _MAX_MERGED_CELLS).repeat(
-        np.diff(starts, append=len(keys))
+    merged, sizes = (
+        merged_footprints(footprints.take(order), starts),
+        np.diff(starts, append=len(keys)),
     )
+    sets = np.diff(duties.sub_bands_of(merged)).ravel() + 1 + duties.subtracting * duties.terms
+    images = sets.clip(_FEWEST_SETS) * estimated_bytes(merged, image, resources)[0]
+    alone = (images > _IMAGE_SHARE * (resources.gridder_memory - _OTHER_BYTES)).repeat(sizes)
     return order, np.flatnonzero(alone | (ranks % max_size == 0))
 
 
@@ -170,7 +175,7 @@ def merged_footprints(footprints: NDArray[np.void], starts: NDArray[np.int64]) -
     for axis in range(3):
         out["low"][:, axis] = np.minimum.reduceat(footprints["low"][:, axis], starts)
         out["high"][:, axis] = np.maximum.reduceat(footprints["high"][:, axis], starts)
-    for name in ("directions", "slopes"):
+    for name in ("directions", "slopes", "hertz"):
         for end, extreme in enumerate((np.minimum, np.maximum)):
             out[name][:, end] = extreme.reduceat(footprints[name][:, end], starts)
     out["span"] = np.maximum.reduceat(footprints["span"], starts)

@@ -10,10 +10,11 @@ from skyfacet.data.sky import ImageGeometry
 from skyfacet.planning import costs, shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
 from skyfacet.planning.request import ExtraPassWork, LargestChunk, WorkerResources
+from skyfacet.transform._native import BLOCK
 from skyfacet.transform.facets import BLOCK_POINTS
 from skyfacet.transform.layout import PADDED_QUANTA, Faceting, Layout, fast_size
 from skyfacet.transform.methods import MAX_STEPS_PER_CHANNEL
-from skyfacet.transform.rows import max_joined_samples
+from skyfacet.transform.rows import MAX_JOINED_SAMPLES
 from skyfacet.transform.towers import largest_tower, scratch_bytes
 
 MIB = 2**20
@@ -39,6 +40,9 @@ COMFORTABLE_SHARE = 0.75
 LARGE_SHARE = 0.125
 """A facet that takes less of a worker's memory stays whole, which saves calls between workers."""
 
+MESSAGE_COPIES = 3
+"""How many times a message takes its size, with its transport buffers."""
+
 MIN_HOSTS = 4
 """The leader is spared facets only if so many other nodes can share them."""
 
@@ -49,7 +53,9 @@ one geometry is sorted at a time."""
 # Bytes for a row: its coordinates, the next unit's, and its geometry. A ray is copied to be sorted.
 _ROW = 180
 _RAY = 220
+ROW_BYTES = _ROW + _RAY
 _CHUNK = 3000
+_SAMPLE = MAX_STEPS_PER_CHANNEL * costs.STEP_BYTES  # the most, while it waits for the towers
 _SPARE = 24 * MIB  # what the allocator keeps
 _PEER = MIB // 4  # a connection to another worker
 
@@ -64,23 +70,28 @@ def image_bytes(layout: Layout, units: UvBoundingBoxes) -> Floats:
 
 def row_bytes(units: UvBoundingBoxes) -> Floats:
     """Return an upper bound on the bytes of each work unit's coordinates and other data by row."""
-    return units.rows * np.where(units.may_have_rays, _ROW + _RAY, _ROW) + units.chunks * float(
+    return units.rows * np.where(units.may_have_rays, ROW_BYTES, _ROW) + units.chunks * float(
         _CHUNK
     )
 
 
-def joined_bytes(sample_bytes: float) -> int:
+def joined_bytes(sample_bytes: Floats | float) -> Floats:
     """Return an upper bound on the bytes of chunks that wait for their rows' other sub-bands."""
-    return 12 * max_joined_samples(sample_bytes)
+    return 12 * np.minimum(sample_bytes / _SAMPLE, MAX_JOINED_SAMPLES)
 
 
-def chunk_sample_bytes(chunks: UvBoundingBoxes) -> Floats:
-    """Return an upper bound on the bytes of each chunk's samples, the least that a unit
-    must hold.
+def chunk_sample_bytes(chunks: UvBoundingBoxes, largest: int = LARGEST_CHUNK) -> Floats:
+    """Return an upper bound on the bytes of each chunk's samples, the least that a unit must hold.
+
+    A box may be a group of chunks, of which none has over `largest` visibilities.
     """
-    most = MAX_STEPS_PER_CHANNEL * costs.STEP_BYTES
-    each = 2 * costs.STEP_BYTES * chunks.steps + most * chunks.points
-    return np.minimum(each, most * chunks.visibilities.clip(max=LARGEST_CHUNK))
+    each = 2 * costs.STEP_BYTES * chunks.steps + _SAMPLE * chunks.points
+    return np.minimum(each, _SAMPLE * chunks.visibilities.clip(max=largest))
+
+
+def batch_bytes(units: UvBoundingBoxes) -> Floats:
+    """Return the bytes that hold all of a unit's samples at once, however its rows are gridded."""
+    return _SAMPLE * units.visibilities + 2 * BLOCK * costs.STEP_BYTES * units.rows
 
 
 @lru_cache(maxsize=256)  # a search asks several times for each layout
@@ -188,7 +199,7 @@ def facet_worker_bytes(facets: int, resources: WorkerResources, facet: int, over
 
 def overhead_bytes(credit: int) -> int:
     """Return the bytes that a worker needs for messages in flight, with their transport buffers."""
-    return 3 * credit + _SPARE
+    return MESSAGE_COPIES * credit + _SPARE
 
 
 def facet_overhead_bytes(layout: Layout, credit: int, gridders: int) -> int:

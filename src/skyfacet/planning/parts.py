@@ -23,17 +23,14 @@ from skyfacet.data.neighbourhoods import VAST_IMAGE, Piece
 from skyfacet.data.parts import PART, ChunkOrPart, ChunkPart, mirror_to_positive_v
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import memory
-from skyfacet.planning.boxes import MAX_SLABS, Floats, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, find_bundles
-from skyfacet.planning.faceting import SUPPORTS, candidate_facetings, with_support
+from skyfacet.planning.estimates import estimated_bytes
 from skyfacet.planning.groups import ChunkGroups, batches
 from skyfacet.planning.memory import IO_BYTES, MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.plan import Plan
-from skyfacet.planning.planner import GridderMemoryError, group_chunks, plan_groups
+from skyfacet.planning.planner import GridderMemoryError, plan_groups
 from skyfacet.planning.request import ExtraPassWork, PlanOptions, WorkerResources
 from skyfacet.planning.strays import trim_outlier_rows
-from skyfacet.transform.layout import Layout
 
 MAX_PARTS = 1_000_000
 """The most parts of chunks in one plan. Finding so many takes minutes, and reading them longer."""
@@ -42,7 +39,6 @@ MAX_PARTS = 1_000_000
 _IMAGE_SHARE = 0.2
 _SAMPLE_SHARE = 0.35
 _MIN_ROOM = 64 * MIB
-_TRIAL_LAYOUTS = ((16, 33), (32, 65))  # tiles across a subgrid, and slabs in a plane
 
 # Generous figures, with which nearly all chunks are passed at a glance.
 _CELL_BYTES, _MARGIN_CELLS, _PLANE_SLABS = 48, 256, 64
@@ -161,8 +157,8 @@ def _cut_table(
 
     def judge_for(batch: NDArray[np.void]) -> TooLarge:
         left = replace(resources, gridder_memory=resources.gridder_memory - int(held / SLACK))
-        spare = _resources_left(options.duties, left, float(batch["span"].max()), share_of_room)
-        return lambda found: too_large(found, image, spare)
+        shares = _shares_of_chunk(options.duties, batch, share_of_room)
+        return lambda found: too_large(found, image, left, shares)
 
     @cache
     def count_to_cut() -> int:
@@ -193,7 +189,7 @@ def _cut_table(
             yield found[: len(batch)]
         yield from others
 
-    groups = group_chunks(image, members(), resources, options, len(bundles))
+    groups = ChunkGroups.merge(image, members(), resources, options.duties, len(bundles))
     return _CutTable(groups, numbering.joined(), bundles, held)
 
 
@@ -204,26 +200,33 @@ def _held_bytes(cut: NDArray[np.void], options: PlanOptions) -> int:
     return int((cut["rows"] * (row + sample * cut["channels"].astype(float))).max(initial=0))
 
 
-def _resources_left(
-    duties: ExtraPassWork, resources: WorkerResources, span: float, share_of_room: float
-) -> WorkerResources:
-    """Return the resources less the gridders' memory that weighting, subtracting, gains or a
-    spectrum will use. `span` is the widest chunk's, as a share of its highest frequency.
+def _shares_of_chunk(
+    duties: ExtraPassWork, chunks: NDArray[np.void], share_of_room: float
+) -> tuple[float, float]:
+    """Return by how much weights, a model, gains or a spectrum lessen a gridder's room for one of
+    these chunks' images, and for its samples.
     """
-    share = 0.35 * duties.subtracting + sum(each.SHARE_OF_ROOM for each in duties.needs)
-    share = 1 - share_of_room * (1 - share) / max(duties.image_sets(span), duties.stores / 2)
-    room = max(resources.gridder_memory - PROCESS_BYTES - IO_BYTES, 0)
-    return replace(resources, gridder_memory=resources.gridder_memory - int(share * room))
+    planes = duties.unit_planes(chunks)
+    left = 1 - sum(each.SHARE_OF_ROOM for each in duties.needs)
+    with_model = (left - 0.35 * duties.subtracting) / max(planes.image_sets, planes.stores / 2)
+    # A chunk that is a unit by itself does not keep the model's images.
+    return share_of_room * (left if planes.of_unit == 1 else with_model), share_of_room * with_model
 
 
 def too_large(
-    found: NDArray[np.void], image: ImageGeometry, resources: WorkerResources
+    found: NDArray[np.void],
+    image: ImageGeometry,
+    resources: WorkerResources,
+    shares: tuple[float, float] = (1.0, 1.0),
 ) -> NDArray[np.bool_]:
     """Return a mask of the chunks that would not fit in a gridder's memory, even alone.
 
     This comes before the choice of a layout, so it asks whether either of two modest ones would do.
+    `shares` are those of `_shares_of_chunk`.
     """
-    room = max(SLACK * resources.gridder_memory - PROCESS_BYTES - IO_BYTES, _MIN_ROOM)
+    idle = PROCESS_BYTES + IO_BYTES
+    caps = idle + np.multiply(shares, max(resources.gridder_memory - idle, 0))
+    for_images, for_samples = (SLACK * caps - idle).clip(_MIN_ROOM) * (_IMAGE_SHARE, _SAMPLE_SHARE)
     out, deep = np.empty((2, len(found)), bool)
     max_slabs = _max_slabs(image, resources)
     for first in range(0, len(found), _JUDGED_AT_ONCE):
@@ -233,11 +236,12 @@ def too_large(
         area = (cells * u + _MARGIN_CELLS) * (cells * v + _MARGIN_CELLS)
         images = _CELL_BYTES * area * (1 + 2 * image.max_abs_n_minus_one * w / _PLANE_SLABS)
         samples = some["rows"] * (_ROW_BYTES + _SAMPLE_BYTES * some["channels"].astype(float))
-        suspect = (images > _IMAGE_SHARE * room) | (samples > _SAMPLE_SHARE * room)
+        suspect = (images > for_images) | (samples > for_samples)
         out[first : first + _JUDGED_AT_ONCE] = suspect
         deep[first : first + _JUDGED_AT_ONCE] = 2 * image.max_abs_n_minus_one * w > max_slabs
     if out.any():
-        out[out] = _memory_needed(found[out], image, resources) > room
+        images, samples = estimated_bytes(found[out], image, resources)
+        out[out] = (images > for_images) | (samples > for_samples)
     return out | deep
 
 
@@ -251,32 +255,6 @@ def _max_slabs(image: ImageGeometry, resources: WorkerResources) -> float:
     each_pixel = 0.75 * resources.facet_memory * min(resources.facet_workers, 64) / image.size**2
     planes = (each_pixel - _PIXEL_BYTES) / _SPECTRUM_BYTES
     return _PLANE_SLABS * max(planes - 1, 2)
-
-
-def _memory_needed(
-    found: NDArray[np.void], image: ImageGeometry, resources: WorkerResources
-) -> Floats:
-    """Estimate the gridder's memory that each chunk needs. The footprints may be overwritten."""
-    faceting = next(candidate_facetings(image, resources, PlanOptions()))
-    faceting = with_support(faceting, SUPPORTS[-1], PlanOptions().accuracy)
-    deepest = 0.9 * MAX_SLABS / faceting.cells_per_wavelength[2]  # rows beyond may be flagged
-    for side in ("low", "high"):
-        found[side][:, 2] = found[side][:, 2].clip(-deepest, deepest)
-    boxes, corner = (
-        chunk_boxes(faceting, found),
-        (faceting.grid_cells_across, faceting.grid_cells_across, MAX_SLABS),
-    )
-    images = [
-        memory.image_bytes(
-            Layout(
-                **vars(faceting), low=(0, 0, 0), high=corner, subgrid_tiles=tiles, plane_slabs=slabs
-            ),
-            boxes,
-        )
-        for tiles, slabs in _TRIAL_LAYOUTS
-    ]
-    samples = memory.row_bytes(boxes) + memory.chunk_sample_bytes(boxes)
-    return np.maximum(np.min(images, axis=0) / _IMAGE_SHARE, samples / _SAMPLE_SHARE)
 
 
 @dataclass(frozen=True)

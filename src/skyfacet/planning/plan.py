@@ -30,8 +30,8 @@ class Plan:
     exchange_bytes: int  # estimated
 
     # Bounds on memory, in bytes.
-    sample_bytes: int  # the lattices and waiting samples of the unit that is being gridded
-    unit_image_bytes: int  # the subgrid images of any one unit
+    sample_bytes: int  # the lattices and waiting samples of a unit: see `unit_sample_bytes`
+    unit_image_bytes: int  # the subgrid images of any one unit, with its sums for gains
     outbox_bytes: int  # the subgrid images that one gridder holds
     credit_bytes: int  # contributions in flight at a gridder
     facet_credit_bytes: int  # and at a facet worker
@@ -51,6 +51,13 @@ class Plan:
 
     bundles: NDArray[np.uint32] = field(default_factory=NO_BUNDLES.copy)
     """The first chunk of each chunk's bundle, as in `planning.bundles`, if the plan has any."""
+
+    more_sample_bytes: NDArray[np.int64] = field(default_factory=lambda: np.empty((0, 2), np.int64))
+    """What each unit has beyond `sample_bytes`, if any has more, as [unit, whether it solves]."""
+
+    band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that it was made for
+    sub_bands: NDArray[np.uint8] = field(default_factory=lambda: np.empty((0, 2), np.uint8))
+    """The first and the last of those that each unit can reach, as [unit, 2], if that is known."""
 
     shards_per_facet: int = 1
     """The most that any of the plan's passes has, as in `planning.shards`."""
@@ -77,6 +84,26 @@ class Plan:
         for place, part in zip(self.part_places[own], self.parts[own], strict=True):
             members[place - start] = ChunkPart.from_row(part)
         return members
+
+    def workspace_bytes(self, reserved: int) -> int:
+        """Return a working gridder's memory besides its outbox, where each unit has `reserved`.
+
+        If the outbox cannot hold two results, samples take what a unit's result does not need.
+        """
+        lent = 2 * self.unit_image_bytes - self.outbox_bytes
+        return self.gridder_bytes - self.outbox_bytes + (0 if reserved else max(lent, 0))
+
+    def unit_sample_bytes(self, index: int, solving: bool) -> int:
+        """Return a unit's memory for samples, which is less in a pass that solves for gains."""
+        more = self.more_sample_bytes[index, int(solving)] if len(self.more_sample_bytes) else 0
+        return self.sample_bytes + int(more)
+
+    def unit_sub_bands(self, index: int) -> range:
+        """Return the sub-bands, between `band_edges`, outside which a unit has no samples."""
+        if not len(self.sub_bands):
+            return range(max(len(self.band_edges) - 1, 1))
+        first, last = self.sub_bands[index].tolist()
+        return range(first, last + 1)
 
     def unit_bundles(self, index: int) -> list[int]:
         """List the bundle of each of a unit's chunks."""
@@ -150,5 +177,6 @@ class Plan:
         # A run outlives an upgrade, and earlier plans lack these.
         arrays.setdefault("sizes", np.diff(arrays["edges"]))
         values.setdefault("facet_credit_bytes", values["credit_bytes"])
+        values["band_edges"] = tuple(values.get("band_edges", ()))
         values["layout"].setdefault("w_support", 8)
         return cls(msgspec.convert(values.pop("layout"), Layout), **values, **arrays)

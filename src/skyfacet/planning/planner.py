@@ -5,7 +5,6 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import fields, replace
 from functools import cache, partial
 from operator import itemgetter
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,9 +12,8 @@ from numpy.typing import NDArray
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
 from skyfacet.planning import costs, memory, shapes
-from skyfacet.planning.boxes import AXES, SLAB, Floats, UvBoundingBoxes, chunk_boxes
+from skyfacet.planning.boxes import AXES, SUB_BAND, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
-from skyfacet.planning.costs import CostModel
 from skyfacet.planning.faceting import (
     FINEST_ACCURACY,
     SUPPORTS,
@@ -24,6 +22,7 @@ from skyfacet.planning.faceting import (
     with_oversampling,
     with_support,
 )
+from skyfacet.planning.gridder_memory import GridderMemory
 from skyfacet.planning.groups import MIN_GROUPS, ChunkGroups, curve_keys
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.plan import Plan
@@ -45,20 +44,10 @@ _MAX_CUTS = 3
 _MAX_REFOLDING = 10  # times the rest of the pass
 _SLOW_FOLDING, _LONG_REFOLDING = 120, 600  # seconds
 _WORTH_RECUTTING = 0.98
-_USUAL_GRIDDER = 4096 * MIB  # for which groups of chunks are sized
-_SETS_WITH_MODEL = 1.5  # times the subgrid images that a gridder holds in a plain invert
 _NEARLY_LEAST = 1.1  # times the least memory that any facets need
 _SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than it could save
 
-# Shares of what a gridder has to work in.
-_TOWER_SHARE = 0.3
-_IMAGE_SHARE = 0.12
-
-_MIN_SAMPLE_BYTES = 8 * MIB
-# Memory for samples must be faulted in anew in each pass. A short one gets this much, and a long
-# one as much as takes this share of its time.
-_SHORT_PASS_SAMPLE_BYTES = 256 * MIB
-_FAULTING_SHARE = 0.04
+_TOWER_SHARE = 0.3  # of what a gridder has to work in
 _READY_SCRATCH = 128 * MIB  # about half of it is, since a pass may follow close upon another
 
 _NO_ROOM_FOR_SPARE = "The cluster lacks the memory for this plan."
@@ -86,21 +75,8 @@ def make_plan(
         BadInputError: If it cannot fit in that memory. The message says how much would do.
     """
     pages = [footprints] if isinstance(footprints, np.ndarray) else footprints
-    return plan_groups(image, group_chunks(image, pages, resources, options), resources, options)
-
-
-def group_chunks(
-    image: ImageGeometry,
-    pages: Iterable[NDArray[np.void]],
-    resources: WorkerResources,
-    options: PlanOptions,
-    single: int = 0,
-) -> ChunkGroups:
-    """Read the pages of footprints, and merge all but the first `single` chunks into groups."""
-    duties, has_spectrum = options.duties, options.duties.stores > 1
-    sets = duties.image_sets(0.0) if has_spectrum else _SETS_WITH_MODEL * duties.subtracting
-    narrowing = sets * _USUAL_GRIDDER / resources.gridder_memory
-    return ChunkGroups.merge(image, pages, narrowing, single, by_blocks=has_spectrum)
+    groups = ChunkGroups.merge(image, pages, resources, options.duties)
+    return plan_groups(image, groups, resources, options)
 
 
 def plan_groups(
@@ -296,15 +272,6 @@ def _faulting_seconds(layout: Layout, gridders: int) -> float:
     return gridders * max(0, memory.tower_bytes(layout) - _READY_SCRATCH) * costs.FRESH_BYTE
 
 
-class _UnitMemoryBudget(NamedTuple):
-    """What one unit may take of a gridder's memory, in bytes."""
-
-    rows: float
-    images: float
-    costs: CostModel  # which has the bytes for its samples
-    excess: float  # the least that a gridder needs on this layout, over what it has
-
-
 class _LayoutSearch:
     """The search for the best layout and work units, for one choice of facets and kernel."""
 
@@ -318,45 +285,18 @@ class _LayoutSearch:
     ) -> None:
         self._faceting, self._resources, self._subgrids = faceting, resources, options.subgrids
         self._groups, self._bundles = groups, bundles
-        self._chunks = chunks = chunk_boxes(faceting, groups.footprints, groups.sizes)
+        edges = options.duties.band_edges
+        self._chunks = chunks = chunk_boxes(faceting, groups.footprints, groups.sizes, edges)
         numbers = np.arange(len(chunks), dtype=np.uint32)
         starts = np.flatnonzero(bundles_of(numbers, bundles) == numbers)
         self._members = UnitPartition(numbers, np.diff(starts, append=len(chunks)))
         self._undivided = self._members.boxes(chunks) if len(starts) < len(chunks) else chunks
-        self._widest = _chunks_with_largest_subgrids(self._undivided, 256)
         self._shards = faceting.facet_count * options.duties.shards_per_facet
         self._duties = options.duties
-        self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
-        self._fixed += memory.duty_bytes(faceting.image, groups.largest, self._duties)
         needs = self._duties.needs
-        self._terms = max((each.term_bytes(groups.largest) for each in needs), default=0)
-        with_terms = (each for each in needs if each.term_bytes(groups.largest))
-        self._facets_terms = max(
-            (each.term_bytes_for_one_facet(faceting.facet_count) for each in with_terms), default=0
-        )
         self._finishing = max((each.finishing_bytes() for each in needs), default=0)
-        self._room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
-        # With few channels, a row's coordinates take more memory than its samples.
-        # Each sub-band has a geometry and subgrid images of its own, and so has a model.
-        bands = self._duties.sub_bands
-        self._reached = self._duties.sub_bands_reached(float(groups.footprints["span"].max()))
-        geometries = self._reached + (bands > 1 and self._duties.subtracting)
-        self._row_copies = 1 + memory.GEOMETRY_SHARE * (geometries - 1)
-        self._model_terms = self._duties.subtracting * self._duties.terms
-        rows = self._row_copies * memory.row_bytes(chunks).sum()
-        samples = costs.STEP_BYTES * chunks.steps.sum() + costs.POINT_BYTES * chunks.points.sum()
-        samples *= self._duties.stores
-        self._row_share = float(np.clip(1.5 * rows / (rows + samples), 0.25, 0.9))
-        self._min_samples = max(_MIN_SAMPLE_BYTES, memory.chunk_sample_bytes(chunks).max())
-        self._min_samples *= self._duties.stores
-        self._min_rows = self._row_copies * memory.row_bytes(self._undivided).max()
-        seconds = costs.least_seconds(chunks) / resources.gridders
-        self._is_short = seconds < _SHORT_PASS_SECONDS
-        self._max_samples = max(
-            _SHORT_PASS_SAMPLE_BYTES * self._duties.stores,
-            self._min_samples,
-            _FAULTING_SHARE * seconds / costs.FRESH_BYTE,
-        )
+        self._memory = GridderMemory(faceting, groups, chunks, self._undivided, resources, options)
+        self._is_short = costs.least_seconds(chunks) / resources.gridders < _SHORT_PASS_SECONDS
 
     def initial_layout(self) -> Layout:
         """Choose the layout that would be best if every chunk were a unit."""
@@ -364,20 +304,12 @@ class _LayoutSearch:
 
     def has_room_for(self, layout: Layout) -> bool:
         """Return whether a gridder can hold the least that a unit needs on this layout."""
-        return self._unit_memory_budget(layout).excess <= 1
+        return self._memory.limits(layout).excess <= 1
 
     def cut(self, layout: Layout) -> UnitPartition:
-        budget, gridders = self._unit_memory_budget(layout), self._resources.gridders
-        units = WorkUnitCutter(
-            budget.costs,
-            self._undivided,
-            gridders,
-            budget.rows / self._row_copies,
-            budget.images,
-            self._terms,
-            self._by_planes(layout),
-            self._sub_bands_of,
-        ).cut(UnitPartition.whole(len(self._undivided)))
+        limits, gridders = self._memory.limits(layout), self._resources.gridders
+        cutter = WorkUnitCutter(limits, self._undivided, gridders, self._by_planes(layout))
+        units = cutter.cut(self._first_units())
         cut = self._members.take(units.order.astype(np.int64))
         return UnitPartition(cut.order, np.add.reduceat(cut.sizes, units.edges[:-1]))
 
@@ -386,41 +318,28 @@ class _LayoutSearch:
 
     def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)
-        each, terms = memory.image_bytes(layout, boxes), boxes.rows * float(self._terms)
-        model_images, each = self._model_terms * each.max(), each * self._sub_bands_of(boxes)
-        images = math.ceil((each + terms).max())
-        credit = memory.credit_bytes(layout, each.max(), min(terms.max(), self._facets_terms))
+        gridder = self._memory.figures(layout, boxes)
+        credit = gridder.credit_bytes
         facet_credit = memory.facet_credit_bytes(credit, self._resources.facet_memory)
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
         overhead += self._finishing
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
 
-        working = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        working += int(self._row_copies * memory.row_bytes(boxes).max() + model_images)
-        spare = self._room - working - 2 * images
-        spare -= memory.joined_bytes(max(spare, 0))
-        spare = min(max(spare, self._min_samples), self._max_samples)
-        model = self._cost_model(layout, spare)
-        wanted = 1.5 * self._duties.stores * model.wanted_bytes(boxes).max()
-        samples = int(min(spare, wanted + self._min_samples))
-        working += samples + memory.joined_bytes(samples)
-        outbox = int(np.clip(self._room - working, 2 * images, 4 * images))
+        more = gridder.more_sample_bytes[:, 0] if len(gridder.more_sample_bytes) else 0
+        model = self._memory.cost_model(layout, float(gridder.sample_bytes) + more)
         facet = memory.facet_bytes(layout, slots, self._duties)
+        sub_bands = np.column_stack([boxes.low[SUB_BAND], boxes.high[SUB_BAND]]).astype(np.uint8)
         return Plan(
             layout=layout,
             slots=slots,
             visibilities=self._groups.visibilities,
             fold_seconds=folds * self._fold_seconds(layout),
             exchange_bytes=int(model.exchange_bytes(boxes).sum()),
-            sample_bytes=samples,
-            unit_image_bytes=images,
-            outbox_bytes=outbox,
-            credit_bytes=credit,
+            **gridder._asdict(),
             facet_credit_bytes=facet_credit,
             facet_bytes=facet,
             overhead_bytes=overhead,
-            gridder_bytes=int(self._fixed + working + outbox),
             facet_worker_bytes=memory.facet_worker_bytes(
                 self._shards, self._resources, facet, overhead
             ),
@@ -429,6 +348,8 @@ class _LayoutSearch:
             costs=model.seconds(boxes),
             sizes=boxes.visibilities.astype(np.int64),
             bundles=self._bundles,
+            band_edges=self._duties.band_edges,
+            sub_bands=sub_bands if self._duties.band_edges else sub_bands[:0],
             shards_per_facet=self._duties.shards_per_facet,
         )
 
@@ -483,13 +404,13 @@ class _LayoutSearch:
         )
 
         def rank(layout: Layout) -> tuple[float, float, float]:
-            budget = self._unit_memory_budget(layout)
+            budget = self._memory.limits(layout)
             seconds = budget.costs.seconds(trial).mean() * len(units)
             folds = self._slots_and_folds(layout, units)[1] if refolding else layout.plane_count
             seconds += folds * self._fold_seconds(layout)
             scratch = memory.tower_bytes(layout)
             seconds += _faulting_seconds(layout, min(len(units), self._resources.gridders))
-            excess = scratch / min(_TOWER_SHARE * self._room, memory.MAX_SCRATCH)
+            excess = scratch / min(_TOWER_SHARE * self._memory.room, memory.MAX_SCRATCH)
             return max(1, budget.excess), max(1, excess), seconds
 
         rank_once, layouts = cache(rank), list(self._layouts())
@@ -498,32 +419,12 @@ class _LayoutSearch:
             best = min(layouts, key=rank_once)
         return rank_once(best), best
 
-    def _unit_memory_budget(self, layout: Layout) -> _UnitMemoryBudget:
-        """Share a gridder's memory between a unit's rows, its images and its samples."""
-        # Units must leave room for the largest chunk or bundle, which cannot be divided.
-        widest, most_terms = self._widest, float(self._undivided.rows.max()) * self._terms
-        results = memory.image_bytes(layout, widest) * self._sub_bands_of(widest)
-        lone_chunk = max((results + widest.rows * float(self._terms)).max(), most_terms)
-        images = max(min(_IMAGE_SHARE * self._room, 512 * MIB), lone_chunk)
-        credit = memory.credit_bytes(layout, images, min(images, self._facets_terms))
-        taken: float = memory.tower_bytes(layout) + memory.overhead_bytes(credit)
-        taken += (2 + self._model_terms / self._reached) * images
-        taken += memory.joined_bytes(self._min_samples)
-        least = self._min_samples + max(self._min_rows, self._room / 32)
-        rest = max(self._room - taken - least, 0)
-        rest -= memory.joined_bytes(rest)
-        samples = min(self._min_samples + (1 - self._row_share) * rest, self._max_samples)
-        model = self._cost_model(layout, samples)
-        return _UnitMemoryBudget(
-            least + rest - samples, images, model, (taken + least) / self._room
-        )
-
-    def _sub_bands_of(self, units: UvBoundingBoxes) -> Floats:
-        """Return the most sub-bands that each unit can have subgrid images for."""
-        return np.minimum(self._duties.sub_bands, units.groups * float(self._reached))
-
-    def _cost_model(self, layout: Layout, sample_bytes: float) -> CostModel:
-        return CostModel(layout, sample_bytes / self._duties.stores, self._duties.lattice_copies)
+    def _first_units(self) -> UnitPartition:
+        """Return the units from which cutting begins: one, or one for each sub-band."""
+        if not self._duties.by_sub_band:
+            return UnitPartition.whole(len(self._undivided))
+        kinds = self._duties.kinds_of(self._groups.footprints)
+        return UnitPartition.by_kind(kinds[self._members.edges[:-1]])
 
     def _fold_seconds(self, layout: Layout) -> float:
         return max(self._duties.sub_bands, self._duties.terms) * costs.fold_seconds(layout)
@@ -588,14 +489,6 @@ def _side_of(subgrids: int) -> int:
             f"The number of subgrids must be a square: use {side**2} or {(side + 1) ** 2}."
         )
     return side
-
-
-def _chunks_with_largest_subgrids(boxes: UvBoundingBoxes, count: int) -> UvBoundingBoxes:
-    """Pick the chunks that are likely to have the largest subgrid images."""
-    chosen = []
-    for size in (boxes.chunk_area, boxes.chunk_area * (boxes.spans[SLAB] + 8)):
-        chosen.append(np.argsort(size, kind="stable")[-count:])
-    return boxes.take(np.union1d(*chosen))
 
 
 def _memory_overrun(plan: Plan, resources: WorkerResources) -> float:

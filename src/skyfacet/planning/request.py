@@ -3,7 +3,6 @@
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from itertools import pairwise
 from typing import ClassVar, NamedTuple, Self
 
 import numpy as np
@@ -12,6 +11,7 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import LARGEST_CHUNK
 from skyfacet.data.parts import HeldBytes
 from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.spectra import band_of
 from skyfacet.errors import BadInputError
 from skyfacet.transform.sub_bands import SUB_BAND_STORES
 
@@ -92,9 +92,9 @@ class ExtraPassWork:
     keeping: bool = False  # each facet's tile of the model, for the minor cycles that follow
     refining: bool = False  # a chain of gains, for which no unit may part a bundle
     terms: int = 1  # of the model's spectrum
-    sub_bands: int = 1  # that it images apart
-    sub_band_span: float = 0.0  # the narrowest's, as a share of the highest frequency, if known
-    by_plane: bool = False  # each of those is a shard of its own, as the planner decides
+    band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that it images apart
+    by_sub_band: bool = False  # no unit mixes chunks of different sub-bands: see `sub_bands`
+    by_plane: bool = False  # each sub-band and term is a shard of its own, as the planner decides
     # It took the error from a faint source outside from 4.1e-6 to 1.4e-7. It is off because it
     # makes a pass 3 to 20% longer, by the planner's estimates, and only an image of the data needs
     # it. Plans for those turn it on. See journal/bugs/source-outside-the-image.md.
@@ -115,38 +115,71 @@ class ExtraPassWork:
         by_class = {type(each): each for each in (*self.needs, *needs) if each}
         return replace(self, needs=tuple(by_class.values()))
 
-    def with_spectrum(self, terms: int, edges: Sequence[float]) -> Self:
+    def with_spectrum(self, terms: int, edges: Sequence[float], by_sub_band: bool = False) -> Self:
         """Return the same with a model of so many terms, and sub-bands with these edges in Hz."""
-        narrowest = min((high - low for low, high in pairwise(edges)), default=0.0)
-        span = narrowest and narrowest / edges[-1]
-        return replace(self, terms=terms, sub_bands=max(len(edges) - 1, 1), sub_band_span=span)
+        by_sub_band &= len(edges) > 2
+        return replace(
+            self, terms=terms, band_edges=tuple(map(float, edges)), by_sub_band=by_sub_band
+        )
 
-    def sub_bands_reached(self, span: float) -> int:
-        """Return the most sub-bands in a chunk that spans this share of its highest frequency."""
-        if span >= self.sub_bands * self.sub_band_span:
-            return self.sub_bands
-        return min(self.sub_bands, int(span / self.sub_band_span) + 2)
+    @property
+    def sub_bands(self) -> int:
+        return max(len(self.band_edges) - 1, 1)
 
-    def image_sets(self, span: float) -> float:
-        """Return how many times a plain residual's subgrid images a chunk of this span needs.
+    def sub_bands_of(self, footprints: NDArray[np.void]) -> NDArray[np.intp]:
+        """Return the first and the last sub-band that each chunk can reach, as [chunk, 2]."""
+        return band_of(self.band_edges, footprints["hertz"])
+
+    def kinds_of(self, footprints: NDArray[np.void]) -> NDArray[np.intp]:
+        """Number each chunk, such that those with the same sub-bands have the same number."""
+        first, last = self.sub_bands_of(footprints).T
+        return first * self.sub_bands + last
+
+    def unit_planes(self, footprints: NDArray[np.void]) -> "UnitPlanes":
+        """Return what a unit of some of these chunks may have to hold."""
+        of_chunk = 1
+        if self.sub_bands > 1:
+            of_chunk += int(np.diff(self.sub_bands_of(footprints)).max(initial=0))
+        of_unit = of_chunk if self.by_sub_band else self.sub_bands
+        return UnitPlanes(self.subtracting, self.terms, of_chunk, of_unit)
+
+
+class UnitPlanes(NamedTuple):
+    """The terms and the most sub-bands of a pass's units, by which their memory is multiplied.
+
+    A unit of one sub-band shares its geometry and its stores with the model: see `SubBandUnit`.
+    """
+
+    subtracting: bool
+    terms: int
+    of_chunk: int  # sub-bands
+    of_unit: int
+
+    @property
+    def geometries(self) -> int:
+        """How many a row may be in."""
+        return self.of_chunk + (self.of_unit > 1 and self.subtracting)
+
+    @property
+    def image_sets(self) -> float:
+        """How many times a plain residual's subgrid images a chunk needs.
 
         That has three sets of them: two units' and the model's. Sub-bands also bring smaller
         facets, which widen every subgrid.
         """
-        sets = (2 * self.sub_bands_reached(span) + self.terms) / 3
-        return sets * (_SMALL_FACETS if self.sub_bands > 1 else 1)
+        return (2 * self.of_chunk + self.terms) / 3 * (_SMALL_FACETS if self.of_unit > 1 else 1)
 
     @property
     def stores(self) -> int:
-        """How many times the memory of a plain unit's samples its own take: see `SubBandUnit`."""
-        if self.sub_bands == 1:
+        """How many times the memory of a plain unit's samples its own take."""
+        if self.of_unit == 1:
             return self.terms
         return self.subtracting * self.terms + SUB_BAND_STORES
 
     @property
     def lattice_copies(self) -> int:
         """How many copies of the lattices of rays each of those stores has."""
-        return 1 + (self.subtracting and self.sub_bands == 1)
+        return 1 + (self.subtracting and self.of_unit == 1)
 
 
 @dataclass(frozen=True)

@@ -29,6 +29,7 @@ def task_plan(sizes: NDArray[np.int64], seconds: NDArray[np.float64], gridder_by
     return replace(
         smallest,
         visibilities=int(sizes.sum()),
+        unit_image_bytes=0,
         outbox_bytes=0,
         sample_bytes=0,
         overhead_bytes=0,

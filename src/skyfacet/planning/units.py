@@ -5,16 +5,16 @@ where data are sparse and next to nothing where they are dense. So sparse region
 units, which are handed out first, and dense ones are cut small, to even out the end of a pass.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.planning import memory, shapes
-from skyfacet.planning.boxes import AXES, RADIUS, SLAB, Floats, UvBoundingBoxes
+from skyfacet.planning import shapes
+from skyfacet.planning.boxes import AXES, RADIUS, SLAB, SLOPE, Floats, UvBoundingBoxes
 from skyfacet.planning.costs import CostModel
+from skyfacet.planning.gridder_memory import UnitLimits
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
 from skyfacet.transform.towers import MAX_TO_SORT
@@ -38,8 +38,8 @@ _UNITS_AT_ONCE = 512
 _EVENING_ROUNDS = 3
 _OVERRUN_SHARE, _OVERRUN_SECONDS = 0.03, 0.4  # by which a unit may end after the rest of a pass
 
-_ARRIVAL = AXES
-"""One more axis to cut along: the chunks' numbers, which follow time, and are all different."""
+_ARRIVAL = SLOPE + 1
+"""The last axis to cut along: the chunks' numbers, which follow time, and are all different."""
 
 Indices = NDArray[np.int64]
 
@@ -54,6 +54,12 @@ class UnitPartition:
     @classmethod
     def whole(cls, chunks: int) -> Self:
         return cls(np.arange(chunks, dtype=np.uint32), np.array([chunks]))
+
+    @classmethod
+    def by_kind(cls, kinds: NDArray[np.integer]) -> Self:
+        """Return the partition with one unit for each kind of chunk."""
+        order = np.argsort(kinds, kind="stable").astype(np.uint32)
+        return cls(order, np.unique(kinds, return_counts=True)[1])
 
     @classmethod
     def joined(cls, parts: list[Self]) -> Self:
@@ -106,24 +112,20 @@ class WorkUnitCutter:
     """A k-d tree that cuts chunks into work units, halving them until none is worth halving.
 
     Attributes:
-        costs: The layout, and what units cost on it.
+        limits: The layout, what units cost on it, and the memory that they may take.
         chunks: Every chunk.
         gridders: How many will share the units.
-        row_bytes: The most that a unit may need for its rows' coordinates.
-        image_bytes: The same for its subgrid images, with its terms for gains.
-        term_bytes: What each row adds to those terms.
         by_planes: Whether units must go in the order of their w-planes.
-        sub_bands: Gives how many sub-bands each unit may have subgrid images for.
     """
 
-    costs: CostModel
+    limits: UnitLimits
     chunks: UvBoundingBoxes
     gridders: int
-    row_bytes: float
-    image_bytes: float
-    term_bytes: int
     by_planes: bool
-    sub_bands: Callable[[UvBoundingBoxes], Floats | int] = lambda _: 1
+
+    @property
+    def costs(self) -> CostModel:
+        return self.limits.costs
 
     def cut(self, start: UnitPartition) -> UnitPartition:
         """Cut these units further, and put them in the order to hand them out."""
@@ -152,18 +154,11 @@ class WorkUnitCutter:
             seconds = half_seconds[kept]
         return self._order_and_balance(UnitPartition.joined(finished))
 
-    def _outbox_bytes(self, units: UvBoundingBoxes) -> Floats:
-        images = memory.image_bytes(self.costs.layout, units) * self.sub_bands(units)
-        return images + units.rows * float(self.term_bytes)
-
     def _too_large(self, units: UvBoundingBoxes) -> NDArray[np.bool_]:
         tiles = ((units.spans[:2] + 2 * MARGIN_CELLS) / TILE + 2).prod(axis=0)
         slabs = units.spans[SLAB] + 2 * (self.costs.layout.plane_slabs + MARGIN_SLABS)
-        return (
-            (memory.row_bytes(units) > self.row_bytes)
-            | (self._outbox_bytes(units) > self.image_bytes)
-            | ((units.rows + units.points / 128) * tiles * slabs > MAX_TO_SORT)
-        )
+        unsortable = (units.rows + units.points / 128) * tiles * slabs > MAX_TO_SORT
+        return unsortable | (self.limits.overrun(units) > 1)
 
     def _min_unit_seconds(self, share: float) -> float:
         """Return the shortest seconds that a unit should last, so as not to overload the
@@ -242,8 +237,8 @@ class WorkUnitCutter:
         halves = UvBoundingBoxes(
             _either_side(np.maximum, bounds, cuts), _either_side(np.add, counts, cuts)
         )
-        # A half that is still too broad will need more cuts, each with its price.
-        excess = np.maximum(self._outbox_bytes(halves) / self.image_bytes, 1)
+        # A half that is still too large will need more cuts, each with its price.
+        excess = np.maximum(self.limits.overrun(halves), 1)
         seconds = (self.costs.seconds(halves, any_lattice_fits=True) * excess**0.5).reshape(2, -1)
         scores = np.full(shape, np.inf)
         scores.flat[cuts] = seconds.sum(axis=0) + balance * seconds.max(axis=0)

@@ -65,5 +65,5 @@ def peak_bytes(gridder: Worker, taker: Schedule, schedules: Collection[Schedule]
     workspace.
     """
     computing = [each for each in schedules if each is taker or each.attempts_on(gridder)]
-    workspace = max(each.plan.gridder_bytes - each.plan.outbox_bytes for each in computing)
+    workspace = max(each.plan.workspace_bytes(each.unit_bytes) for each in computing)
     return workspace + sum(each.held[gridder] for each in schedules) + taker.unit_bytes

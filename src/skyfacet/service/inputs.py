@@ -32,6 +32,11 @@ class ImageData(NamedTuple):
     source: ChunkSource
     picks: bytes | None = None
 
+    @property
+    def chunks(self) -> float:
+        """How many chunks they have, or stand for if they are a sample."""
+        return self.observation.accepted.chunks * self.source.stands_for
+
 
 class InvertInputs:
     """The observations that an invert reads, checked and split by sub-band and Stokes parameter."""

@@ -10,7 +10,15 @@ from itertools import pairwise, product
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import SUMMARY, Chunk, Sampling, Tally, group_extents, spread_over_bands
+from skyfacet.data.chunks import (
+    SUMMARY,
+    Chunk,
+    Sampling,
+    Tally,
+    as_stored,
+    group_extents,
+    spread_over_bands,
+)
 from skyfacet.data.contents import Contents, Window
 from skyfacet.data.ordering import RowGroups, channel_blocks
 from skyfacet.data.sky import SPEED_OF_LIGHT, Pointing
@@ -175,7 +183,7 @@ class Simulation:
         """
         groups, first_row = self._blocks.groups(block), self._blocks.span(block).start
         out = np.zeros((len(groups), len(self._bands)), SUMMARY)
-        out["footprint"] = self.block_footprints(block).reshape(out.shape)
+        out["footprint"] = as_stored(self.block_footprints(block).reshape(out.shape))
         out["first_channel"], out["window"] = zip(*map(self._place_of, self._bands), strict=True)
         ends = groups.order[np.column_stack([groups.edges[:-1], groups.edges[1:] - 1])]
         dumps, _ = self.tracks.locate(first_row + ends.astype(np.int64))

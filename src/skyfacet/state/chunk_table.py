@@ -25,7 +25,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import SUMMARY, Chunk, footprints, has_coordinates
+from skyfacet.data.chunks import SUMMARY, Chunk, as_stored, footprints, has_coordinates
 from skyfacet.data.contents import LOWEST_FREQUENCY, Contents
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import records
@@ -66,7 +66,7 @@ def check_chunk(chunk: Chunk, contents: Contents | None = None) -> None:
 def summarise(chunk: Chunk) -> np.void:
     """Return a chunk's footprint, times and weight, as a `SUMMARY` record."""
     sampling, summary = chunk.sampling, np.zeros(1, SUMMARY)[0]
-    summary["footprint"] = footprints(sampling.uvw, [sampling.frequencies])[0]
+    summary["footprint"] = as_stored(footprints(sampling.uvw, [sampling.frequencies]))[0]
     summary["weight_sum"] = chunk.weight_sum
     summary["window"], summary["first_channel"] = sampling.window, sampling.first_channel
     if sampling.times is not None:

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import FOOTPRINT, Chunk, Sampling
 from skyfacet.data.contents import Contents
+from skyfacet.data.footprints import ChannelBlocks
 from skyfacet.data.parts import ChunkOrPart, ChunkPart, HeldBytes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state import chunk_table
@@ -204,7 +205,14 @@ class WholeSource(ChunkSource):
         return encode_chunk(self.chunk(index))
 
     def footprint_pages(self) -> Iterator[NDArray[np.void]]:
-        return (summaries["footprint"] for summaries in self.summaries())
+        return map(self.channel_blocks.footprints, self.summaries())
+
+    @cached_property
+    def channel_blocks(self) -> ChannelBlocks:
+        try:
+            return ChannelBlocks(self.contents)
+        except ConflictError:
+            return ChannelBlocks(None)
 
 
 def whole_source(

@@ -175,8 +175,7 @@ class View(ChunkSource):
             yield from self._shifted_footprint_pages
             return
         for member, summaries in self._selected_summaries():
-            cut = self._cuts[member]
-            yield cut.footprints(summaries) if cut else summaries["footprint"]
+            yield (self._cuts[member] or self._sources[member].channel_blocks).footprints(summaries)
 
     def footprints(self, chosen: NDArray[np.integer] | None = None) -> NDArray[np.void]:
         if chosen is None or not self.observation.selection.centre:

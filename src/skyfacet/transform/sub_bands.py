@@ -1,7 +1,8 @@
 """A work unit that is gridded into several sub-bands, each visibility into its own alone.
 
 Chunks are cut at the sub-bands' edges, and each sub-band's pieces make a `Unit` of their own. A
-model is degridded for whole chunks, by one more unit, since it is smooth across the edges.
+model is degridded for whole chunks, by one more unit, since it is smooth across the edges. If all
+the chunks lie in one sub-band, a single `Unit` does both, and needs its geometry and memory once.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -56,20 +57,23 @@ class SubBandUnit:
     ) -> None:
         self._edges, self._pixel, self.tally = edges, layout.image.pixel, Tally()
         workspace, self.model = workspace or Workspace(), None
-        if predicts:
+        self._cuts = [list(_channels_by_band(edges, each.frequencies)) for each in samplings]
+        pieces: dict[int, list[Sampling]] = {}
+        for sampling, cuts in zip(samplings, self._cuts, strict=True):
+            for band, channels in cuts:
+                pieces.setdefault(band, []).append(_piece_of_sampling(sampling, channels))
+        self._units: dict[int, Unit] = {}
+        if predicts and len(pieces) == 1:
+            self.model = Unit(layout, samplings, "both", workspace, memory, check, terms)
+            self._units[pieces.popitem()[0]] = self.model
+        elif predicts:
             count = terms.count if terms else 1
             share = memory * count // (count + SUB_BAND_STORES)
             self.model = Unit(layout, samplings, "subtract", workspace, share, check, terms)
             workspace = workspace.beyond(self.model.store_bytes)
             memory -= min(share, self.model.store_bytes)
 
-        self._cuts = [list(_channels_by_band(edges, each.frequencies)) for each in samplings]
-        pieces: dict[int, list[Sampling]] = {}
-        for sampling, cuts in zip(samplings, self._cuts, strict=True):
-            for band, channels in cuts:
-                pieces.setdefault(band, []).append(_piece_of_sampling(sampling, channels))
         sizes = {band: sum(np.prod(x.shape).item() for x in own) for band, own in pieces.items()}
-        self._units: dict[int, Unit] = {}
         for band in sorted(pieces):  # what one does not need is left for the others
             share = memory * sizes[band] // sum(sizes.values())
             unit = self._units[band] = Unit(layout, pieces[band], "invert", workspace, share, check)

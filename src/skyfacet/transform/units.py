@@ -206,6 +206,11 @@ class Unit:
         return [state.images.pop(place) for place in range(len(self.subgrids))]
 
     @property
+    def keeps_model(self) -> bool:
+        """Whether `predict` must hold all of the model's images, for several batches of samples."""
+        return len(self._tower_batches) > 1
+
+    @property
     def model_subgrids(self) -> list[Subgrid]:
         """The subgrids whose images `predict` takes: those of each term of the model in turn."""
         terms = range(self._term_count)
@@ -226,7 +231,7 @@ class Unit:
         """
         arriving, terms = iter(images), range(self._term_count)
         kept = None
-        if len(self._tower_batches) > 1:
+        if self.keeps_model:
             kept = [list(islice(arriving, len(self.subgrids))) for _ in terms]
         lattices = [self._cleared_lattices(self._model_offset, term) for term in terms]
         merge_starts = {batch[0]: batch for batch in self._merge_batches}

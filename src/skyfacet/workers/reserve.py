@@ -30,7 +30,7 @@ class GridderMemoryReserve:
         if self._steps:
             allocator.reuse_buffers(HEAP_BYTES + 4 * _STEP)
         self._store_bytes = STORE_BYTES * (cap >= 2 * SMALLEST_CAP)
-        self._workspace = Workspace()
+        self._workspace, self._sample_bytes = Workspace(), cap
         self._workspace.scratch(MAX_SCRATCH)  # addresses only, so that it seldom has to move
         self._workspace.store(min(cap, _STORE_ADDRESSES))
 
@@ -40,6 +40,9 @@ class GridderMemoryReserve:
         """
         allocator.drop_pages(self._workspace.scratch(0)[scratch_bytes(layout) :])
         allocator.drop_pages(self._workspace.store(0)[sample_bytes:])
+        if sample_bytes > self._sample_bytes:  # the last unit had more room for other things
+            allocator.return_memory()
+        self._sample_bytes = sample_bytes
         return self._workspace
 
     def restore(self, idle: Callable[[], bool]) -> None:

@@ -379,9 +379,10 @@ class Pass(ABC, Generic[S, O]):
         **kwargs: P.kwargs,
     ) -> T:
         self._used.add(attempt.gridder)
-        chunks = self.schedule.plan.unit_chunks_and_parts(attempt.unit)
+        plan, solving = self.schedule.plan, "gains" in self.job.operation.makes
+        job = replace(self.job, sample_bytes=plan.unit_sample_bytes(attempt.unit, solving))
         released = self._released.pop(attempt.gridder, [])
-        arguments = self.job, attempt.id, released, chunks
+        arguments = job, attempt.id, released, plan.unit_chunks_and_parts(attempt.unit)
         seconds = PATIENCE + SLOWEST_CORE * attempt.cost
         return await self._fleet.call(attempt.gridder, seconds, method, *arguments, *args, **kwargs)
 

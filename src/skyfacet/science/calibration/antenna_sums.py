@@ -63,6 +63,7 @@ BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
 
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
+_COLUMNS_AT_ONCE = 16
 _MAX_SPECTRUM_RUNS = 64  # of channels in one chunk, that are summed for the spectrum of a source
 _BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
 
@@ -117,8 +118,14 @@ class _SparseSums:
         self._pool[slots] = sums
 
     def terms(self) -> FastTerms:
+        """Return the sums, which hold until the next `add`: a plan has no memory for a copy."""
         solutions = np.flatnonzero(self._slots)
-        return FastTerms(solutions, self._pool[self._slots[solutions]])
+        slots, in_order = self._slots[solutions], self._pool[1 : self._count + 1]
+        for first in range(0, self._pool.shape[1], _COLUMNS_AT_ONCE):
+            columns = slice(first, first + _COLUMNS_AT_ONCE)
+            in_order[:, columns] = self._pool[slots, columns]
+        self._slots[solutions] = 1 + np.arange(self._count)
+        return FastTerms(solutions, in_order)
 
 
 def parts_of(sums: NDArray) -> NDArray:

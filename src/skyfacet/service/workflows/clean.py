@@ -10,6 +10,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations.base import Input
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.planning import ExtraPassWork, Plan
+from skyfacet.planning.sub_bands import between_blocks, is_vast
 from skyfacet.science.deconvolution import Cleaning, choose_band_edges
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
@@ -46,16 +47,17 @@ def clean_workflow(
     images = filter(None, (model, inherited, mask))
     tiles = [tile.size for image in images for tile in image.tiles if tile]
     given_terms = max(term_count(model), term_count(inherited))
+    vast = is_vast(builder.longer * inputs.whole.chunks, new.image)
 
     def plans_for(edges: tuple[float, ...]) -> tuple[ExtraPassWork, Plan, Plan]:
         terms = max(given_terms, *(each.terms_for(edges) for each in cleanings))
-        work = duties.with_spectrum(terms, edges)
+        work = duties.with_spectrum(terms, edges, by_sub_band=vast)
         multiscale = any(each.multiscale for each in cleanings) or (extended and bool(edges))
         plan, resources = builder.planner(source, new.image, work, None)
         planes, largest = (work.sub_bands, terms), max(tiles, default=0)
         return work, plan, for_cleaning(plan, resources, multiscale, largest, planes)
 
-    edges = _band_edges(builder, cleanings)
+    edges = _band_edges(builder, cleanings, vast)
     try:
         duties, plan, on_facets = plans_for(edges)
     except BadInputError:
@@ -76,8 +78,12 @@ def clean_workflow(
     return workflow, plan, duties
 
 
-def _band_edges(builder: WorkflowBuilder, cleanings: list[Cleaning]) -> tuple[float, ...]:
+def _band_edges(
+    builder: WorkflowBuilder, cleanings: list[Cleaning], vast: bool
+) -> tuple[float, ...]:
     """Choose the sub-bands that minor cycles join: none, unless the channels are listed."""
-    selection, contents = builder.observation.selection, filter(None, builder.contents())
-    channels = (middle for each in contents for middle, _ in selection.channels_of(each))
-    return choose_band_edges(cleanings, channels)
+    selection, contents = builder.observation.selection, list(filter(None, builder.contents()))
+    channels = [middle for each in contents for middle, _ in selection.channels_of(each)]
+    edges = choose_band_edges(cleanings, channels)
+    windows = (window for each in contents for window in each.windows)
+    return between_blocks(edges, windows, channels) if edges and vast else edges

@@ -12,6 +12,7 @@ from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize, RefiningMemory, SearchingMemory
 from skyfacet.operations.solve import SolvingMemory
 from skyfacet.planning import ExtraPassWork, Plan
+from skyfacet.planning.sub_bands import is_vast
 from skyfacet.science.calibration import (
     GainSolveSetup,
     Refinement,
@@ -100,6 +101,8 @@ def selfcal_workflow(
     thinned, comparison, max_reads = None, None, None
     if sample:
         if builder.longer == 1:  # a short observation's sample says nothing of a long one's
+            vast = is_vast(sample.chunks, new.image)
+            duties = duties.with_spectrum(duties.terms, duties.band_edges, by_sub_band=vast)
             plan = _plan_like(builder, plan, sample, duties)
         thinned = builder.imaged(new, sample, plan, duties, thin=True)
         channels = {c for each in builder.contents() for c in new.selection.channels_of(each)}

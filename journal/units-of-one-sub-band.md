@@ -1,0 +1,49 @@
+# Fitting the true run's spectrum: units of one sub-band
+
+**The problem.** The true self-calibration, with 3 terms and 6 sub-bands, did not fit 500 nodes of 8 cores and 64 GiB, and fell back to a flat model
+([accepting the true run](accepting-the-true-run.md)). A gridder there may plan for 4,075 MiB, of which caches and the idle process take 1,230.
+A unit that mixed sub-bands held up to 6 sets of subgrid images, twice for the outbox, and 3 for the model, with 3 geometries and 5 stores of samples.
+Its sums for gains, 2,808 bytes a row with 20 directions, counted against the same cap of 342 MiB as its images.
+
+Unless it says otherwise, every figure is the planner's estimate for the rehearsal's table of 7.3e7 chunks, seed 1, and 64 facets.
+Exchange is that of 4 sets of subgrids: 3 terms and one residual. "ns" is for one plain invert of a visibility.
+
+## What limits a unit
+
+We cut one sub-band of two blocks with fixed limits, and multiplied by 4.
+
+| images, MiB | rows | samples, MiB | units | exchange, TB | ns |
+|---|---|---|---|---|---|
+| 300 | 250,000 | 800 | 303,000 | 155 | 29.2 |
+| 450 | 250,000 | 800 | 221,000 | 87 | 27.9 |
+| 700 | 250,000 | 800 | 208,000 | 77 | 27.9 |
+| 300 | 500,000 | 800 | 212,000 | 141 | 29.8 |
+| 300 | 250,000 | 400 | 326,000 | 158 | 34.6 |
+| 450 | 500,000 | 1,600 | 116,000 | 70 | 24.8 |
+
+So images set the exchange, rows the number of units, and samples the time. Reserving the last row's three maxima at once would take over 6 GB:
+5 times the images, twice the sums, and the samples. But no unit needs all three. The median chunk's images take 20 MiB, a hundredth take over 170, and the broadest 600.
+Broad units have few rows, and dense ones have small images.
+
+## The design
+
+| change | why |
+|---|---|
+| a footprint has its frequencies, from the observation's contents | the planner told blocks apart by their fractional widths, and had to assume that a chunk reached two sub-bands |
+| the sub-bands' edges move to ingest's blocks, so the 8 blocks make sub-bands of 1, 2, 1, 1, 2 and 1 | with even edges, half of all chunks lie in two |
+| cutting begins from one unit for each sub-band, and such a unit degrids and grids with one geometry and 3 stores | |
+| the limit is on each unit's total, and each unit is told its own room for samples, which is more in a pass that does not solve | no unit needs every maximum |
+| a unit that surely has one batch of samples need not keep the model's images, and one chunk always has | no chunk of the true run is cut into parts any more, where a million would have been |
+| the outbox keeps room for one largest result and an eighth of a gridder, if it cannot have two | such a gridder gets its next unit only when it has finished one, which matters little when units take 30 s |
+| a cut is marked down for every limit that a half still exceeds, and not only for its images | 141,000 units, from 184,000: cuts that rows forced had peeled off slivers |
+
+The whole plan has 139,000 units and 84 TB of exchange, and a node's workers may take 50.6 GiB.
+
+## What we did not do
+
+- **Sweeping the sub-bands in time**, one after another, so that a facet holds the spectra of only one. With 8,000 units in flight, half of a sweep would be under way at once, and so half of its w-planes.
+  Units stay in the order of their w-planes, with the sub-bands interleaved, which also keeps the hosts of all the shards busy.
+- **A tighter bound on the sums for gains.** In one dump of each of 16 real units there were 0.4 to 1.6 solutions for each row, where the bound is 2. Counting a unit's dumps would seldom help, since most have fewer rows in each than there are antennas.
+  Those sums are not in the exchange above. At 0.9 solutions a row they add about 19 TB to a full pass that solves with 10 directions, and 31 TB with 20.
+- **Model images in single precision**, which the taper's correction would magnify beyond the error budget.
+- We first blamed the many tiny units on the halving at the end of a pass. Turning that off removed only 400 of them.
