@@ -258,6 +258,8 @@ class WorkUnitCutter:
             above = middles > 2 * (-layout.low[SLAB] // layout.plane_slabs)
             seconds = self.costs.seconds(boxes)
             ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
+            last = ranks[-self.gridders :]  # which are under way together, whatever their planes
+            last[:] = last[np.argsort(-seconds[last], kind="stable")]
             units, seconds = units.take(ranks), seconds[ranks]
             allowed = min(_OVERRUN_SHARE * seconds.sum() / self.gridders, _OVERRUN_SECONDS)
             # Gridders are halfway through their units, on average, when another one begins.
