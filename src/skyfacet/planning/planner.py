@@ -327,7 +327,7 @@ class _LayoutSearch:
         slots, folds = self._slots_and_folds(layout, boxes, overhead)
 
         more = gridder.more_sample_bytes[:, 0] if len(gridder.more_sample_bytes) else 0
-        model = self._memory.cost_model(layout, float(gridder.sample_bytes) + more)
+        model = self._memory.cost_model(layout, np.add(gridder.sample_bytes, more, dtype=float))
         facet = memory.facet_bytes(layout, slots, self._duties)
         sub_bands = np.column_stack([boxes.low[SUB_BAND], boxes.high[SUB_BAND]]).astype(np.uint8)
         return Plan(
