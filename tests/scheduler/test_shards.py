@@ -50,6 +50,7 @@ def test_a_lost_term_costs_no_unit() -> None:
     for shard in SHARDS.serving:
         schedule.on_facet_loaded(schedule.facets.current[shard], np.zeros(2, bool))
     assert grid(schedule, G1).unit != done and feed(schedule, G1) is None
+    assert schedule.counts["facets_restored"] == 0
 
 
 def test_a_facet_finishes_after_its_sub_bands_which_then_free_their_memory() -> None:

@@ -354,10 +354,10 @@ class InvertSchedule(Schedule):
             return
         facet = incarnation.facet
         self.facets.away.remove(facet)
-        self.counts["facets_restored"] += bool(ledger.any()) and facet not in self._moved
-        self._moved.discard(facet)
         reach = self._reach_of(facet)
         ledger, has = ledger & reach, ledger | ~reach
+        self.counts["facets_restored"] += bool(ledger.any()) and facet not in self._moved
+        self._moved.discard(facet)
         forgotten = np.flatnonzero(self._has[:, facet] & ~has)
         self._lacking += self._has[:, facet].astype(int) - has
         self._has[:, facet] = has
