@@ -1,6 +1,7 @@
 """Handing out units to gridders, by each run's share. `scheduler.dispatch` chooses the units."""
 
 import math
+from collections import OrderedDict
 from functools import partial
 
 from skyfacet.coordinator.clock import PauseAwareClock
@@ -12,6 +13,8 @@ from skyfacet.scheduler.dispatch import choose_run_and_unit
 from skyfacet.scheduler.messages import Worker
 from skyfacet.scheduler.schedule import Schedule
 from skyfacet.scheduler.sharing import ClusterSharingPolicy
+
+REFUSALS_PER_CHORE = 32
 
 
 def _needs_any_gridder(schedule: Schedule, largest_sound: float) -> bool:
@@ -34,7 +37,7 @@ class UnitDispatcher:
         self._queue, self._sharing, self._fleet = queue, sharing, fleet
         self._drainer, self._watch, self._clock = drainer, watch, clock
         self._largest_sound_gridder = 0  # bytes
-        self._in_line: set[Worker] = set()  # to be offered a unit
+        self._line = OrderedDict[Worker, None]()  # to be offered a unit
 
     def share(self) -> None:
         """Update the runs' shares of the gridders, and suspend those that must make way."""
@@ -62,18 +65,29 @@ class UnitDispatcher:
         """Hand out units to all gridders in rounds, so each gets a first before any
         gets a second.
         """
-        for gridder in self._fleet.gridders if self._queue.passes else ():
-            self._put_in_line(gridder)
+        if self._has_unit_to_give():
+            if not self._line:
+                self._fleet.pacer.add("units", self._serve)
+            self._line.update(dict.fromkeys(self._fleet.gridders))
 
-    def _put_in_line(self, gridder: Worker) -> None:
-        if gridder not in self._in_line:
-            self._in_line.add(gridder)
-            self._fleet.pacer.add("units", partial(self._serve, gridder))
+    def _has_unit_to_give(self) -> bool:
+        now = self._clock.now()
+        return any(e.streaming and e.schedule.has_unit_to_give(now) for e in self._queue.passes)
 
-    def _serve(self, gridder: Worker) -> None:
-        self._in_line.remove(gridder)
-        if gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):
-            self._put_in_line(gridder)
+    def _serve(self) -> None:
+        """Give a unit to the first gridder in line that takes one, and send it to the back.
+
+        The line ends as soon as there are no units, which for a small run is at once.
+        """
+        if not self._has_unit_to_give():
+            self._line.clear()
+        for _ in range(min(len(self._line), REFUSALS_PER_CHORE)):
+            gridder = self._line.popitem(last=False)[0]
+            if gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):
+                self._line[gridder] = None
+                break
+        if self._line:
+            self._fleet.pacer.add("units", self._serve)
 
     def feed(self, gridder: Worker) -> None:
         while gridder in self._fleet.gridders and self._dispatch_one_unit(gridder):

@@ -29,7 +29,8 @@ class NodeDrainer:
         self._drains: dict[str, tuple[Drain, int]] = {}
 
     def staying(self, workers: Iterable[Worker]) -> set[Worker]:
-        return {worker for worker in workers if worker.node not in self.leaving}
+        leaving = self.leaving
+        return {each for each in workers if each.node not in leaving} if leaving else set(workers)
 
     def heed(self, drains: dict[str, tuple[Drain, int]], live: Collection[Node]) -> None:
         self._drains = drains

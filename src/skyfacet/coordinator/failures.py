@@ -107,7 +107,8 @@ class FailureWatch:
             self.store_watch.suspect_own_node()  # it may be unable to write a result
 
     def sound(self, workers: set[Worker]) -> set[Worker]:
-        return {each for each in self._drainer.staying(workers) if each.node not in self.set_aside}
+        staying, sick = self._drainer.staying(workers), self.set_aside
+        return {each for each in staying if each.node not in sick} if sick else staying
 
     # One run
 

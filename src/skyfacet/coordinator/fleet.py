@@ -9,7 +9,7 @@ A retired worker is struck off its node's roster in the catalog, and its supervi
 import asyncio
 import logging
 import math
-from collections.abc import Callable, Container, Coroutine
+from collections.abc import Callable, Container, Coroutine, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -178,11 +178,11 @@ class WorkerFleet:
             self.retire(worker, f"its {method.__name__} raised {error!r}")
             raise WorkerLostError from error
 
-    def broadcast_to_facet_workers(
-        self, method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
+    def tell_all(
+        self, workers: Iterable[Worker], method: Method[P, Any], *args: P.args, **kwargs: P.kwargs
     ) -> None:
-        """Call a method on every facet worker, without waiting for replies."""
-        for worker in self.facet_workers:
+        """Call a method on each of these workers, without waiting for replies."""
+        for worker in workers:
             self._spawn(self._tell(worker, method, *args, **kwargs))
 
     def end_job(self, worker: Worker, job: str) -> None:

@@ -31,6 +31,9 @@ STALLED_SECONDS = 5.0
 
 OLD_REPORT_SECONDS = 30.0
 
+REVIEWS_PER_SECOND = 4000
+"""The most workers whose deadlines are looked at. Those are far longer than the limits on pings."""
+
 
 async def _sleep_until_round_of_pings(most: float) -> None:
     """Sleep until the last round of pings that begins within `most` seconds."""
@@ -53,7 +56,7 @@ class LivenessWatch:
         self.reports_read = clock.now()
         """When the nodes' reports were last read. Old ones may hide an outage of the store."""
         self._fleet, self._clock, self._spawn = fleet, clock, spawn
-        self._on_silent_node, self._last_tick = on_silent_node, clock.now()
+        self._on_silent_node, self._last_review = on_silent_node, clock.now()
 
     def tick(self) -> None:
         """Give up the workers and nodes that have not answered in time, and tell their peers.
@@ -65,17 +68,23 @@ class LivenessWatch:
             raise DeposedError
         now = self._clock.now()
         self._fleet.silence.tick(now)
-        elapsed, self._last_tick = now - self._last_tick, now
+        members = self._fleet.members
+        if (now - self._last_review) * REVIEWS_PER_SECOND >= len(members):
+            self._review_deadlines(now)
+        for worker, member in [each for each in members.items() if each[1].pinged is not None]:
+            if member.pinged is not None and now > member.pinged + LATE_SECONDS:
+                self._check_ping_timeouts(worker, member.pinged, now)
+        self._fleet.announce_lost_workers()
+
+    def _review_deadlines(self, now: float) -> None:
+        elapsed, self._last_review = now - self._last_review, now
         in_outage = self.store_is_out or now > self.reports_read + OLD_REPORT_SECONDS
-        for worker, member in list(self._fleet.members.items()):
+        for worker, member in self._fleet.members.items():
             if in_outage:  # a call that waits for a hung mount is not its worker's fault
                 member.calls.update({call: due + elapsed for call, due in member.calls.items()})
             if member.calls and now > min(member.calls.values()) and not member.overdue:
                 member.overdue = True
                 self._spawn(self._retire_overdue(worker))
-            elif member.pinged is not None and now > member.pinged + LATE_SECONDS:
-                self._check_ping_timeouts(worker, member.pinged, now)
-        self._fleet.announce_lost_workers()
 
     async def _retire_overdue(self, worker: Worker) -> None:
         """Retire a worker that has missed a deadline, after asking whether the store holds it up.

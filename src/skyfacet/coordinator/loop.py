@@ -202,7 +202,8 @@ class Coordinator:
             waiting = self._sharing.tickets = await retry_until_available(self._runs.tickets)
             for id in self._queue.entries.keys() - set(waiting):
                 self._queue.entries.pop(id).task.cancel()
-                self._fleet.broadcast_to_facet_workers(FacetWorker.forget, id)
+                hosts = self._context.hosts.pop(id, self._fleet.facet_workers)
+                self._fleet.tell_all(hosts, FacetWorker.forget, id)
                 self._watch.table.end_step(id)
             self._watch.forget_own_failures_of_ended_runs(set(waiting))
             for id in waiting:

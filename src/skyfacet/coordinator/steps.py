@@ -101,6 +101,8 @@ class StepRunner:
                 self._runs, await retry_until_available(self._runs.get, id), self._fleet.fence
             )
             delay = None
+            if fenced.run.state == "queued" and not fenced.run.steps_done:
+                self._context.hosts.setdefault(id, set())
             try:
                 await self._succeed_or_fail(fenced, entry)
             except StepEndedError:

@@ -28,7 +28,7 @@ def choose_run_and_unit(
         return None
     # Beside another run no gridder ever falls idle, so a run's last units must not wait for one.
     sharing_the_tail = gridders if len(schedules) == 1 else 0
-    for schedule in _runs_in_turn_order(schedules):
+    for schedule in _runs_in_turn_order(schedules) if len(schedules) > 1 else schedules:
         if schedule in barred or schedule.plan.gridder_bytes > gridder.memory:
             continue
         unit = schedule.next_unit(gridder, not attempts, sharing_the_tail, now)

@@ -492,7 +492,8 @@ class InvertSchedule(Schedule):
         for host in +self.backlog:
             self.pace.record(host, seconds=elapsed)
         if not self.facets.away:
-            blocked = sum(not self.attempts_on(gridder) for gridder in +self.held)
+            keeping = {e.attempt.gridder for e in self._griddings.values() if not e.replayed}
+            blocked = sum(not self.attempts_on(gridder) for gridder in keeping)
             self.pace.starve(elapsed * blocked)
         for incarnation in [each for each, until in self._leaving.items() if now > until]:
             del self._leaving[incarnation]

@@ -86,8 +86,11 @@ class PredictSchedule(Schedule):
             )
         return turns
 
+    def _withholds_units(self, now: float) -> bool:
+        return bool(self.facets.away) or super()._withholds_units(now)
+
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
-        if self.facets.away or self._writing[gridder] >= MAX_WRITING:
+        if self._writing[gridder] >= MAX_WRITING:
             return None
         return super().next_unit(gridder, idle, gridders, now)
 

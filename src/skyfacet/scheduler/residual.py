@@ -10,14 +10,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.scheduler.invert import InvertSchedule
-from skyfacet.scheduler.messages import FacetIncarnation, Worker
+from skyfacet.scheduler.messages import FacetIncarnation
 
 
 class ResidualSchedule(InvertSchedule):
     """The state machine of a pass that images the data minus a model."""
 
-    def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
-        return None if self.facets.away else super().next_unit(gridder, idle, gridders, now)
+    def _withholds_units(self, now: float) -> bool:
+        return bool(self.facets.away) or super()._withholds_units(now)
 
     def on_facet_loaded(self, incarnation: FacetIncarnation, ledger: NDArray[np.bool_]) -> None:
         finished = incarnation.facet in self.tiles

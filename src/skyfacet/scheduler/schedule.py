@@ -240,16 +240,27 @@ class Schedule(ABC):
         """The number of attempts that are running on a gridder's core, or are queued for one."""
         return len(self.running) - len(self._off_cores)
 
+    def has_unit_to_give(self, now: float) -> bool:
+        """Tell whether `next_unit` might give any gridder one, so that it is worth asking each."""
+        if self._withholds_units(now):
+            return False
+        has_one = self.quarantined is not None or self._has_pending_unit()
+        return has_one or self._overdue_unit(now) is not None
+
+    def _withholds_units(self, now: float) -> bool:
+        return self.winding_down or now < self.paused_until
+
+    def _has_pending_unit(self) -> bool:
+        while self._pending and not self._is_open(self._pending[0][1]):
+            self._dequeue(heapq.heappop(self._pending)[1])
+        return bool(self._pending)
+
     def next_unit(self, gridder: Worker, idle: bool, gridders: int, now: float) -> int | None:
         """Choose the work unit that this gridder should be given next, if any.
 
         `gridders` is how many share the last units of the pass.
         """
-        if (
-            self.winding_down
-            or now < self.paused_until
-            or self.cuts.excluded_gridders(gridder, now)
-        ):
+        if self._withholds_units(now) or self.cuts.excluded_gridders(gridder, now):
             return None
         if self.held[gridder] + self.unit_bytes > self.plan.outbox_bytes:
             return None
@@ -259,9 +270,7 @@ class Schedule(ABC):
                 return alone if due else None
             self.failures.clear(self._work(Part.UNIT, alone))
             self.quarantined = None
-        while self._pending and not self._is_open(self._pending[0][1]):
-            self._dequeue(heapq.heappop(self._pending)[1])
-        if not self._pending:
+        if not self._has_pending_unit():
             # One that still writes may be the very gridder that is overdue.
             return self._overdue_unit(now) if idle and not self._writing[gridder] else None
         _, unit = self._pending[0]

@@ -133,11 +133,13 @@ class ClusterSharingPolicy:
         # A paused run's turn lasts until it has given up its memory.
         self._turns.follow(unpaused | schedules.keys(), streaming, now)
         portions = self.shares.gridder_shares(self.tickets, schedules)
-        at_work = {a.gridder for each in schedules.values() for a in each.running.values()}
         units = sum(len(each.running) for each in schedules.values())
+        is_full = len(schedules) > 1 and units >= len(gridders)  # as must be for a crowd
+        attempts = (a for each in schedules.values() for a in each.running.values())
+        is_full = is_full and {each.gridder for each in attempts} >= gridders
         for run, schedule in schedules.items():
             schedule.portion = portions[run]
-            schedule.crowded = at_work >= gridders and units > len(schedule.running)
+            schedule.crowded = is_full and units > len(schedule.running)
             schedule.winding_down = run not in unpaused or run in self._turns.making_way
         going_on = [each for each in schedules.values() if not each.winding_down]
         self.backfill.update(going_on, gridders, now)

@@ -142,6 +142,8 @@ class PassContext:
     locality: ChunkCacheLocations = field(default_factory=ChunkCacheLocations)
     budgets: dict[str, CommitBudget] = field(default_factory=lambda: defaultdict(CommitBudget))
     """By owner. They outlast passes, or pausing and resuming a run would renew them."""
+    hosts: dict[str, set[Worker]] = field(default_factory=dict)
+    """The facet workers that may keep a run's tiles, if no earlier coordinator has begun it."""
 
 
 class Pass(ABC, Generic[S, O]):
@@ -151,7 +153,7 @@ class Pass(ABC, Generic[S, O]):
         self.job, self.schedule, self.operation = job, schedule, cast(O, job.operation)
         self._fleet, self._now = context.fleet, context.clock.now
         self._feed, self._feed_all = context.feed, context.feed_all
-        self._released = context.released
+        self._released, self._hosts = context.released, context.hosts.get(job.run, set())
         self._store, self._fenced = context.store, fenced
         store = context.store
         self._folder = store if isinstance(store, IdentifiedStore) and store.place else None
@@ -326,6 +328,7 @@ class Pass(ABC, Generic[S, O]):
             self._released.setdefault(attempt.gridder, []).append(freed)
 
     async def _move_in(self, incarnation: FacetIncarnation) -> None:
+        self._hosts.add(incarnation.host)
         facets = [each.facet for each in self.schedule.facets.on(incarnation.host)]
         await self._call_facet_worker(incarnation, FacetWorker.make_room, self.job.run, facets)
         await self._load_facet(incarnation)
