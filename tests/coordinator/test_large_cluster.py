@@ -3,10 +3,14 @@
 That gives it the bursts of 20,000.
 """
 
+from collections import Counter
+
 import pytest
 
 from benchmarks.rehearsal.director import Outcome
 from benchmarks.rehearsal.hardware import Hardware
+from benchmarks.rehearsal.workers import StandInRuntime
+from skyfacet.coordinator import dispatcher
 from tests.support.rehearsals import UNIT_SECONDS, rehearse
 
 
@@ -30,3 +34,22 @@ def test_small_runs_do_not_wait_for_the_long_units_of_a_large_one() -> None:
     seconds = rehearse(Hardware(8, 8, 64), units_each=3, small_run_seconds=8).small_run_seconds
     assert len(seconds) > 10
     assert max(seconds) < UNIT_SECONDS / 4
+
+
+def test_a_small_run_costs_no_call_or_search_for_each_worker_of_the_cluster(monkeypatch) -> None:
+    send, choose, counts = StandInRuntime.send, dispatcher.choose_run_and_unit, Counter[str]()
+
+    def counted_send(self, name, method, *arguments):
+        counts[method.__name__] += 1
+        return send(self, name, method, *arguments)
+
+    def counted_choice(*arguments):
+        counts["choices"] += 1
+        return choose(*arguments)
+
+    monkeypatch.setattr(StandInRuntime, "send", counted_send)
+    monkeypatch.setattr(dispatcher, "choose_run_and_unit", counted_choice)
+    outcome = rehearse(Hardware(100, 2, 64), units_each=1, small_run_seconds=8)
+    assert len(outcome.small_run_seconds) > 2
+    assert counts["forget"] <= counts["make_room"]
+    assert counts["choices"] < 10 * counts["grid"]

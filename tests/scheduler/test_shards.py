@@ -11,6 +11,7 @@ from skyfacet.scheduler.messages import DeliveryReport, Worker
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder
+from skyfacet.scheduler.stragglers import LaggingWorkerDetector
 from tests.scheduler.test_schedules import G1, REF, deliver, feed, grid, plan, taken
 from tests.support.plans import GIB
 
@@ -93,3 +94,15 @@ def test_a_batch_of_answers_frees_only_the_units_that_were_taken() -> None:
     assert schedule.processed_units_mask(np.array([first.unit, last.unit])).all()
     assert not schedule.backlog[HIGH] and grid(schedule, G1).unit == failed.unit
     assert [each.facet for offer in schedule.take_offers(HIGH) for each in offer.facets] == [11]
+
+
+def test_a_worker_that_is_offered_few_units_is_not_taken_for_a_slow_one() -> None:
+    def laggard(waiting_on_high: int) -> Worker | None:
+        pace = LaggingWorkerDetector(window=1.0, now=0.0)
+        pace.starve(100.0)
+        for host in (MAIN, LOW):
+            pace.record(host, seconds=2.0, size=100, waiting=20)
+        pace.record(HIGH, seconds=2.0, size=5, waiting=waiting_on_high)
+        return pace.lagging_worker([MAIN, LOW, HIGH], gridders=4, now=2.0)
+
+    assert (laggard(1), laggard(50)) == (None, HIGH)

@@ -134,3 +134,25 @@ def test_a_bug_of_blame_is_caught(bug: str, sickness: str, evidence: str) -> Non
     outcome = simulate("--faults", 10_000, "--by-kind", "nothing", "--bug", bug, "--sick", sickness)
     assert re.search(evidence, outcome.stdout), outcome.stdout
     assert outcome.returncode == 1
+
+
+@pytest.mark.parametrize("by_kind", ["nothing", "requests"])
+def test_faults_among_shards_break_no_promise(by_kind: str) -> None:
+    outcome = simulate("--faults", 1000, "--by-kind", by_kind, "--shards")
+    assert outcome.returncode == 0, outcome.stdout + outcome.stderr
+    assert "runs complete" in outcome.stdout
+
+
+@pytest.mark.parametrize(
+    ("bug", "evidence"),
+    [
+        ("believe-every-offer", "is failed"),
+        ("finish-sub-band-early", "A sub-band has a weight|is failed"),
+        ("count-shards-as-facets", "Promise 5 is broken"),
+    ],
+)
+def test_a_bug_of_shards_is_caught(bug: str, evidence: str) -> None:
+    """The simulation stops at the first violation, which is usually in an early episode."""
+    outcome = simulate("--faults", 10_000, "--shards", "--bug", bug)
+    assert re.search(evidence, outcome.stdout), outcome.stdout
+    assert outcome.returncode == 1

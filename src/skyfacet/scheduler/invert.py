@@ -489,8 +489,8 @@ class InvertSchedule(Schedule):
 
     def tick(self, now: float) -> None:
         elapsed, self._last_tick = now - self._last_tick, now
-        for host in +self.backlog:
-            self.pace.record(host, seconds=elapsed)
+        for host, waiting in (+self.backlog).items():
+            self.pace.record(host, elapsed, waiting=waiting)
         if not self.facets.away:
             keeping = {e.attempt.gridder for e in self._griddings.values() if not e.replayed}
             blocked = sum(not self.attempts_on(gridder) for gridder in keeping)

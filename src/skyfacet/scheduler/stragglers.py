@@ -83,15 +83,18 @@ class LaggingWorkerDetector:
 
     One is a laggard only if gridders stand idle and it is far slower than its peers. When all
     are slow that is back-pressure, and moving facets would only add to it. In a replay most have
-    nothing to do, so one that gets work done is compared only with others that do.
+    nothing to do, so one that gets work done is compared only with others that do. One that is
+    offered few units gets little done too, so a laggard must also have as many waiting as most.
     """
 
     def __init__(self, window: float, now: float) -> None:
         self._window = window
         self.restart(now)
 
-    def record(self, host: Worker, seconds: float = 0.0, size: int = 0) -> None:
+    def record(self, host: Worker, seconds: float = 0.0, size: int = 0, waiting: int = 0) -> None:
+        """Note a worker's seconds at work, with the units that were `waiting`, or its bytes."""
         self._seconds[host] += seconds
+        self._waited[host] += seconds * waiting
         self._bytes[host] += size
 
     def starve(self, gridder_seconds: float) -> None:
@@ -102,11 +105,12 @@ class LaggingWorkerDetector:
             return None
         starved = self._starved > STARVED_SHARE * gridders * (now - self._start)
         pace = {host: self._seconds[host] / (self._bytes[host] + 1) for host in hosts}
-        busy = +self._bytes
+        busy, waited = +self._bytes, self._waited
         self.restart(now)
         if not starved or len(pace) < 2:
             return None
-        slowest = max(pace, key=pace.__getitem__)
+        usual = median(waited[host] for host in hosts)
+        slowest = max((host for host in hosts if waited[host] >= usual), key=pace.__getitem__)
         worst = pace.pop(slowest)
         peers = [each for host, each in pace.items() if host in busy or slowest not in busy]
         return slowest if peers and worst > SLOWER * median(peers) else None
@@ -114,6 +118,7 @@ class LaggingWorkerDetector:
     def restart(self, now: float) -> None:
         self._start, self._starved = now, 0.0
         self._seconds: defaultdict[Worker, float] = defaultdict(float)
+        self._waited: defaultdict[Worker, float] = defaultdict(float)
         self._bytes: Counter[Worker] = Counter()
 
 
