@@ -17,18 +17,19 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks import stages
 from skyfacet.data.spectra import TaylorTerms, even_band_edges
-from skyfacet.planning import PlanOptions, WorkerResources, make_plan
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan
 from skyfacet.planning.request import ExtraPassWork
 from skyfacet.simulate import Simulation
 from skyfacet.transform import Unit, _native, cut_contributions, join_contributions
 from skyfacet.transform.sub_bands import SubBandUnit
 
 duties: ExtraPassWork
+plan: Plan
 
 
 def run_unit(index: int) -> Counter[str]:
     """Return the seconds of each stage of one unit, and its visibilities."""
-    plan, simulation = stages.plan, stages.simulation
+    simulation = stages.simulation
     layout, facets = plan.layout, range(plan.layout.facet_count)
     samplings = [simulation.sampling(chunk) for chunk in plan.unit(index)]
     chunks = [stages.filled(sampling, place) for place, sampling in enumerate(samplings)]
@@ -63,7 +64,7 @@ def run_unit(index: int) -> Counter[str]:
 
 
 def main() -> None:
-    global duties
+    global duties, plan
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("preset")
     parser.add_argument("--terms", type=int, default=4)
@@ -87,7 +88,7 @@ def main() -> None:
         duties = ExtraPassWork(subtracting=True)
         duties = duties.with_spectrum(terms, even_band_edges(simulation.frequencies, bands))
         plan = make_plan(simulation.image, footprints, resources, PlanOptions(duties=duties))
-        stages.plan = plan
+        stages.layout, stages.sample_bytes = plan.layout, plan.sample_bytes
         print(f"{plan.unit_count} units, with {plan.sample_bytes >> 20} MiB for samples")
         with multiprocessing.get_context("fork").Pool(arguments.cores, stages.warm_up) as pool:
             results.append(sum(pool.map(run_unit, range(plan.unit_count), 1), Counter()))

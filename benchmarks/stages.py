@@ -1,34 +1,49 @@
 """CPU nanoseconds for each visibility in each stage of the transform, outside the service.
 
     python -m benchmarks.stages standin --cores 8 --every 4
+    python -m benchmarks.stages true --keep true-units.pickle
 
 The units of a real plan are gridded side by side, one process to a core, so that they compete for
 memory as they do in a pass. Coordinates are the preset's. Visibilities and weights are noise from
 a buffer larger than any cache, since their values do not change the time. A third column
 inverts again with Briggs weights and with a gain for each row, as if that had been looked up.
+
+`true` takes eight units of the true run's plan for 500 nodes, drawn by their cost. Planning it
+takes some minutes, so `--keep` saves those units for the next time.
+
+A stage's roofline is the count of its multiply-adds, at the rate at which this core multiplies
+matrices. The last line is the mean of invert and predict.
 """
 
 import argparse
 import math
 import multiprocessing
+import pickle
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import replace
 from functools import cache, wraps
+from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from benchmarks.rehearsal.observation import SimulatedTable
 from benchmarks.setting import SHAPES
+from benchmarks.unit_costs import spread_by_cost
 from skyfacet.data.chunks import Chunk, Sampling, Tally
-from skyfacet.planning import Plan, WorkerResources, make_plan
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
+from skyfacet.planning.parts import plan_with_parts
 from skyfacet.science.weighting import Weighting
 from skyfacet.science.weighting.factors import Density, WeightFactors
 from skyfacet.science.weighting.weight_grid import WeightGrid
 from skyfacet.simulate import Simulation
+from skyfacet.simulate.presets import TRUE_DUMPS
+from skyfacet.state.records import SimulationSpec
 from skyfacet.transform import Unit, Workspace, _native, cut_contributions, join_contributions
 from skyfacet.transform.lattices import RayLattice
+from skyfacet.transform.layout import Layout
 from skyfacet.transform.points import PointRows
 from skyfacet.transform.towers import SortedBatch, scratch_bytes
 
@@ -43,11 +58,14 @@ STAGES = {
     "spreading and towers": [(SortedBatch, "grid"), (SortedBatch, "degrid")],
 }
 NOISE_SAMPLES = 2**25
+TRUE_UNITS = 8
+TRUE_CLUSTER = WorkerResources(4000, 500, 4 * 2**30, 8 * 2**30)
 
 spent: Counter[str] = Counter()
 workspace = Workspace()
 simulation: Simulation
-plan: Plan
+layout: Layout
+sample_bytes: int
 
 
 def timed(stage: str, function: Callable) -> Callable:
@@ -87,7 +105,7 @@ def filled(sampling: Sampling, index: int) -> Chunk:
 
 @cache
 def briggs_factors() -> WeightFactors:
-    grid = WeightGrid(simulation.image, plan.layout.facets_per_axis)
+    grid = WeightGrid(simulation.image, layout.facets_per_axis)
     density = Density(1.0, lambda _: noise()[: grid.tile_cells])
     return WeightFactors(Weighting("briggs", 0.0), grid, density)
 
@@ -98,21 +116,20 @@ def weighted(chunk: Chunk) -> Chunk:
     return replace(chunk, weights=weights, factors=gains, whole=chunk.tally)
 
 
-def run_unit(index: int) -> tuple[Counter[str], ...]:
+def run_unit(samplings: list[Sampling]) -> tuple[Counter[str], ...]:
     """Return the seconds of a unit's invert, predict and weighted invert, and its work."""
-    layout, facets = plan.layout, range(plan.layout.facet_count)
-    samplings = [simulation.sampling(chunk) for chunk in plan.unit(index)]
+    facets = range(layout.facet_count)
     chunks = [filled(sampling, place) for place, sampling in enumerate(samplings)]
     out = np.ones(max(chunk.visibilities.size for chunk in chunks), np.complex64)
 
     def invert(chunks: Iterable[Chunk]) -> tuple[Unit, list[np.ndarray]]:
-        unit = Unit(layout, samplings, "invert", workspace, plan.sample_bytes)
+        unit = Unit(layout, samplings, "invert", workspace, sample_bytes)
         cut = timed("contributions", cut_contributions)
         pairs = zip(unit.subgrids, unit.invert(chunks), strict=True)
         return unit, [cut(layout, subgrid, image, facets) for subgrid, image in pairs]
 
     def predict() -> None:
-        unit = Unit(layout, samplings, "predict", workspace, plan.sample_bytes)
+        unit = Unit(layout, samplings, "predict", workspace, sample_bytes)
         join = timed("contributions", join_contributions)
         images = (join(layout, *each) for each in zip(unit.subgrids, contributions, strict=True))
         for _ in unit.predict(images, lambda shape: out[: math.prod(shape)].reshape(shape)):
@@ -131,14 +148,15 @@ def run_unit(index: int) -> tuple[Counter[str], ...]:
 
 def warm_up() -> None:
     """Fault the workspace in, as the first unit of a pass does for all the rest."""
-    workspace.store(plan.sample_bytes).fill(0)
-    workspace.scratch(scratch_bytes(plan.layout)).fill(0)
+    workspace.store(sample_bytes).fill(0)
+    workspace.scratch(scratch_bytes(layout)).fill(0)
 
 
 def work_of(unit: Unit, tally: Tally) -> Counter[str]:
     methods, merged = unit._methods, unit._merged
     steps = methods.rays["stop"] - methods.rays["first"]
     boxes = [tower.box for side in unit._towers for tower in side.whole]
+    bands = [side.bands(tower) for side in unit._towers for tower in side.whole]
     return Counter(
         {
             "visibilities": tally.visibilities,
@@ -147,47 +165,108 @@ def work_of(unit: Unit, tally: Tally) -> Counter[str]:
             "steps merged": int(steps[merged].sum()),
             "lattice points": sum(each.lattice.size // 2 for each in unit._mergings),
             "cells of layers": sum(len(u) * len(v) * 256 * (len(w) + 7) for u, v, w in boxes),
-            "exchanged bins": sum(s.x.bins * s.y.bins for s in unit.subgrids)
-            * plan.layout.facet_count,
+            "points of FFTs": sum(
+                (len(u) * 16 + layout.covered_quanta * along.order)
+                * (len(w) + 7)
+                * layout.period
+                * across.order
+                for (u, _, w), (along, across) in zip(boxes, bands, strict=True)
+            ),
+            "exchanged bins": sum(s.x.bins * s.y.bins for s in unit.subgrids) * layout.facet_count,
         }
     )
 
 
+def multiply_adds(work: Counter[str]) -> dict[str, float]:
+    """Count the real multiply-adds that each stage cannot do without, in double precision."""
+    steps = work["steps gridded"] + work["steps merged"]
+    sheet = 2 * layout.support * layout.w_support
+    spread = work["steps gridded"] + work["lattice points"] + layout.support * work["points"]
+    return {
+        "rows and rays": 44 * work["visibilities"] + 132 * steps,
+        "merging": 128 * work["steps merged"],
+        "spreading and towers": sheet * spread + 20 * work["points of FFTs"],
+    }
+
+
+def peak_rate(instructions: str) -> float:
+    """Measure this core's multiply-adds a second, and scale them to an instruction set's width."""
+    matrix, best = np.ones((600, 600)), math.inf
+    for _ in range(5):
+        began = time.thread_time()
+        matrix @ matrix
+        best = min(best, time.thread_time() - began)
+    sets = _native.instruction_sets()
+    return len(matrix) ** 3 / best / 2 ** sets[::-1].index(instructions)
+
+
+def true_units(seed: int, kept: Path | None) -> tuple[Layout, int, list[list[Sampling]]]:
+    """Return the true run's layout, its memory for samples, and the coordinates of a few units."""
+    if kept and kept.exists():
+        return pickle.loads(kept.read_bytes())
+    table = SimulatedTable(SimulationSpec("karoo", seed, {"dumps": TRUE_DUMPS}))
+    pages, image = table.footprint_pages(), table.simulation.image
+    plan = plan_with_parts(image, pages, TRUE_CLUSTER, PlanOptions(), table.sampling)
+    members = map(plan.unit_chunks_and_parts, spread_by_cost(plan, TRUE_UNITS))
+    found = plan.layout, plan.sample_bytes, [list(map(table.sampling, own)) for own in members]
+    if kept:
+        kept.write_bytes(pickle.dumps(found))
+    return found
+
+
+def preset_units(arguments: argparse.Namespace) -> tuple[Layout, int, list[list[Sampling]]]:
+    """Return the same for a preset, with every so-manieth unit."""
+    gridders = arguments.gridders or arguments.cores
+    resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
+    plan = make_plan(simulation.image, simulation.footprints(), resources)
+    print(plan.summary())
+    members = map(plan.unit, range(0, plan.unit_count, arguments.every))
+    return plan.layout, plan.sample_bytes, [list(map(simulation.sampling, own)) for own in members]
+
+
 def main() -> None:
-    global simulation, plan
+    global simulation, layout, sample_bytes
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("preset")
+    parser.add_argument("preset", help="a preset, a shape, or `true`")
     parser.add_argument("--set", action="append", default=[], metavar="OPTION=VALUE")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores", type=int, default=8)
     parser.add_argument("--gridders", type=int, help="to plan for; by default --cores")
     parser.add_argument("--every", type=int, default=1, help="take only every so-manieth unit")
-    parser.add_argument("--instructions", choices=_native.instruction_sets())
+    parser.add_argument("--keep", type=Path, metavar="FILE", help="for the units of `true`")
+    sets = _native.instruction_sets()
+    parser.add_argument("--instructions", choices=sets, default=sets[-1])
     arguments = parser.parse_args()
     threadpool_limits(1)
-    if arguments.instructions:
-        _native.use_instruction_set(arguments.instructions)
+    _native.use_instruction_set(arguments.instructions)
 
-    options = {name: float(value) for name, value in (each.split("=") for each in arguments.set)}
-    preset = "standin" if arguments.preset in SHAPES else arguments.preset
-    simulation = Simulation(preset, arguments.seed, **SHAPES.get(arguments.preset, {}) | options)
-    gridders = arguments.gridders or arguments.cores
-    resources = WorkerResources(gridders, max(1, gridders // 8), 3 * 2**30, 8 * 2**30)
-    plan = make_plan(simulation.image, simulation.footprints(), resources)
-    print(plan.summary())
+    if arguments.preset == "true":
+        simulation = Simulation("karoo", arguments.seed, dumps=TRUE_DUMPS)
+        layout, sample_bytes, units = true_units(arguments.seed, arguments.keep)
+        units = units[arguments.every // 2 :: arguments.every]
+    else:
+        options = {name: float(value) for name, value in (e.split("=") for e in arguments.set)}
+        options = SHAPES.get(arguments.preset, {}) | options
+        preset = "standin" if arguments.preset in SHAPES else arguments.preset
+        simulation = Simulation(preset, arguments.seed, **options)
+        layout, sample_bytes, units = preset_units(arguments)
     time_stages()
     noise()
     with multiprocessing.get_context("fork").Pool(arguments.cores, warm_up) as pool:
-        results = pool.map(run_unit, range(0, plan.unit_count, arguments.every), chunksize=1)
+        results = pool.map(run_unit, units, chunksize=1)
 
     *passes, work = (sum(each, Counter()) for each in zip(*results, strict=True))
+    rate = peak_rate(arguments.instructions)
+    roofline = Counter({stage: count / rate for stage, count in multiply_adds(work).items()})
+    roofline["all"] = roofline.total()
     visibilities = work.pop("visibilities")
     print(f"{len(results)} units, {visibilities:.2e} visibilities, and for each of those:")
     print(", ".join(f"{count / visibilities:.3f} {name}" for name, count in work.items()))
-    print(f"{'ns':22} invert predict weighted")
+    print(f"{'ns':22} invert predict weighted roofline, at {rate:.1e} multiply-adds a second")
     for stage in (*STAGES, "contributions", "all"):
-        each = (1e9 * seconds[stage] / visibilities for seconds in passes)
-        print("{:22} {:6.2f} {:7.2f} {:8.2f}".format(stage, *each))
+        each = (1e9 * seconds[stage] / visibilities for seconds in (*passes, roofline))
+        print("{:22} {:6.2f} {:7.2f} {:8.2f} {:8.2f}".format(stage, *each))
+    print(f"{1e9 * (passes[0]['all'] + passes[1]['all']) / 2 / visibilities:.2f}")
 
 
 if __name__ == "__main__":
