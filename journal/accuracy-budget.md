@@ -106,3 +106,29 @@ can be is forced to go one way.
 
 "Corner" is one source in the image's corner, the worst place. At 8,192 pixels the check is by direct
 sum, with pixels or sources on the four corners of every facet.
+
+## The budget for single precision
+
+This was written before any step was held in single precision. The promise is 1e-6 on the worst of 5e13 predicted samples, of a source in the corner.
+Packing may take 4e-7 of it, and checks that on every chunk. So the transform has 6e-7, and the tests, which see 1e7 samples, go on demanding 5e-7.
+
+A kernel's error is bounded, and a test of 1e7 samples comes close to its bound. Rounding is like noise: the worst of N samples is sqrt(ln N) times its rms,
+which is 4.0 times for 1e7 and 5.6 times for 5e13. So what matters is how the error divides between the two kinds.
+
+| cause | kind | rms | worst of 5e13 |
+|---|---|---|---|
+| the window, and the kernel along u | bounded | | 1.0e-7 |
+| the lattice's kernel, and the taps from its nodes to cells and layers, in place of the kernels along v and w | bounded | | 1.0e-7 |
+| the row's kernel and filter | bounded | | 0.2e-7 |
+| the lattice's nodes, taps and sums, at an oversampling of 2.5 | rounding | 6e-8, measured in the prototype | |
+| the stored steps, and a row's arithmetic | rounding | 4e-8, allowed | |
+| the result | rounding | 2.5e-8 | |
+| those three together, in quadrature | | 7.6e-8 | 4.3e-7 |
+
+The plain sum is 6.5e-7, but needs the one worst rounding of 5e13 to fall on a sample at the worst offset of every kernel, in the same direction.
+With the bounded errors at their rms, which is about half of their worst, it is 5.4e-7.
+
+- **Cells, layers and FFTs stay in double precision.** A corner magnifies their rounding 15 times along each of u and v, before the window does. It magnifies a node's 1.9 times along each slope.
+- **Gains and imaging weights** multiply a sample before it is gridded or after it is predicted, and round once more, by 2.5e-8. An image sums those errors like noise, so only a predict has a worst sample.
+- **A plan for an accuracy finer than 1e-6** has 1.5e-7 at the least, and results that nearly cancel are given such plans. Their lattices must be in double precision.
+- **Range.** A weight times a visibility may be 1e76, so each ray that is gridded needs a scale of its own.
