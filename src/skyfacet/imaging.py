@@ -196,9 +196,14 @@ class _ChunkSlices:
         )
 
 
-def compact_chunks(whole: Chunk, image: ImageGeometry) -> tuple[list[Chunk], NDArray[np.void]]:
-    """Cut samples into chunks that a pass over this image can take, each with its footprint."""
-    pieces, footprints = _cut(whole.sampling, image, whole)
+def compact_chunks(
+    whole: Chunk, image: ImageGeometry, sorts: bool = False
+) -> tuple[list[Chunk], NDArray[np.void]]:
+    """Cut samples into chunks that a pass over this image can take, each with its footprint.
+
+    With `sorts` their rows are sorted even for a small image, which then needs less memory.
+    """
+    pieces, footprints = _cut(whole.sampling, image, whole, sorts)
     return [each.chunk(whole) for each in pieces], footprints
 
 
@@ -208,12 +213,13 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 
 
 def _cut(
-    whole: Sampling, image: ImageGeometry, data: Chunk | None = None
+    whole: Sampling, image: ImageGeometry, data: Chunk | None = None, sorts: bool = False
 ) -> tuple[list[_ChunkSlices], NDArray[np.void]]:
     """Cut the samples into chunks, and find their footprints."""
     blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
-    groups = list(_row_groups(whole, image, max(len(band) for band in bands)))
+    sorts = sorts or image.size > _SORTED_PIXELS
+    groups = list(_row_groups(whole, sorts, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
     pieces = [_ChunkSlices(rows, block) for rows in groups for block in blocks]
     chunk = (lambda index: pieces[index].chunk(data)) if data else None
@@ -232,10 +238,8 @@ def _plan(
     return make_plan(image, footprints, resources, replace(options, duties=duties))
 
 
-def _row_groups(
-    whole: Sampling, image: ImageGeometry, channels: int
-) -> Iterator[NDArray[np.int64] | slice]:
-    if image.size > _SORTED_PIXELS:
+def _row_groups(whole: Sampling, sorts: bool, channels: int) -> Iterator[NDArray[np.int64] | slice]:
+    if sorts:
         return iter(ordering.group_rows(whole.uvw, whole.frequencies))
     most = min(2**20 // channels, ordering.MAX_CHUNK_ROWS)
     return (slice(first, first + most) for first in range(0, len(whole.uvw), most))

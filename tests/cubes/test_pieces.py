@@ -2,16 +2,19 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from skyfacet import reference
+from skyfacet.data import ordering
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
 from skyfacet.errors import ConflictError
 from skyfacet.operations.base import Input, Job, Precision, RewriteUnit
 from skyfacet.planning import task_plan
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.weighting import Weighting
 from skyfacet.state import pieces
 from skyfacet.state.artifacts import Manifest
@@ -104,3 +107,19 @@ def test_every_name_leads_back_to_its_image_and_no_other_does(shape):
         "t0002-MFS-psf",
     ):
         assert names.find(wrong) is None
+
+
+def test_a_plane_whose_unsorted_rows_need_too_much_memory_sorts_them(scattered, monkeypatch):
+    plan, sort = PlaneRecipe.plan, Mock(wraps=ordering.group_rows)
+    monkeypatch.setattr(ordering, "group_rows", sort)
+
+    def refuse_unsorted(recipe, footprints, kernel):
+        if not sort.called:
+            raise TooLittleMemoryError("No room.")
+        return plan(recipe, footprints, kernel)
+
+    monkeypatch.setattr(PlaneRecipe, "plan", refuse_unsorted)
+    store, scratch = scattered
+    image = read_plane(store, make(store, scratch, 2).index).images["image"].image
+    true = image_of(weighted(blocks_of(slice(8, 12)), "uniform"))
+    assert reference.error(read_region(store, image, slice(None), slice(None)), true) <= 1e-6

@@ -105,7 +105,7 @@ def image_header(
     header.update(sky_keywords(geometry, pointing), NAXIS1=width, NAXIS2=height)
     header.update(label_keywords(label))
     for line in _history_lines("", label.provenance):
-        header.add_history(line)
+        header.append(("HISTORY", line), end=True)
     return header
 
 
@@ -128,9 +128,9 @@ def write_image(
         file.write(head)
         file.truncate(len(head) + records * _RECORD_BYTES)
         for y, x, pixels in checked_pieces(geometry, pieces):
-            for row, values in enumerate(pixels, start=y):
+            for row, values in enumerate([pixels] if pixels.shape[1] == width else pixels, start=y):
                 file.seek(len(head) + (row * width + x) * stored.itemsize)
-                file.write(values.astype(stored).data)
+                file.write(values.astype(stored, order="C").data)
 
 
 class FitsModel:

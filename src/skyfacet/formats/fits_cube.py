@@ -55,7 +55,7 @@ class FitsCube:
             self.geometry, self.axes.pointing_of(0, self.pointing), "float32", self.label
         )
         header.set("EXTEND", True, after="NAXIS4")
-        header["NAXIS3"] = self.axes.count
+        header.update(NAXIS3=self.axes.count, BUNIT=self.label.unit)  # astropy knows no JY/PIXEL
         if self.axes.intervals:
             self._insert_time_axis(header)
         elif cells := self.axes.bands:

@@ -109,8 +109,7 @@ def _sample(
         channels += dice.integers(width - channels[-1])
         length, wanted = len(channels), wanted // len(channels)
         u, v = where.uvw[:, :2].T * np.where(where.uvw[:, 1] < 0, -1, 1)
-        strips = np.argsort(v, kind="stable").argsort() // math.isqrt(2 * count)
-        rows = np.lexsort((u, strips))
+        rows = np.argsort(_ranks(v) // math.isqrt(2 * count) * count + _ranks(u))
         if count > wanted:
             firsts = dice.choice(count // 2, wanted // 2, replace=False)
             rows = rows[np.add.outer(2 * firsts, [0, 1]).ravel()]
@@ -121,13 +120,22 @@ def _sample(
         channels = channels[: len(channels) // length * length]
         rows = dice.choice(count, min(count, math.ceil(wanted / len(channels))), replace=False)
     place = np.ix_(rows, channels)
-    reach = np.abs(where.uvw[rows, :2]).max(axis=1) * (pixel / SPEED_OF_LIGHT)
+    reach = np.maximum(*np.abs(where.uvw.T[:2]))[rows] * (pixel / SPEED_OF_LIGHT)
     weights = np.broadcast_to(chunk.weights, where.shape)[place].astype(float)
     weights *= np.outer(reach, where.frequencies[channels]) < 0.5
     values = np.where(weights > 0, chunk.visibilities[place], 0).astype(complex)
     if chunk.factors is not None:
         values *= np.where(weights.any(axis=1), chunk.factors[rows], 0)[:, None]
     return values.reshape(-1, length), weights.reshape(-1, length)
+
+
+def _ranks(values: NDArray[np.float64]) -> NDArray[np.intp]:
+    """Return each value's place in ascending order, with equal ones as they come."""
+    order, ranks = np.argsort(values), np.empty(len(values), np.intp)
+    if not np.diff(values[order]).all():  # only then need the sort be stable, which is far slower
+        order = np.argsort(values, kind="stable")
+    ranks[order] = np.arange(len(values))
+    return ranks
 
 
 def _fringes(values: NDArray[np.complex128], sizes: NDArray[np.float64]) -> Evidence:

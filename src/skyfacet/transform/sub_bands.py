@@ -160,7 +160,7 @@ def _piece_of_chunk(chunk: Chunk, channels: Channels) -> Chunk:
 def _channel_weights(chunk: Chunk, pixel: float) -> NDArray[np.float64]:
     """Sum the weights of a chunk's samples on the grid over its rows, as [channel]."""
     sampling, weights = chunk.sampling, chunk.weights
-    reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (pixel / SPEED_OF_LIGHT)
+    reach = np.maximum(*np.abs(sampling.uvw.T[:2])) * (pixel / SPEED_OF_LIGHT)
     inside = reach * sampling.frequencies.max() < 0.5
     sums = np.zeros(len(sampling.frequencies))
     with np.errstate(over="ignore"):

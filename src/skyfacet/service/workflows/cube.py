@@ -14,7 +14,7 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations import ScatterPlanes
 from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.scatter_planes import ScatteringMemory
-from skyfacet.planning import ExtraPassWork, Plan, WorkerResources, task_plan
+from skyfacet.planning import ExtraPassWork, WorkerResources, task_plan
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.planning.memory import MIB, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
@@ -30,7 +30,7 @@ FEW_SUB_BANDS = 4
 """So many take no more steps by passes of their own, and those use every core."""
 
 _STEP_SECONDS = 0.5  # that a step takes however little it does
-_LEAST_GRIDDER = 1024 * MIB
+_TRIAL_SHARE = 0.9  # of the memory, since no plane has quite the chunks of the trial
 _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
@@ -152,13 +152,9 @@ def _fit_plane(
     axes: PlaneAxes,
     resources: WorkerResources,
 ) -> _PlaneTrial:
-    """Find the least memory in which a plane is made without reading its samples again.
-
-    Failing that it has all of a gridder's. Raises `TooLittleMemoryError` if that is not enough.
-    """
+    """Give a plane all of a gridder's memory, or raise `TooLittleMemoryError`."""
     options, stokes = new.options, inputs.stokes
     mask = builder.find_image(new.mask, new.image) if new.mask else None
-    most = int(SLACK * resources.gridder_memory)
     recipe = PlaneRecipe(
         image=new.image,
         images=tuple(f"{each}-image" for each in stokes) if stokes[1:] else ("image",),
@@ -171,27 +167,19 @@ def _fit_plane(
         ),
         facets=options.facets,
         subgrids=options.subgrids,
-        gridder_bytes=min(_LEAST_GRIDDER, most),
+        gridder_bytes=int(SLACK * resources.gridder_memory),
     )
-    footprints = list(_footprints_of_a_plane(new, inputs, axes))
-    size = sum(int(each["rows"] @ (32 + 12 * each["channels"].astype(int))) for each in footprints)
-    while True:
-        is_all = recipe.gridder_bytes == most
-        try:
-            if is_all or 2 * size <= recipe.load_bytes:
-                return _PlaneTrial(recipe, _plane_seconds(recipe, footprints))
-        except TooLittleMemoryError:
-            if is_all:
-                raise
-        recipe = replace(recipe, gridder_bytes=min(2 * recipe.gridder_bytes, most))
+    footprints = np.concatenate(list(_footprints_of_a_plane(new, inputs, axes)))
+    smaller = replace(recipe, gridder_bytes=int(_TRIAL_SHARE * recipe.gridder_bytes))
+    return _PlaneTrial(recipe, _plane_seconds(smaller, footprints))
 
 
-def _plane_seconds(recipe: PlaneRecipe, footprints: list[NDArray[np.void]]) -> float:
+def _plane_seconds(recipe: PlaneRecipe, footprints: NDArray[np.void]) -> float:
     """Plan a plane, also as it would be repeated, and estimate how long it takes."""
-    plan: Plan = recipe.plan(footprints, recipe.precision.kernel)
+    plan = recipe.plan(footprints, recipe.precision.kernel)
     recipe.plan(footprints, min(FINE_KERNELS))
     if recipe.cleaning:
-        recipe.cleaning_plan(plan)
+        recipe.cleaning_plan(plan, footprints)
     passes = _CLEANING_PASSES if recipe.cleaning else len(recipe.products)
     writing = _PIXEL_SECONDS * recipe.image.size**2 * len(recipe.products)
     return _TASK_SECONDS + writing + passes * (float(plan.costs.sum()) + plan.fold_seconds)

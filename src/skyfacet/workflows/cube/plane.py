@@ -1,6 +1,7 @@
 """Making one plane of a cube on one gridder, by the very steps that a run of its own would take."""
 
-from collections.abc import Iterable, Sequence
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -16,6 +17,7 @@ from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
 from skyfacet.operations.in_process import InProcess
 from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, make_plan, memory
 from skyfacet.planning.faceting import FINE_KERNELS
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
@@ -23,6 +25,7 @@ from skyfacet.state.planes import PlaneRecord
 from skyfacet.state.records import Observation, Step, encode
 from skyfacet.state.runs import count_mismatches
 from skyfacet.store import Ref
+from skyfacet.transform.layout import FACET_QUANTA
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube.samples import PlaneSamples
@@ -59,19 +62,37 @@ class PlaneRecipe:
         """The most that one Stokes parameter's samples take in memory."""
         return int(_LOAD_SHARE * self._room / len(self.images))
 
-    def plan(self, footprints: Iterable[NDArray[np.void]], kernel: float) -> Plan:
-        """Plan a plane's passes, or raise `BadInputError` if they do not fit in the memory."""
+    def plan(self, footprints: NDArray[np.void], kernel: float) -> Plan:
+        """Plan a plane's passes, or raise `TooLittleMemoryError`.
+
+        This process is both a gridder and a facet worker, which halve its room if that will do.
+        """
         duties = ExtraPassWork(
             subtracting=bool(self.cleaning), antialiasing=True, finer_accuracy=kernel
         ).needing(WeighingMemory() if self.weighting != NATURAL else None)
         options = PlanOptions(self.precision.wanted, self.facets, self.subgrids, duties)
-        return make_plan(self.image, footprints, self._resources(0), options)
+        halves = _resources(half := self._room_beside(footprints) / 2, half)
+        try:
+            return make_plan(self.image, footprints, halves, options)
+        except TooLittleMemoryError as refusal:
+            if not refusal.enough:
+                raise
+            more = memory.SLACK * (refusal.enough.gridder_memory - halves.gridder_memory)
+            less = memory.SLACK * (refusal.enough.facet_memory - halves.facet_memory)
+            shift = min(more, half) if more > 0 else -min(less, half)
+        return make_plan(self.image, footprints, _resources(half + shift, half - shift), options)
 
-    def cleaning_plan(self, plan: Plan) -> Plan:
-        """Likewise for minor cycles, which also have the room in which a load was sorted."""
+    def cleaning_plan(self, plan: Plan, footprints: NDArray[np.void]) -> Plan:
+        """Likewise for minor cycles, which have all the room but the transform's workspace."""
         assert self.cleaning
         multiscale, tile = bool(self.cleaning.multiscale), PIXEL_BYTES * self.image.size**2
-        return for_cleaning(plan, self._resources(2 * _LOAD_SHARE), multiscale, tile)
+        # One facet has the fewest boxes, each of which is padded and has margins.
+        quantum = math.ceil(self.image.size / FACET_QUANTA)
+        whole = replace(plan, layout=replace(plan.layout, facets_per_axis=1, quantum=quantum))
+        workspace = plan.sample_bytes + memory.tower_bytes(plan.layout)
+        return for_cleaning(
+            whole, _resources(0, self._room_beside(footprints) - workspace), multiscale, tile
+        )
 
     @property
     def _room(self) -> int:
@@ -80,12 +101,23 @@ class PlaneRecipe:
         fixed = memory.PROCESS_BYTES + memory.IO_BYTES + held * PIXEL_BYTES * self.image.size**2
         return max(self.gridder_bytes - fixed, 0)
 
-    def _resources(self, extra_share: float) -> WorkerResources:
-        """Describe this process as a gridder and a facet worker, which halve its room."""
-        half = (1 - 3 * _LOAD_SHARE) * self._room / 2
-        gridder = memory.PROCESS_BYTES + memory.IO_BYTES + half
-        facets = memory.PROCESS_BYTES + half + extra_share * self._room
-        return WorkerResources(1, 1, int(gridder / memory.SLACK), int(facets / memory.SLACK))
+    def _room_beside(self, footprints: NDArray[np.void]) -> int:
+        """Return what these samples leave of it, allowing for the sorting of their loads."""
+        rows, channels = (
+            footprints["rows"].astype(np.int64),
+            footprints["channels"].astype(np.int64),
+        )
+        return self._room - 3 * len(self.images) * min(
+            int(rows @ (32 + 12 * channels)), self.load_bytes
+        )
+
+
+def _resources(for_units: float, for_facets: float) -> WorkerResources:
+    gridder = memory.PROCESS_BYTES + memory.IO_BYTES + for_units
+    facets = memory.PROCESS_BYTES + for_facets
+    return WorkerResources(
+        1, 1, math.ceil(gridder / memory.SLACK), math.ceil(facets / memory.SLACK)
+    )
 
 
 def make_plane(
@@ -193,10 +225,10 @@ class _PlaneSteps(StepHistory):
     def _carry_out(self, name: str, operation: Operation, data: Dataset, series: str) -> Step:
         samples, kernel = self._named[data.plan]
         if data.plan not in self._plans:
-            self._plans[data.plan] = self._recipe.plan([samples.footprints], kernel)
+            self._plans[data.plan] = self._recipe.plan(samples.footprints, kernel)
         plan, means = self._plans[data.plan], self._means
         if not isinstance(operation, Reduce):
-            plan = self._recipe.cleaning_plan(plan)
+            plan = self._recipe.cleaning_plan(plan, samples.footprints)
         job = replace(
             self._job,
             observation=data.observation,

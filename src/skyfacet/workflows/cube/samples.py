@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +20,7 @@ class PlaneSamples:
     """The samples of one plane and one Stokes parameter, in loads of up to `load_bytes`.
 
     If there is one load, it stays in memory. Otherwise every pass reads each of them again.
+    `sorts` is as for `compact_chunks`.
 
     Attributes:
         sums: Of all that the pieces hold.
@@ -34,8 +35,13 @@ class PlaneSamples:
         pieces: Sequence[Piece],
         image: ImageGeometry,
         load_bytes: int,
+        sorts: bool = False,
     ) -> None:
-        self._store, self._threads, self._image = store, threads, image
+        self._store, self._threads, self._cut = (
+            store,
+            threads,
+            partial(compact_chunks, image=image, sorts=sorts),
+        )
         self._loads, self._kept = list(_in_loads(pieces, load_bytes)), list[Chunk]()
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
         for load in self._loads:
@@ -70,8 +76,8 @@ class PlaneSamples:
             sums.append(SampleSums.of(whole.sampling))
             if (weighted := whole.weighted_rows).any():
                 whole = whole if weighted.all() else whole.take(np.flatnonzero(weighted))
-                cut.append(compact_chunks(whole, self._image))
-        chunks, footprints = zip(*cut or [compact_chunks(_nothing(), self._image)], strict=True)
+                cut.append(self._cut(whole))
+        chunks, footprints = zip(*cut or [self._cut(_nothing())], strict=True)
         total = reduce(SampleSums.plus, sums, SampleSums())
         return [each for own in chunks for each in own], np.concatenate(footprints), total
 

@@ -4,6 +4,7 @@ import secrets
 from abc import abstractmethod
 from collections import Counter
 from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import astuple, dataclass, replace
 from typing import ClassVar
 
@@ -27,9 +28,10 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.science.common_beam import common_beam, smoothed
-from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredPlanes
+from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
 from skyfacet.state.pieces import LostPieceError, PieceFinder, Scratch
 from skyfacet.state.planes import (
@@ -54,6 +56,7 @@ REMEDIES = ("niter", "nmiter", "mgain")
 
 _COUNTED = *REMEDIES, "blank"
 _BEAM = "beam_major", "beam_minor", "beam_angle"
+_LARGEST_JOINED = 2048  # pixels a side
 _WHOLE = slice(None), slice(None)
 
 
@@ -90,7 +93,7 @@ class _PlaneTasks(Rewrite):
             key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
             return write_new(unit.store, [key], data)[0]
 
-        images = [each.image for each in record.images.values() if each.image]
+        images = [_in_few_tiles(held, each.image) for each in record.images.values() if each.image]
         tiles = list(dict.fromkeys(tile for image in images for tile in image.tiles if tile))
         copies = unit.threads.map(
             lambda t: written(held.get(t.key)) if t.key in held.objects else t, tiles
@@ -183,10 +186,18 @@ class ImagePlanes(_PlaneTasks):
         return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
 
     def _make(self, unit: RewriteUnit, held: OverlayStore) -> tuple[PlaneRecord, list[str]]:
+        with suppress(TooLittleMemoryError):
+            return self._make_from_rows(unit, held, sorts=False)
+        held.objects.clear()  # the run was accepted by a trial on sorted rows
+        return self._make_from_rows(unit, held, sorts=True)
+
+    def _make_from_rows(
+        self, unit: RewriteUnit, held: OverlayStore, sorts: bool
+    ) -> tuple[PlaneRecord, list[str]]:
         recipe, plane, finders = self.recipe, unit.index, unit.cached(self._finders)
         pieces = (each.pieces(unit.store, plane, unit.threads) for each in finders)
         samples = [
-            PlaneSamples(unit.store, unit.threads, own, recipe.image, recipe.load_bytes)
+            PlaneSamples(unit.store, unit.threads, own, recipe.image, recipe.load_bytes, sorts)
             for own in pieces
         ]
         sent = (each.scratch.sums_of(plane) for each in finders)
@@ -322,6 +333,15 @@ class SmoothPlanes(_PlaneTasks):
 
     def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
         return _records_of(self.source, store)
+
+
+def _in_few_tiles(held: OverlayStore, image: StoredImage) -> StoredImage:
+    """Join a small image's new tiles, since each costs a synced write and a request to read it."""
+    size, is_new = image.geometry.size, any(t and t.key in held.objects for t in image.tiles)
+    if not (is_new and image.tiles[1:] and size <= _LARGEST_JOINED):
+        return image
+    whole = held.keep(read_region(held, image, *_WHOLE).data.cast("B"))
+    return replace(image, tile=size, tiles=(whole,))
 
 
 def beam_in(figures: Mapping[str, float]) -> Beam | None:
