@@ -101,7 +101,7 @@ class Witness:
         return float(costs[ledger.units].sum() / costs.sum())
 
     def _read_plan(self, run: str) -> Plan:
-        """A run also stores finer plans that it may need, so only the catalog knows its own."""
+        """A run may store several plans, so only the catalog knows its own."""
         plan, now = self._runs.plan(self._runs.get(run)), time.monotonic()
         self._history.add(Planned(now, now, run, plan.layout.plane_count, plan.slots))
         return plan

@@ -14,6 +14,7 @@ from pydantic import TypeAdapter, ValidationError
 from skyfacet.api.schemas import NewRun, NewSelfcal, RunOptions
 from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
 from skyfacet.planning.parts import TooManyPartsError
+from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.service.admission import build_submission, plan_pass
 from skyfacet.service.context import Context
@@ -65,7 +66,7 @@ def _build(context: Context, run: Run, new: NewRun) -> Submission:
     try:
         return build_submission(context, run.id, new)
     except TooLittleMemoryError as refusal:
-        if not run.provisional:
+        if not run.provisional or isinstance(refusal, GridderMemoryError):
             raise
         try:
             slow = build_submission(context, run.id, new, may_refold=True)
