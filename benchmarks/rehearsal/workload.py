@@ -81,7 +81,7 @@ class Workload:
     @cached_property
     def reach(self) -> NDArray[np.bool_]:
         """The layers of shards that each unit of the sample adds to."""
-        return self.shards.reach(self.plan.unit_count)
+        return self.shards.reach(self.plan)
 
     @cached_property
     def units(self) -> list[UnitWork]:
@@ -163,7 +163,5 @@ class Workload:
 
     def pixel_bytes(self, shard: int) -> int:
         """Return the same, or 0 for a shard that sums neither pixels nor cells."""
-        has_pixels = {"image", "density"} & {*self.step.makes} and self.shards.holding(
-            shard
-        ).sub_bands
-        return self.tile_bytes if has_pixels else 0
+        has_planes = not {"image", "density"}.isdisjoint(self.step.makes)
+        return self.tile_bytes if has_planes and self.shards.holding(shard).sub_bands else 0

@@ -1,8 +1,10 @@
 """The schedule of a pass whose sub-bands and terms are shards of their own."""
 
 import pickle
+from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from skyfacet.data.chunks import Tally
 from skyfacet.planning.shards import Shards
@@ -15,13 +17,13 @@ from skyfacet.scheduler.stragglers import LaggingWorkerDetector
 from tests.scheduler.test_schedules import G1, REF, deliver, feed, grid, plan, taken
 from tests.support.plans import GIB
 
-SHARDS = Shards(facets=4, sub_bands=2, terms=1)
+SHARDS = Shards(facets=4, sub_bands=2, terms=1, band_edges=(1.0, 2.0, 3.0))
 HOSTS = MAIN, LOW, HIGH, MODEL = [Worker(name, name, 4 * GIB) for name in "abcd"]
 
 
-def sharded(units: int = 1) -> ResidualSchedule:
+def sharded(units: int = 1, **fields) -> ResidualSchedule:
     awaited = {facet: SHARDS.sub_bands_of(facet) for facet in range(4)}
-    schedule = ResidualSchedule(plan(units), (), 1e6, 0.0, SHARDS, awaited)
+    schedule = ResidualSchedule(replace(plan(units), **fields), (), 1e6, 0.0, SHARDS, awaited)
     schedule.place({host: range(4 * layer, 4 * layer + 4) for layer, host in enumerate(HOSTS)})
     for incarnation in list(schedule.facets.current.values()):
         schedule.on_facet_loaded(incarnation, np.zeros(units, bool))
@@ -39,6 +41,20 @@ def test_terms_serve_the_model_and_are_offered_nothing() -> None:
     assert list(schedule.model_hosts()) == [MODEL] and not schedule.take_offers(MODEL)
     deliver(schedule, MAIN, LOW, HIGH)
     assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)]
+
+
+@pytest.mark.parametrize(("edges", "replayed"), [((1.0, 2.0, 3.0), [1]), ((1.0, 1.5, 3.0), [0, 1])])
+def test_a_lost_sub_band_costs_only_the_units_that_the_plan_lets_reach_it(edges, replayed) -> None:
+    """A plan for other edges says nothing of these sub-bands."""
+    schedule = sharded(2, band_edges=edges, sub_bands=np.array([[0, 0], [1, 1]], np.uint8))
+    grid(schedule, G1), grid(schedule, G1)
+    assert [offer.unit for offer in schedule.take_offers(HIGH)] == replayed
+    deliver(schedule, MAIN, LOW)
+    schedule.worker_lost(HIGH, 0.0)
+    schedule.place({LOW: range(8, 12)})
+    for shard in range(8, 12):
+        schedule.on_facet_loaded(schedule.facets.current[shard], np.zeros(2, bool))
+    assert sorted({offer.unit for offer in schedule.take_offers(LOW)}) == replayed
 
 
 def test_a_lost_term_costs_no_unit() -> None:

@@ -206,9 +206,11 @@ class Judge:
         plan = self.runs.plan(run)
         shares, shards = plan.costs / plan.costs.sum(), shards_of(run.step, plan, self.runs.store)
         copies = [checkpoint.copies[0] for checkpoint in run.checkpoints.values()]
-        for copy in copies:
-            if copy not in self._ledgers:
-                self._ledgers[copy] = shares[read_checkpoint(self.runs.store, copy)[0].units].sum()
+        for shard, copy in zip(run.checkpoints, copies, strict=True):
+            if copy not in self._ledgers:  # a sub-band's share is of the units that can reach it
+                due = shares * shards.reach(plan)[:, shard // shards.facets]
+                has = read_checkpoint(self.runs.store, copy)[0].units
+                self._ledgers[copy] = due[has].sum() / (due.sum() or 1)
         in_facets = sum(self._ledgers[copy] for copy in copies) / max(shards.summing, 1)
         return float(in_facets + shares[np.array(receipts, int)].sum())
 

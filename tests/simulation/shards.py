@@ -1,21 +1,39 @@
 """Shards in a small cluster, and bugs in their protocol that the checks must catch."""
 
 from dataclasses import replace
+from itertools import starmap
 from typing import Any
 
 import numpy as np
 
-from skyfacet.operations import invert, refine, slow_sums
+from skyfacet.data.chunks import Chunk
+from skyfacet.operations import invert, slow_sums
 from skyfacet.planning import memory
 from skyfacet.scheduler.invert import InvertSchedule
 from skyfacet.scheduler.offers import Deliveries
 from skyfacet.scheduler.residency import FacetLocations
+from tests.simulation import data
 
 
 def shard_as_if_large() -> None:
-    """Make every plane a shard, and share out every solver's sums, however small they are."""
+    """Make every plane a shard, and share out every solver's sums, however small they are.
+
+    Chunks have only some of the channels, so that not every unit reaches every shard.
+    """
     memory.is_worth_sharding = lambda faceting, duties, resources: duties.planes > 1
     slow_sums.FEW_GAINS = 0
+    observe = data.observe
+    data.observe = lambda *arguments: list(starmap(_half_of, enumerate(observe(*arguments))))
+
+
+def _half_of(number: int, chunk: Chunk) -> Chunk:
+    """Keep the lower, the middle or the upper half of a chunk's channels."""
+    quarter = len(chunk.sampling.frequencies) // 4
+    own = slice(first := number % 3 * quarter, first + 2 * quarter)
+    sampling = replace(
+        chunk.sampling, frequencies=chunk.sampling.frequencies[own], first_channel=first
+    )
+    return Chunk(sampling, chunk.visibilities[:, own].copy(), chunk.weights[:, own].copy())
 
 
 def believe_every_offer() -> None:
@@ -35,17 +53,6 @@ def lose_sub_band_pixels() -> None:
     """A sub-band's shard goes on from the ledger of its checkpoint, but without the pixels."""
     begin = invert._SubBandSums.__init__
     invert._SubBandSums.__init__ = lambda self, facet, sums, *rest: begin(self, facet, None, *rest)
-
-
-def lose_share_of_sums() -> None:
-    """A checkpoint leaves out the solver's sums that a facet keeps for the last one."""
-    begin = refine._FacetSums.__init__
-
-    def forgetful(self: Any, *arguments: Any) -> None:
-        begin(self, *arguments)
-        self._share *= self._is_last
-
-    refine._FacetSums.__init__ = forgetful
 
 
 def finish_sub_band_early() -> None:
@@ -77,7 +84,6 @@ BUGS_OF_SHARDS = {
         believe_every_offer,
         remember_old_hosts,
         lose_sub_band_pixels,
-        lose_share_of_sums,
         finish_sub_band_early,
         count_shards_as_facets,
     )

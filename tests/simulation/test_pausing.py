@@ -13,7 +13,7 @@ def every_pass_is_paused_with_one_facet_lost(desk: Desk, kind: str, tiles_rot: b
     """The judge checks that all reported progress is in the store, and that the result is right."""
     runs, store, struck, held = desk.judge.runs, desk.cluster.store, set[str](), set[str]()
 
-    def lose_the_first_facet(job, incarnation):
+    def lose_the_first_facet(job, incarnation, _: object):
         if incarnation.facet == 0 and (step := runs.get(id).step.name) not in struck:
             time.sleep(5)  # the others finish
             struck.add(step), held.add(job)

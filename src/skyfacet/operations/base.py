@@ -383,7 +383,8 @@ class Reduce(Operation):
         return 0
 
     def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
-        return Shards(facets, self.sub_band_count, _term_count(terms) if self.model else 0)
+        served = _term_count(terms) if self.model else 0
+        return Shards(facets, self.sub_band_count, served, band_edges=self.band_edges)
 
     def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
         """Return, for each facet, the shards that must finish before it, and give it their results.

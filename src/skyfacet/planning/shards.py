@@ -15,6 +15,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from skyfacet.planning.plan import Plan
+
 _ALL = range(sys.maxsize)
 
 
@@ -41,6 +43,7 @@ class Shards:
     sub_bands: int = 0
     terms: int = 0
     has_sums: bool = True  # or there are only terms
+    band_edges: tuple[float, ...] = ()  # Hz
 
     @property
     def count(self) -> int:
@@ -56,10 +59,17 @@ class Shards:
         """Those that serve the model, if the pass has one."""
         return range(self.summing if self.terms else 0, self.count)
 
-    def reach(self, units: int) -> NDArray[np.bool_]:
-        """Return which layers each unit may add to, as [unit, layer]."""
+    def reach(self, plan: Plan) -> NDArray[np.bool_]:
+        """Return which layers each unit may add to, as [unit, layer].
+
+        A shard is never offered another unit, and so needs none replayed if it is lost.
+        """
         layers = np.arange(self.count // self.facets)
-        return np.tile(layers < self.summing // self.facets, (units, 1))
+        reach = np.tile(layers < self.summing // self.facets, (plan.unit_count, 1))
+        if self.band_edges and self.band_edges == plan.band_edges and len(plan.sub_bands):
+            bands, (first, last) = np.arange(self.sub_bands), plan.sub_bands.T[..., None]
+            reach[:, 1 + bands] = (first <= bands) & (bands <= last)
+        return reach
 
     def facet_of(self, shard: int) -> int:
         return shard % self.facets

@@ -113,7 +113,7 @@ class InvertSchedule(Schedule):
         self.backlog: Counter[Worker] = Counter()
         """Offers that each facet worker has not answered yet."""
         # Until a checkpoint has been read, we grid nothing on its account.
-        self._reach = self.shards.reach(plan.unit_count)
+        self._reach = self.shards.reach(plan)
         self._has = np.repeat(~self._reach, self.shards.facets, axis=1)
         self._units_due = np.repeat(self._reach.sum(axis=0), self.shards.facets)
         self._durable = self._has.copy()  # as far as we know
