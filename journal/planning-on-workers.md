@@ -59,6 +59,9 @@ Such a run is accepted, and waits with that advice once a worker has found it, w
 We guess that the widest part or group, of which the sample has none, sets a gridder's need. A margin on the sample's memory would have put the true run itself in doubt.
 The cure that we would try is to keep each page's widest footprints at ingest, or to cut a vast table finer when it does not fit, as a small one is.
 
+Those figures are from before units had one sub-band each. Since then the self-calibration on 64 GiB, now with spectra, is accepted in 1.0 s and planned in 230.
+The edges have moved, and were not tried again: on 48 GiB the sample fits, and we stopped the whole plan after five minutes, with no answer.
+
 ## Spare plans
 
 A run stores an order, which has the pass's data and duties. Whether the plan fits decides whether a coarse image is kept, so the step cannot end first.
