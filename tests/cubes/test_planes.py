@@ -7,18 +7,25 @@ import pytest
 from astropy.io import fits
 
 from skyfacet import reference
+from skyfacet.api.schemas import NewInvert
 from skyfacet.client import Selection
 from skyfacet.client.models import Model
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.planning import PlanOptions, WorkerResources, make_plan
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
+from skyfacet.service.context import Context
+from skyfacet.service.limits import Limits
+from skyfacet.service.workflows import build_workflow
+from skyfacet.service.workflows.builder import WorkflowBuilder
 from skyfacet.state.artifacts import Receipt
 from skyfacet.state.backends import open_store
 from skyfacet.state.deletion import Deletion
 from skyfacet.state.planes import read_plane
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs, folder, receipt_key, write_document
+from skyfacet.workflows import Cube
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks, weighted
 from tests.support.commands import Shell
 
@@ -197,3 +204,44 @@ def test_the_command_writes_wscleans_names(cluster, client, tmp_path):
             reference.error(fits.getdata(tmp_path / name)[0, 0], image_of(blocks_of(slice(12, 16))))
             <= 1e-6
         )
+
+
+def test_stokes_parameters_share_the_first_ones_weights(client):
+    dice = np.random.default_rng(4)
+    noise = [(u, f, dice.normal(size=(*v.shape, 2)) @ [1, 1j], w) for u, f, v, w in blocks_of()]
+    push_blocks(client, "polarised", SKY, blocks_of())
+    push_blocks(client, "polarised.Q", SKY, noise, "Q")
+    run = finished(
+        client, client.invert("polarised", IMAGE, channels_out=5, stokes="IQ", weighting=BRIGGS)
+    )
+
+    assert [step.name for step in run.steps] == ["I-pieces", "Q-pieces", "planes", "means"]
+    bands = [
+        weighted([(u, f[c], v[:, c], w[:, c]) for u, f, v, w in noise], "briggs")
+        for c in parts(0, 20, 5)
+    ]
+    everything = [block for band in bands for block in band]
+    for product, blocks in [("0003-Q-image", bands[3]), ("MFS-Q-image", everything)]:
+        assert reference.error(client.image(run.id, product), image_of(blocks)) <= 1e-6
+        assert client.manifest(run.id, product).image.pointing.stokes == "Q"
+    assert not any("wrong by" in each or "smaller than" in each for each in run.warnings)
+
+
+def test_sub_bands_too_large_for_a_gridder_are_made_by_the_whole_cluster(cluster):
+    context = Context(cluster.catalog, runs_of(cluster).store, Limits())
+    image = ImageGeometry(4096, IMAGE.pixel / 64)
+
+    def workflow(gridder_memory, **request):
+        def planner(source, image, duties, _):
+            resources = WorkerResources(2, 2, gridder_memory, 2**33)
+            return make_plan(
+                image, source.footprints(), resources, PlanOptions(duties=duties)
+            ), resources
+
+        new = NewInvert(owner="me", observation="sky", image=image, channels_out=6, **request)
+        return build_workflow(WorkflowBuilder(context, "large", planner), new)
+
+    assert isinstance(workflow(2**33), Cube)
+    assert len(workflow(700 * 2**20).bands) == 6
+    with pytest.raises(BadInputError, match="made by one gridder, and needs more than its 700 MiB"):
+        workflow(700 * 2**20, cleaning=DEEP)

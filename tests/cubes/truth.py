@@ -1,5 +1,7 @@
 """The sky of the tests of cubes, and the reference image of any of its planes."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from skyfacet import reference
@@ -40,10 +42,13 @@ def parts(start, stop, count):
     return list(map(slice, edges, edges[1:]))
 
 
-def push_blocks(client, name, sky, blocks):
+def push_blocks(client, name, sky, blocks, stokes="I"):
     """Store other values and weights on a simulation's baselines, with a chunk for each dump."""
     new = NewObservation(
-        owner=client.owner, pointing=sky.pointing, fingerprint=name, contents=sky.contents
+        owner=client.owner,
+        pointing=replace(sky.pointing, stokes=stokes),
+        fingerprint=name.partition(".")[0],
+        contents=sky.contents,
     )
     observation, pairs = (
         client.open(name, new),

@@ -455,8 +455,21 @@ class NewInvert(PlanRequest):
     # worst one's beam. Turn it on for moment maps. It has no gain to measure. See journal/cubes.md.
     common_beam: bool = Field(default=False, description="Smooth every plane's image to one beam.")
 
+    fit_order: int | None = Field(
+        default=None,
+        ge=0,
+        le=5,
+        description="Take a polynomial of this order out of each pixel's spectrum in `image`. The "
+        "selection's line channels are then imaged, and only left out of that fit.",
+    )
+
     @model_validator(mode="after")
     def _check_cleaning(self) -> Self:
+        is_spectrum = self.channels_out == self.plane_count > 1 and len(self.stokes) < 2
+        if self.fit_order is not None and not is_spectrum:
+            raise errors.BadInputError(
+                "--fit-order needs --channels-out, with one interval and one Stokes parameter."
+            )
         if (self.cube or self.common_beam) and self.plane_count == 1:
             raise errors.BadInputError(
                 "--cube and --common-beam are for planes: give --channels-out or --intervals-out."

@@ -134,6 +134,7 @@ def invert(
     cube: outputs.Cube = False,
     rest_frequency: selecting.RestFrequency = None,
     common_beam: selecting.CommonBeam = False,
+    fit_order: selecting.FitOrder = None,
     stokes: selecting.StokesOption = None,
     weighting: Weights,
     subtract: Annotated[
@@ -206,6 +207,7 @@ def invert(
                 cube=cube,
                 rest_frequency=hertz,
                 common_beam=common_beam,
+                fit_order=fit_order,
                 stokes=stokes,
                 weighting=weighting,
                 psf=with_psf or bool(psf),

@@ -26,6 +26,9 @@ RestFrequency = Annotated[
 CommonBeam = Annotated[
     bool, typer.Option("--common-beam", help="Smooth every plane's image to one beam.")
 ]
+FitOrder = Annotated[
+    int | None, typer.Option(help="Take a polynomial of this order out of each pixel's spectrum.")
+]
 StokesOption = Annotated[
     str | None, typer.Option("--stokes", help="Such as Q or IQUV, if they were ingested.")
 ]

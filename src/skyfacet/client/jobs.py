@@ -123,6 +123,7 @@ class Jobs(Api):
         cube: bool = False,
         rest_frequency: float | None = None,
         common_beam: bool = False,
+        fit_order: int | None = None,
         stokes: str | None = None,
         weighting: Weighting = NATURAL,
         psf: bool = False,
@@ -144,7 +145,8 @@ class Jobs(Api):
         A clean goes on from the model `continue_from` and restores it, but never what `subtract`
         took. `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
         With `cube` the planes suit `export_cube`, whose file has the `rest_frequency` in Hz, and
-        with `common_beam` their images are smoothed to one beam.
+        with `common_beam` their images are smoothed to one beam. `fit_order` is that of a
+        polynomial to take out of each pixel's spectrum.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -176,6 +178,7 @@ class Jobs(Api):
                 cube=cube,
                 rest_frequency=rest_frequency,
                 common_beam=common_beam,
+                fit_order=fit_order,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
                 pointing=pointing,
             )

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Iterator
+from dataclasses import replace
 from typing import NamedTuple
 
 from skyfacet.api.schemas import PlanRequest
@@ -43,6 +44,7 @@ class InvertInputs:
 
     def __init__(self, context: Context, request: PlanRequest, needs_weight: bool = True) -> None:
         self._request = request
+        self._fits = getattr(request, "fit_order", None) is not None
         self._members = list(map(context.observations.get, request.observations))
         self._sources = list(map(context.source, self._members))
         if getattr(request, "cleaning", None) and not request.pointing:
@@ -53,6 +55,10 @@ class InvertInputs:
         self.stokes = self._stokes_parameters()
         self._require_windows()
         self._require_lines()
+        if self._fits:  # which alone leaves the lines out
+            selection = replace(request.selection, line_channels=None)
+            self._request = request = request.model_copy(update={"selection": selection})
+        self.selection = request.selection
         require_no_copies(context, self._members)
         require_distinct_samples(self._members, self._sources, request.selection)
         self.warnings = list(self._cautions(context))
@@ -163,8 +169,10 @@ class InvertInputs:
 
     def _require_lines(self) -> None:
         lines = self._request.selection.lines
-        if lines and self._request.channels_out > 1:
-            raise BadInputError("Sub-bands would lose their lines: leave out --line-channels.")
+        if lines and self._request.channels_out > 1 and not self._fits:
+            raise BadInputError(
+                "Sub-bands would lose their lines: leave out --line-channels, or give --fit-order."
+            )
         windows = (
             [window for source in self._sources for window in source.contents.windows]
             if lines

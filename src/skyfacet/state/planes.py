@@ -26,6 +26,7 @@ class PlaneRecord:
     images: dict[str, Manifest]  # by product, such as `image` or `psf`
     sums: tuple[SampleSums, ...] = ()  # for each Stokes parameter
     statistics: dict[str, dict[str, float]] = field(default_factory=dict)  # by product
+    arrays: tuple[Ref, ...] = ()  # in place of images, from a step that works towards others
 
 
 def read_plane(store: Store, record: Ref) -> PlaneRecord:

@@ -112,6 +112,7 @@ class Cluster:
         cube: bool = False,
         rest_frequency: "Written | None" = None,
         common_beam: bool = False,
+        fit_order: int | None = None,
         stokes: str | None = None,
         make_psf: bool = False,
         subtract: Sky | None = None,
@@ -142,6 +143,7 @@ class Cluster:
                 if rest_frequency is None
                 else quantities.frequency(rest_frequency),
                 common_beam=common_beam,
+                fit_order=fit_order,
                 stokes=stokes,
                 weighting=weighting,
                 psf=make_psf,

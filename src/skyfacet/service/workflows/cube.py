@@ -1,6 +1,7 @@
 """From a request for many planes to its workflow, and the choice of how they are best made."""
 
 import math
+from bisect import bisect
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -16,14 +17,16 @@ from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.scatter_planes import ScatteringMemory
 from skyfacet.planning import ExtraPassWork, WorkerResources, task_plan
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
-from skyfacet.planning.memory import MIB, SLACK
+from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.science.continuum import MAX_BINS
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import encode
 from skyfacet.workflows.base import RunDocuments, Workflow
-from skyfacet.workflows.cube import Averaging, Cube
+from skyfacet.workflows.cube import Averaging, ContinuumFit, Cube
+from skyfacet.workflows.cube.fitting import Bins, too_few_planes
 from skyfacet.workflows.cube.plane import PlaneRecipe
 
 FEW_SUB_BANDS = 4
@@ -35,6 +38,9 @@ _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
 _SMOOTHING_SECONDS = 5e-8  # a pixel
+_FITTING_SECONDS = 1e-5  # a pixel
+_FIT_PIXEL_BYTES = 8  # for each term, and for the few images that are worked on
+_STRIP_PIXELS = 2**17
 _CLEANING_PASSES = 8  # a usual clean, in inverts
 _LACKS_THE_MODEL = (
     "The restored image lacks the subtracted model, which is never put back: to go on cleaning "
@@ -70,11 +76,12 @@ def cube_workflow(
     could_pass = not (
         is_unlike or new.intervals_out > 1 or (new.cleaning and (stored or count > 1))
     )
-    could_pass &= not (new.cube or new.common_beam)
+    is_for_lines = new.cube or new.common_beam or new.fit_order is not None
+    could_pass &= not is_for_lines
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
     if could_pass and count <= FEW_SUB_BANDS:
         return None
-    selection = new.selection
+    selection = inputs.selection
     if stored and is_elsewhere:  # the data are read about the model's centre, and then shifted
         selection = replace(selection, centre=stored.pointing.direction)
     portions = {each: inputs.data_for_stokes(each, selection) for each in inputs.stokes}
@@ -105,7 +112,7 @@ def cube_workflow(
     if model and new.cleaning:
         builder.warnings.append(_LACKS_THE_MODEL)
     recipe, documents = trial.recipe, builder.documents
-    has_means = new.channels_out > 1 and not (new.cleaning or new.cube or new.common_beam)
+    has_means = new.channels_out > 1 and not (new.cleaning or is_for_lines)
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
     smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     stored_axes = documents.add("axes", encode(axes))
@@ -128,6 +135,7 @@ def cube_workflow(
         smoothing=_tasks(builder, inputs.whole, count, smoothing, recipe)
         if new.common_beam
         else None,
+        fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
         scratch_bytes=_scratch_bytes(inputs.whole),
     )
 
@@ -189,11 +197,11 @@ def _footprints_of_a_plane(
     new: NewInvert, inputs: InvertInputs, axes: PlaneAxes
 ) -> Iterator[NDArray[np.void]]:
     """Yield the footprints of the highest sub-band, with the rows of a usual interval."""
-    data = inputs.data_for_stokes(inputs.stokes[0], new.selection)
+    data = inputs.data_for_stokes(inputs.stokes[0], inputs.selection)
     if axes.bands:
         top = axes.bands[-1]
         highest = (new.selection.frequencies or (0, top.first + top.width))[1]
-        selection = replace(new.selection, frequencies=(top.first, highest))
+        selection = replace(inputs.selection, frequencies=(top.first, highest))
         band = inputs.data_for_stokes(inputs.stokes[0], selection)
         data = band if band.observation.accepted.chunks else data
     for page in map(np.copy, data.source.footprint_pages()):
@@ -218,6 +226,48 @@ def _averagings(
         seconds = _TASK_SECONDS + _PIXEL_SECONDS * pixels * given / made
         yield Averaging(made, _tasks(builder, whole, names.intervals * made, seconds, recipe))
         given = made
+
+
+def _fit(
+    builder: WorkflowBuilder, new: NewInvert, whole: ImageData, axes: PlaneAxes, recipe: PlaneRecipe
+) -> ContinuumFit:
+    """Choose the bins of planes that have no line channel, and the strips that are fitted."""
+    assert new.fit_order is not None
+    selection, starts, lined = new.selection, [each.first for each in axes.bands], set[int]()
+    for window in (window for each in builder.contents() for window in each.windows):
+        channels = window.number, 0, window.frequencies
+        kinds = zip(
+            window.frequencies,
+            selection.wanted(*channels),
+            selection.continuum(*channels),
+            strict=True,
+        )
+        lined |= {bisect(starts, hertz) - 1 for hertz, wanted, free in kinds if wanted and not free}
+    free = [plane for plane in range(axes.count) if plane not in lined]
+    if len(free) <= new.fit_order:
+        raise BadInputError(too_few_planes(new.fit_order))
+    bins = [each.tolist() for each in np.array_split(free, min(len(free), MAX_BINS))]
+    pixels = recipe.image.size**2
+    if _FIT_PIXEL_BYTES * (new.fit_order + 4) * pixels > recipe.gridder_bytes - PROCESS_BYTES:
+        raise BadInputError(
+            "These planes' polynomials need more memory than a gridder has: lower --fit-order, "
+            "raise the nodes' --gridder-memory, or ask for a smaller image."
+        )
+    strips = math.ceil(pixels / _STRIP_PIXELS)
+
+    def tasks(count: int, planes_read: float, seconds: float = 0.0) -> Dataset:
+        seconds += _TASK_SECONDS + _PIXEL_SECONDS * pixels * planes_read
+        return _tasks(builder, whole, count, seconds, recipe)
+
+    return ContinuumFit(
+        order=new.fit_order,
+        bins=builder.documents.add("bins", encode(Bins(bins))),
+        bin_count=len(bins),
+        strip_count=strips,
+        binning=tasks(len(bins), len(bins[0])),
+        fitting=tasks(strips, len(bins), _FITTING_SECONDS * pixels / strips),
+        subtracting=tasks(axes.count, 3),
+    )
 
 
 def _tasks(

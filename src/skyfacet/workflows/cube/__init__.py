@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from itertools import count
+from typing import Any
 
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Beam, Stokes
@@ -10,12 +11,14 @@ from skyfacet.operations.base import Dataset, Input
 from skyfacet.science.common_beam import common_beam
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
+from skyfacet.workflows.cube.fitting import BinPlanes, FitContinuum, SubtractContinuum
 from skyfacet.workflows.cube.plane import PlaneRecipe
 from skyfacet.workflows.cube.tasks import AveragePlanes, ImagePlanes, SmoothPlanes, beam_in
 
+# These live here because a plane takes the steps of other workflows.
 OPERATIONS.extend(
-    [AveragePlanes, ImagePlanes, SmoothPlanes]
-)  # which take workflows' steps, and so live here
+    [AveragePlanes, BinPlanes, FitContinuum, ImagePlanes, SmoothPlanes, SubtractContinuum]
+)
 
 TRIES = 3
 """How often the data are read, if the store keeps losing their pieces."""
@@ -36,6 +39,19 @@ class Averaging:
     data: Dataset
 
 
+@dataclass(frozen=True)
+class ContinuumFit:
+    """The fit of a polynomial to each pixel's spectrum, with the units of its three steps."""
+
+    order: int
+    bins: Ref  # the encoded `Bins`
+    bin_count: int
+    strip_count: int
+    binning: Dataset
+    fitting: Dataset
+    subtracting: Dataset
+
+
 @dataclass(frozen=True, kw_only=True)
 class Cube(Workflow):
     """Image many sub-bands or intervals, each with its own weights, PSF and cleaning."""
@@ -48,6 +64,7 @@ class Cube(Workflow):
     planes: Dataset  # with a unit for each
     averagings: tuple[Averaging, ...] = ()
     smoothing: Dataset | None = None  # if the planes are to have a common beam
+    fit: ContinuumFit | None = None
     scratch_bytes: int = 0
 
     @property
@@ -64,9 +81,12 @@ class Cube(Workflow):
                 recipe=self.recipe,
                 source=last.result,
                 plane_count=self.names.count,
+                is_draft=bool(self.fit),
                 beam=common_beam(beams or [_NOT_YET]),
             )
             last = history.run("common-beam", smooth, self.smoothing)
+        if self.fit:
+            last = self._subtract_continuum(history, self.fit, last.result)
         for each in self.averagings:
             average = AveragePlanes(
                 axes=self.axes,
@@ -106,12 +126,26 @@ class Cube(Workflow):
                 earlier=earlier,
                 is_last_try=number == TRIES,
                 reports_beams=bool(self.smoothing),
+                is_draft=bool(self.smoothing or self.fit),
             )
             tries.append(history.run(f"planes{suffix}", planes, self.planes))
             if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
                 break
             history.warnings.append("The store lost some scratch, so the data are read again.")
         return tries
+
+    def _subtract_continuum(
+        self, history: StepHistory, fit: ContinuumFit, planes: Input
+    ) -> StepOutcome:
+        common: dict[str, Any] = {"axes": self.axes, "recipe": self.recipe}
+        binning = BinPlanes(source=planes, parts=fit.bin_count, bins=fit.bins, **common)
+        bins = history.run("bins", binning, fit.binning).result
+        fitting = FitContinuum(source=bins, parts=fit.strip_count, order=fit.order, **common)
+        fitted = history.run("continuum", fitting, fit.fitting).result
+        lines = SubtractContinuum(
+            source=planes, plane_count=self.names.count, fitted=fitted, order=fit.order, **common
+        )
+        return history.run("lines", lines, fit.subtracting)
 
     def _scatter(self, history: StepHistory, suffix: str) -> tuple[Input, ...]:
         several = len(self.data) > 1

@@ -6,9 +6,11 @@ from collections import Counter
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import astuple, dataclass, replace
+from functools import partial
 from typing import ClassVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
@@ -64,11 +66,17 @@ _WHOLE = slice(None), slice(None)
 class _PlaneTasks(Rewrite):
     """An operation in which each unit makes one plane, and names its record in a receipt."""
 
+    KIND = PLANES
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("planes",)
 
     axes: Ref  # the encoded `PlaneAxes`
     recipe: PlaneRecipe
     reports_beams: bool = False  # and then its statistics have one that encloses them all
+    is_draft: bool = False  # a later step changes its images, so they are not the run's products
+
+    @property
+    def kind(self) -> str:
+        return "drafts" if self.is_draft else self.KIND
 
     @property
     @abstractmethod
@@ -84,15 +92,15 @@ class _PlaneTasks(Rewrite):
     def _read_axes(self, job: Job, store: Store) -> PlaneAxes:
         return decode(PlaneAxes, read(store, self.axes))
 
+    def _written(self, unit: RewriteUnit, data: Bytes) -> Ref:
+        key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
+        return write_new(unit.store, [key], data)[0]
+
     def _store_plane(
         self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, warnings: list[str]
     ) -> Receipt:
         """Write a plane's tiles from memory, and then its record, and return its receipt."""
-
-        def written(data: Bytes) -> Ref:
-            key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
-            return write_new(unit.store, [key], data)[0]
-
+        written = partial(self._written, unit)
         images = [_in_few_tiles(held, each.image) for each in record.images.values() if each.image]
         tiles = list(dict.fromkeys(tile for image in images for tile in image.tiles if tile))
         copies = unit.threads.map(
@@ -156,10 +164,6 @@ class ImagePlanes(_PlaneTasks):
     is_last_try: bool = False  # otherwise a plane that lacks a piece is left for the next
 
     @property
-    def kind(self) -> str:
-        return "unsmoothed" if self.reports_beams else PLANES
-
-    @property
     def count(self) -> int:
         return self.plane_count
 
@@ -214,21 +218,30 @@ class ImagePlanes(_PlaneTasks):
 
     def _earlier_records(self, job: Job, store: Store) -> list[Ref | None]:
         assert self.earlier
-        return _records_of(self.earlier, store)
+        return _records_or_gaps(self.earlier, store)
 
     def _workspace(self, job: Job, store: Store) -> Workspace:
         return Workspace()
 
 
 @dataclass(frozen=True, kw_only=True)
-class AveragePlanes(_PlaneTasks):
+class DerivedPlanes(_PlaneTasks):
+    """An operation that works on the planes of an earlier step, and counts what that counted."""
+
+    source: Input
+
+    def _source_records(self, job: Job, store: Store) -> list[Ref]:
+        return records_of(self.source, store)
+
+
+@dataclass(frozen=True, kw_only=True)
+class AveragePlanes(DerivedPlanes):
     """The operation that averages runs of planes by their sums of weights.
 
     In each interval, it turns `given` planes into `made`. A long band takes two such steps, so that
     many gridders share the reading.
     """
 
-    source: Input
     intervals: int
     given: int
     made: int
@@ -246,7 +259,7 @@ class AveragePlanes(_PlaneTasks):
         start, stop = (
             interval * self.given + self.given * k // self.made for k in (part, part + 1)
         )
-        refs = filter(None, unit.cached(self._source_records)[start:stop])
+        refs = unit.cached(self._source_records)[start:stop]
         records = list(unit.threads.map(lambda ref: read_plane(unit.store, ref), refs))
         where = unit.cached(self._read_axes).pointing_of(
             interval, unit.job.observation.pointing, True
@@ -291,48 +304,56 @@ class AveragePlanes(_PlaneTasks):
         figures = {"steady_error": error.steady, "random_error": error.random}
         return replace(result, accuracy=accuracy), figures
 
-    def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
-        return _records_of(self.source, store)
-
 
 @dataclass(frozen=True, kw_only=True)
-class SmoothPlanes(_PlaneTasks):
-    """The operation that smooths each plane's images to one beam. Its other products stay."""
+class ChangePlanes(DerivedPlanes):
+    """An operation that changes the image of each plane that has data. Its other products stay."""
 
-    KIND = PLANES
-
-    source: Input
     plane_count: int
-    beam: Beam
 
     @property
     def count(self) -> int:
         return self.plane_count
 
+    @abstractmethod
+    def changed(
+        self, unit: RewriteUnit, image: StoredImage, pixels: NDArray[np.floating]
+    ) -> tuple[StoredImage, NDArray[np.floating]]:
+        """Return an image's new description and [y, x] pixels."""
+
     def result_bytes(self, data: Dataset) -> int:
         return super().result_bytes(data) * len(self.recipe.images) // len(self.recipe.products)
 
     def rewrite(self, unit: RewriteUnit) -> Receipt:
-        ref, held = unit.cached(self._source_records)[unit.index], OverlayStore(unit.store)
-        assert ref
-        record, geometry = read_plane(unit.store, ref), self.recipe.image
+        record = read_plane(unit.store, unit.cached(self._source_records)[unit.index])
+        held, images = OverlayStore(unit.store), dict(record.images)
         for name in self.recipe.images:
-            if (image := record.images[name].image) and image.beam:
-                pixels = read_region(unit.store, image, *_WHOLE)
-                tile = held.keep(
-                    smoothed(pixels, image.beam, self.beam, geometry.pixel).data.cast("B")
-                )
-                image = replace(image, tile=geometry.size, tiles=(tile,), beam=self.beam)
-                record.images[name] = replace(record.images[name], image=image, accuracy=None)
-        return self._store_plane(unit, held, record, [])
+            if (old := images[name].image) and images[name].counted[0].gridded_weight:
+                image, pixels = self.changed(unit, old, read_region(unit.store, old, *_WHOLE))
+                tile = held.keep(np.ascontiguousarray(pixels, "<f4").data.cast("B"))
+                image = replace(image, tile=len(pixels), tiles=(tile,))
+                images[name] = replace(images[name], image=image, accuracy=None)
+        return self._store_plane(unit, held, replace(record, images=images), [])
 
     def result(self, gathered: PassResults) -> Result:
         source = self.source.read(gathered.store)
         assert source.planes
         return self._result(gathered, source.counted[0], None, source.planes.scattered)
 
-    def _source_records(self, job: Job, store: Store) -> list[Ref | None]:
-        return _records_of(self.source, store)
+
+@dataclass(frozen=True, kw_only=True)
+class SmoothPlanes(ChangePlanes):
+    """The operation that smooths each plane's images to one beam."""
+
+    beam: Beam
+
+    def changed(
+        self, unit: RewriteUnit, image: StoredImage, pixels: NDArray[np.floating]
+    ) -> tuple[StoredImage, NDArray[np.floating]]:
+        assert image.beam
+        return replace(image, beam=self.beam), smoothed(
+            pixels, image.beam, self.beam, image.geometry.pixel
+        )
 
 
 def _in_few_tiles(held: OverlayStore, image: StoredImage) -> StoredImage:
@@ -348,7 +369,12 @@ def beam_in(figures: Mapping[str, float]) -> Beam | None:
     return Beam(*(figures[each] for each in _BEAM)) if _BEAM[0] in figures else None
 
 
-def _records_of(step: Input, store: Store) -> list[Ref | None]:
+def records_of(step: Input, store: Store) -> list[Ref]:
+    """List the records of a step that has made all its planes."""
+    return list(filter(None, _records_or_gaps(step, store)))
+
+
+def _records_or_gaps(step: Input, store: Store) -> list[Ref | None]:
     planes = step.read(store).planes
     assert planes, f"{step.manifest.key} names no planes."
     return read_records(store, planes)

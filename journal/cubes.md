@@ -1,0 +1,67 @@
+# Cubes: many planes from one read
+
+## The problem
+
+Each sub-band was a step of its own, which read whole chunks and rewrote the run's record. So a run could have 256, could not clean them, and
+was three to four times slower than WSClean. Cleaning with `--subtract` also put the continuum back into a line's image.
+
+## The choices
+
+**The scatter is a reduction, and not a task with a receipt.** A task could be redone by the plane that misses its piece, as in regrouping. But it would have to hold
+the whole model on one gridder, and transform it for every load. As a reduction it has the facets' model, of any size, and their ledgers. What the facets add up is only
+the list of scratch objects. The price is that a lost piece cannot be redone alone: the workflow reads all the data again, and makes only the planes that lacked one.
+
+**A plane takes the steps of the ordinary workflows, in one process.** `operations/in_process.py` gives an operation what the workers would, and a history carries out each step as it is
+asked for. So weights, the repeat with a finer kernel, divergence, masks, multiscale and restoring are the very code of a single image. A second loop of major cycles
+would have been shorter than that runner, and would have drifted.
+
+**One plane is one task.** Groups of eight could share a plan, which is 0.03 s of a plane's 0.4. But a crash would repeat finished planes, and a receipt is small enough:
+4,096 planes took 1.35 MB of the catalog.
+
+**Passes of the whole cluster stay for a few dirty sub-bands.** We meant to delete them. But a plane of 65,536 pixels fits no gridder, two planes would use two cores, and only those passes
+can make a mean that cancels from the data. With more planes such a mean gets a warning instead.
+
+**The continuum is fitted to 64 bins.** A fit to every channel needs the cube transposed, and a broad line is faint in each channel. In bins it stands out, and they are few enough to
+read whole for each strip. On 3,000 simulated spectra, a Gaussian line that peaks at 8 sigmas of a bin lost 2.1% of its flux to a first-order fit. We had guessed under 2%.
+
+## Speed
+
+[The guide](../docs/cubes.md#speed) has the times. All were taken on four cores of a machine whose others were busy, and repeats differ by 10 to 20%.
+The aim was twice WSClean's speed from a Measurement Set. With the ingest it is 1.5 times for single channels, 2.3 for the larger planes, 2.1 cleaned, and 0.9 for snapshots.
+
+One dirty plane of 1,024 pixels and 242,000 samples, in seconds of one core by the profiler:
+
+| part | at first | now |
+|---|---|---|
+| towers | 0.18 | 0.18 to 0.23 |
+| the sample that bounds the error | 0.105 | 0.06, without two stable sorts |
+| planning | 0.07 | 0.04, with all the gridder's memory and so one unit |
+| reading, sorting into towers, finishing and the rest | 0.15 | 0.15 |
+
+Cleaning took 5.3 of a plane's 10.8 s in radler, because the plan's four facets made four boxes, each padded to the whole image. As one facet, a plane takes 8.1 s, by the gridders' own count.
+
+The roofline of a snapshot is its transforms. It has 6 layers of w, which the kernel widens to 13, on a grid 1.75 times the image: 0.15 s, whatever the samples. WSClean's whole snapshot
+takes 0.44 to 0.53 s at its default accuracy, so twice its speed leaves next to nothing for a synced write, a download and another synced write. No layout helped beyond the noise:
+
+| a snapshot | seconds |
+|---|---|
+| as planned | 0.27 |
+| one facet, and 1, 4, 16 or 64 subgrids | 0.32, 0.24, 0.22, 0.26 |
+| a grid of 1.5 times, which lets faint sources outside alias | 0.21 |
+
+Closing that gap takes a kernel without layers, such as separable w-projection. It was not built.
+
+## What failed
+
+- A plane was first given the least memory in which a trial plan fitted. The trial has the stored chunks, which are sorted, and a small plane's rows are not. So snapshots that had
+  been accepted were refused on the gridder. A plane now has the whole gridder, the trial has nine tenths, and a plane that still does not fit sorts its rows.
+- Joining a plane's four tiles, and writing its FITS rows at once, showed no gain beyond the noise: 11.9 s before, and 12.5 and 13.9 after, while WSClean's time rose as much.
+
+## The common beam
+
+It is off by default, since it blurs every plane to the worst one. The beam starts as the largest and grows to take in each other in turn, which is exact for two.
+That needs no solver.
+
+## Not tried
+
+Planes that are too large for a gridder but many, cleaning with a spectrum in each snapshot, more than one machine, and the true run's rehearsal.

@@ -1,0 +1,58 @@
+"""Taking a polynomial out of each pixel's spectrum, and leaving its lines."""
+
+import numpy as np
+import pytest
+
+from skyfacet import reference
+from skyfacet.client import Selection
+from skyfacet.errors import BadInputError
+from skyfacet.science.continuum import fit_continuum, polynomials
+from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks
+
+
+@pytest.mark.parametrize(("order", "height"), [(0, 8), (1, 8), (2, 1000), (1, -30), (2, 0)])
+def test_a_line_in_an_unknown_place_keeps_its_flux_and_noise_is_not_fitted(order, height):
+    dice, places = np.random.default_rng(order), np.arange(64.0)
+    basis = polynomials(places, order)
+    continuum = basis @ dice.normal(0, 100, (order + 1, 3000))
+    lines = height * np.exp(-0.5 * ((places[:, None] - dice.uniform(14, 50, 3000)) / 2) ** 2)
+    spectra = continuum + lines + dice.normal(size=continuum.shape)
+
+    errors = basis @ fit_continuum(spectra, basis, np.ones(64)) - continuum
+
+    assert errors.std() < 1.35 * np.sqrt((order + 1) / 64)
+    if height:
+        assert abs((errors * (abs(lines) > 0.05 * abs(height))).sum() / lines.sum()) < 0.04
+
+
+def test_named_lines_and_blank_planes_have_no_say_in_the_fit(client):
+    blocks = [(uvw, f, values, weights * (f != f[2])) for uvw, f, values, weights in blocks_of()]
+    push_blocks(client, "lined", SKY, blocks)
+    selection = Selection(channels=(0, 8), line_channels="0:4~5")
+    run = client.wait(
+        client.invert("lined", IMAGE, selection=selection, channels_out=8, fit_order=1).id
+    )
+
+    assert client.verify(run.id) == [] and not client.image(run.id, "0002-image").any()
+    dirty = np.array([image_of(blocks_of(own)).ravel() for own in parts(0, 8, 8)])
+    free = [0, 1, 3, 6, 7]  # which are too few for any to be taken for a line
+    line = np.polynomial.polynomial.polyfit(free, dirty[free], 1)
+    for plane in (0, 4, 7):
+        found = client.image(run.id, f"{plane:04}-image").ravel()
+        assert reference.error(found + [1, plane] @ line, dirty[plane]) <= 2e-6
+
+
+def test_a_bright_line_survives_a_fit_after_smoothing_though_nobody_named_it(client):
+    spectrum = 100 + 2 * np.arange(20) + 50 * (abs(np.arange(20) - 9) < 2)
+    blocks = [(uvw, f, values + spectrum, weights) for uvw, f, values, weights in blocks_of()]
+    push_blocks(client, "bright", SKY, blocks)
+    run = client.wait(
+        client.invert("bright", IMAGE, channels_out=20, fit_order=1, common_beam=True).id
+    )
+
+    found = np.array([client.image(run.id, f"{each:04}-image")[32, 32] for each in range(20)])
+    assert found[8:11].mean() == pytest.approx(50, rel=0.15)
+    assert abs(np.delete(found, [8, 9, 10])).max() < 10
+    assert client.verify(run.id) == []
+    with pytest.raises(BadInputError, match="needs 3 planes"):
+        client.invert("bright", IMAGE, channels_out=2, fit_order=2)
