@@ -43,7 +43,7 @@ Each is `Case.random` without its own lines and flares, and most of the thinned 
 | a line or a flare | 2.49 | 2.49 | 0 | 1 | 17.9 | 18.7 |
 | both | 13.8 | 3.1 | 22 | 3 | 20.8 | 22.5 |
 
-Interference alone passed for sky in one run before, and in none after. The source's own pixel had under 80% of its flux in 21 of the 80 skies, both before and after. Why was not traced, but four that were run without their interference on the old code did the same.
+Interference alone passed for sky in one run before, and in none after. The source's own pixel had under 80% of its flux in 21 of the 80 skies, both before and after. [Nearly all are flares, which any clean spreads](flux-of-lines-and-flares.md).
 
 | worse | before | after | |
 |---|---|---|---|

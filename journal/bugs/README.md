@@ -403,4 +403,5 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A direct sum filled samples that were off the grid](direct-sum-fills-samples-off-the-grid.md) | fixed |
 | [An exported column no longer gives the run's image to 1e-6, if the run rejected outliers](export-cannot-hold-shares.md) | fixed |
 | [Loud interference on few antennas can give false gains, which are kept](interference-on-few-antennas-gives-false-gains.md) | fixed |
+| [Rejected interference vouched for gains that had absorbed a line](interference-vouches-for-false-gains.md) | fixed |
 | [Interference alone can pass for a line or a flare, and is then kept](interference-passes-for-sky.md) | a stated limit remains |

@@ -185,6 +185,23 @@ def test_interference_does_not_double_the_error(case):
     assert loud < 2 * quiet
 
 
+def test_rejected_interference_does_not_vouch_for_gains_that_absorb_a_line():
+    steady = Case.random(910295)
+    line = Source(31.3, 48.4, 0.91, width=6.0, channel=2)
+    case = replace(steady, sources=(*steady.sources, line), interference=245)
+    run = case.service.selfcal(**case.request)
+    assert not run.has_gains and case.errors(run).image < 2  # with those gains it is 20
+
+
+def test_cleaning_spreads_a_flare_that_its_dump_sees_as_a_ridge():
+    """The stated limit: no gains have a part in it, and the dirty image has the whole flux."""
+    case = Case(1, (Source(10, 20, 0.2, dump=3),), "east-west", antennas=40, dumps=8)
+    run = case.service.clean(**case.request, cleaning=FINAL_CLEANING)
+    dirty = next(each.result for each in run.history.outcomes if each.name == "dirty")
+    assert case.service.pixels(dirty)[84, 74] == pytest.approx(0.2, rel=0.03)
+    assert run.image[84, 74] < 0.8 * 0.2
+
+
 @pytest.mark.parametrize(
     "seed",
     [898087],

@@ -9,7 +9,7 @@ import pytest
 
 from skyfacet.operations.base import Input
 from skyfacet.science.calibration.judge import Evidence, objection
-from skyfacet.science.calibration.selfcal import FINAL_CLEANING, UNCALIBRATED
+from skyfacet.science.calibration.selfcal import FINAL_CLEANING, FLAGGED, UNCALIBRATED
 from skyfacet.service.cycles import cycle_infos
 from tests.support.workflows import REF, THIN, Stepped
 from tests.workflows.test_refining import end, reads, workflow
@@ -35,7 +35,8 @@ def finished(kind: str | Stepped, alone: dict[str, float], **found: float) -> St
     """Run to the end. The steps that measure a residual without gains find `alone` instead."""
     state = begun(kind) if isinstance(kind, str) else kind
     while not state.over:
-        is_alone = UNCALIBRATED in state.operation.inputs.get("residual", "")
+        residual = state.operation.inputs.get("residual", "")
+        is_alone = UNCALIBRATED in residual or FLAGGED in residual
         state = end(state, **NO_SKY | found | (alone if is_alone else {}))
     return state
 

@@ -53,7 +53,7 @@ class Attempt(Candidate):
     first_cycle: FirstCycle
     verdict: Verdict
     in_cycle: bool = False  # a cycle is under way, and may have another major cycle
-    alone: Candidate | None = None  # of cleaning without gains, once that has been done
+    alone: "Attempt | None" = None  # of cleaning without gains, once that has been done
     outside: Input | None = None  # gains of 1 that subtract the survey's sources outside the image
     screened: bool = False  # the outliers have been searched for sky
     pooling: int = 1  # how many solution intervals an adaptive solve joins
@@ -139,7 +139,8 @@ class Attempt(Candidate):
             steps=alone.steps,
             model=alone.model,
             gains=self.outside,
-            outliers=0.0,
+            outliers=alone.outliers if alone.spared else 0.0,
+            spared=alone.spared,
             warnings=tuple(dict.fromkeys([*self.warnings, verdict, *alone.warnings])),
             stages=(),
             in_cycle=False,

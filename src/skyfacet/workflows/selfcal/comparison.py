@@ -136,6 +136,7 @@ def without_doubtful_model(imager: Imager, attempt: Attempt) -> Attempt:
 
 def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
     """Restore an image of this name, and keep it only if its gains improve on cleaning alone."""
+    attempt = _with_fair_rival(imager, attempt)
     attempt = imager.restore(attempt, name, **_rival(imager, attempt))
     evidence = _evidence(imager, attempt)
     if not attempt.alone and not judge.needs_no_comparison(evidence):
@@ -153,12 +154,12 @@ def judged(imager: Imager, attempt: Attempt, name: str) -> Attempt:
 def without_interference(imager: Imager, alone: Attempt) -> Attempt:
     """Clean again without the outliers that are no sky, if they have spoilt cleaning alone."""
     settings, thermal, rounds = imager.settings, imager.thermal_noise(alone), alone.rounds
-    if not (settings.outliers and rounds):
+    if not (settings.outliers and rounds) or any(e.series == FLAGGED for e in alone.steps):
         return alone
     found = _figures_of_alone(imager, alone) or rounds[-1].statistics
     if thermal and found["rms"] <= safeguards.AT_THE_NOISE * thermal:
         return alone
-    attempt, data = replace(alone, outliers=settings.outliers), settings.data
+    attempt, data = replace(alone, outliers=settings.outliers), alone.residual.data
     attempt = _measured(imager, attempt, data, FLAGGED)
     if not safeguards.outliers_matter(attempt.last.statistics, found["noise"]):
         return replace(attempt, outliers=0.0)
@@ -184,6 +185,20 @@ def _clean_alone(imager: Imager, attempt: Attempt, data: Dataset) -> Attempt:
     return imager.major_cycles(alone, UNCALIBRATED, data)
 
 
+def _with_fair_rival(imager: Imager, attempt: Attempt) -> Attempt:
+    """Leave interference out of cleaning alone, if the gains may have absorbed a line or a flare.
+
+    They must then halve the residual, and rejecting interference would do that for any gains.
+    """
+    if not attempt.alone or attempt.survey or not _sky_may_vary(imager, attempt):
+        return attempt
+    alone = without_interference(imager, attempt.alone)
+    if alone.residual is not attempt.alone.residual:
+        alone = imager.restore(alone, f"{FLAGGED}-image")  # which measures its residual
+        alone = replace(alone, steps=alone.steps[:-1])
+    return replace(attempt, alone=alone)
+
+
 def _rival(imager: Imager, attempt: Attempt) -> dict[str, Any]:
     """Choose the image without gains whose sources `Restore` compares: see its fields."""
     settings, alone, first = imager.settings, attempt.alone, imager.first_model
@@ -202,7 +217,8 @@ def _evidence(imager: Imager, attempt: Attempt) -> judge.Evidence:
     image, names = attempt.last.statistics, [each.name for each in imager.history.outcomes]
     final = [each.statistics for each in attempt.rounds if each.series == FINAL]
     steps_alone = attempt.alone.steps if attempt.alone else ()
-    depth = sum(isinstance(each.operation, Residual) for each in steps_alone)
+    residuals = [each.series for each in steps_alone if isinstance(each.operation, Residual)]
+    depth = residuals.count(attempt.alone.residual.series) if attempt.alone else 0
     ended_freely = not settings.judges_sample and len(final) < settings.cleaning.nmiter
     thermal = imager.thermal_noise(attempt)
     return judge.Evidence(
@@ -227,7 +243,8 @@ def _figures_of_alone(imager: Imager, attempt: Attempt) -> Figures:
     """Return the statistics of the last residual of cleaning alone, if a step has measured it."""
     name = attempt.alone.residual.name if attempt.alone else ""
     readers = (e for e in imager.history.outcomes if e.operation.inputs.get("residual") == name)
-    measure = imager.round_after_cleaning_alone or next(readers, None)
+    is_flagged = attempt.alone and attempt.alone.residual.series == FLAGGED
+    measure = (not is_flagged and imager.round_after_cleaning_alone) or next(readers, None)
     return measure.statistics if measure else {}
 
 
