@@ -7,10 +7,12 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
+from skyfacet.planning import ExtraPassWork, WorkerResources, memory
 from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.invert import FinishFacetOrder, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, Worker
 from skyfacet.scheduler.offers import Deliveries
+from skyfacet.scheduler.placement import FacetMemoryDemand, assign_facets_to_workers
 from skyfacet.scheduler.residual import ResidualSchedule
 from skyfacet.scheduler.schedule import DropFacetOrder, ReleaseAttemptOrder
 from skyfacet.scheduler.stragglers import LaggingWorkerDetector
@@ -38,7 +40,7 @@ def finishing(schedule: ResidualSchedule) -> list[int]:
 def test_terms_serve_the_model_and_are_offered_nothing() -> None:
     schedule = sharded()
     attempt = grid(schedule, G1)
-    assert list(schedule.model_hosts()) == [MODEL] and not schedule.take_offers(MODEL)
+    assert list(schedule.model_hosts(0)) == [MODEL] and not schedule.take_offers(MODEL)
     deliver(schedule, MAIN, LOW, HIGH)
     assert taken(schedule, ReleaseAttemptOrder) == [ReleaseAttemptOrder(attempt)]
 
@@ -122,3 +124,22 @@ def test_a_worker_that_is_offered_few_units_is_not_taken_for_a_slow_one() -> Non
         return pace.lagging_worker([MAIN, LOW, HIGH], gridders=4, now=2.0)
 
     assert (laggard(1), laggard(50)) == (None, HIGH)
+
+
+@pytest.mark.parametrize(("nodes", "copies"), [(330, 1), (500, 2), (1000, 5)])
+def test_copies_of_the_model_spread_its_units_over_the_nodes(nodes: int, copies: int) -> None:
+    """As in the true run, each node has room for two shards."""
+    duties = ExtraPassWork(subtracting=True, by_plane=True).with_spectrum(3, range(1, 8))
+    resources = WorkerResources(8 * nodes, nodes, 4 * GIB, 16 * GIB)
+    assert memory.term_copies(64, duties, resources, 5 * GIB, 2 * GIB) == copies
+    shards = Shards(64, sub_bands=6, terms=3, copies=copies)
+    demand = FacetMemoryDemand(5 * GIB, 2 * GIB, range(shards.count), {}, by_plane=True)
+    workers = [Worker(str(number), str(number), 16 * GIB) for number in range(nodes)]
+    homes = assign_facets_to_workers(demand, (), workers)
+    assert sorted(each for own in homes.values() for each in own) == list(range(shards.count))
+    assert max(sum(each in shards.serving for each in own) for own in homes.values()) == 1
+    read = [shards.serving_unit(unit) for unit in range(copies)]
+    assert [each for own in read for each in own] == list(shards.serving)
+    for own in read:
+        found = {(shards.facet_of(each), *shards.holding(each).terms) for each in own}
+        assert found == {(facet, term) for facet in range(64) for term in range(3)}

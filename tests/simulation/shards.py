@@ -21,6 +21,7 @@ def shard_as_if_large() -> None:
     Chunks have only some of the channels, so that not every unit reaches every shard.
     """
     memory.is_worth_sharding = lambda faceting, duties, resources: duties.planes > 1
+    memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)
     slow_sums.FEW_GAINS = 0
     observe = data.observe
     data.observe = lambda *arguments: list(starmap(_half_of, enumerate(observe(*arguments))))

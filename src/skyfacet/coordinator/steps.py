@@ -195,7 +195,8 @@ class StepRunner:
         """
         plan = self._runs.plan_header(run)
         facets = self._watch.facet_order(run.id, shards_of(run.step, plan, self._runs.store).count)
-        demand = FacetMemoryDemand(plan.facet_bytes, plan.overhead_bytes, facets, {})
+        sizes, by_plane = (plan.facet_bytes, plan.overhead_bytes), plan.shards_per_facet > 1
+        demand = FacetMemoryDemand(*sizes, facets, {}, by_plane=by_plane)
         return demand, plan.gridder_bytes
 
     async def _await_gridder(self, fenced: FencedRun, size: int) -> None:

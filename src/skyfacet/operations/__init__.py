@@ -71,4 +71,5 @@ def shards_of(step: Step, plan: Plan, store: Store) -> Shards:
         return Shards(plan.layout.facet_count)
     operation = operation_of(step)
     model = operation.model if isinstance(operation, Map | Reduce) else None
-    return operation.shards(plan.layout.facet_count, model.image(store).terms if model else None)
+    terms = model.image(store).terms if model else None
+    return operation.shards(plan.layout.facet_count, terms, plan.term_copies)

@@ -106,11 +106,13 @@ class Job:
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term
+    term_copies: int = 1
 
     @property
     def shards(self) -> Shards:
-        whole = Shards(self.layout.facet_count)
-        return self.operation.shards(whole.facets, self.terms) if self.by_plane else whole
+        if not self.by_plane:
+            return Shards(self.layout.facet_count)
+        return self.operation.shards(self.layout.facet_count, self.terms, self.term_copies)
 
 
 @dataclass(frozen=True)
@@ -193,7 +195,7 @@ class Operation(ABC):
         values = ((each.name, getattr(self, each.name)) for each in fields(self))
         return {role: each.step for role, each in values if isinstance(each, Input) and each.step}
 
-    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
+    def shards(self, facets: int, terms: TaylorTerms | None, copies: int) -> Shards:
         """Return its shards in a plan that keeps planes apart, given the `terms` of any model."""
         return Shards(facets)
 
@@ -382,9 +384,11 @@ class Reduce(Operation):
         """How many planes of pixels it sums."""
         return 0
 
-    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
+    def shards(self, facets: int, terms: TaylorTerms | None, copies: int) -> Shards:
         served = _term_count(terms) if self.model else 0
-        return Shards(facets, self.sub_band_count, served, band_edges=self.band_edges)
+        return Shards(
+            facets, self.sub_band_count, served, band_edges=self.band_edges, copies=copies
+        )
 
     def awaited_by(self, job: Job, store: Store) -> dict[int, list[int]]:
         """Return, for each facet, the shards that must finish before it, and give it their results.
@@ -419,8 +423,8 @@ class Map(Operation):
     model: Input
     accuracy: float = FINEST_ACCURACY  # which bounds the error of storing them in fewer bytes
 
-    def shards(self, facets: int, terms: TaylorTerms | None) -> Shards:
-        return Shards(facets, terms=_term_count(terms), has_sums=False)
+    def shards(self, facets: int, terms: TaylorTerms | None, copies: int) -> Shards:
+        return Shards(facets, terms=_term_count(terms), has_sums=False, copies=copies)
 
     @abstractmethod
     def produce(self, predicted: Iterator[Visibilities]) -> Iterator[Visibilities]:

@@ -61,6 +61,7 @@ def for_cleaning(
         layout=layout,
         slots=slots,
         shards_per_facet=1,
+        term_copies=1,
         facet_bytes=facet,
         overhead_bytes=overhead,
         facet_worker_bytes=memory.facet_worker_bytes(

@@ -57,6 +57,7 @@ ROW_BYTES = _ROW + _RAY
 _CHUNK = 3000
 _SAMPLE = MAX_STEPS_PER_CHANNEL * costs.STEP_BYTES  # the most, while it waits for the towers
 _SPARE = 24 * MIB  # what the allocator keeps
+_FULLEST = 0.9  # of the places for shards, with the copies. The rest are for those of lost nodes.
 _PEER = MIB // 4  # a connection to another worker
 
 
@@ -161,6 +162,21 @@ def most_slots(layout: Layout, duties: ExtraPassWork, room: float) -> float:
         return (room - 16 * layout.facet_size**2) // spectrum_bytes(layout)
     bare, one = (facet_bytes(layout, slots, duties) for slots in (0, 1))
     return (room - bare) // (one - bare)
+
+
+def term_copies(
+    facets: int, duties: ExtraPassWork, resources: WorkerResources, shard: int, overhead: int
+) -> int:
+    """Return how many copies of the model's shards to have, so that more nodes serve it.
+
+    Every unit reads all its terms, which makes their hosts the busiest. Copies take only memory
+    that is to spare, and there is no gain in having more than one of them on a node.
+    """
+    terms = facets * duties.by_plane * duties.subtracting * duties.terms
+    spare, workers = SLACK * resources.facet_memory - PROCESS_BYTES, resources.facet_workers
+    places = min(COMFORTABLE_SHARE * spare, spare - overhead) // shard * (workers - 1)
+    free = _FULLEST * places - facets * duties.shards_per_facet
+    return max(1, int(min(free + terms, workers) // terms)) if terms else 1
 
 
 def is_worth_sharding(

@@ -61,6 +61,7 @@ class Plan:
 
     shards_per_facet: int = 1
     """The most that any of the plan's passes has, as in `planning.shards`."""
+    term_copies: int = 1  # of each shard that serves a model, which those include
 
     @property
     def shard_count(self) -> int:

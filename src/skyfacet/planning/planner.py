@@ -329,6 +329,9 @@ class _LayoutSearch:
         more = gridder.more_sample_bytes[:, 0] if len(gridder.more_sample_bytes) else 0
         model = self._memory.cost_model(layout, np.add(gridder.sample_bytes, more, dtype=float))
         facet = memory.facet_bytes(layout, slots, self._duties)
+        duties, facets = self._duties, layout.facet_count
+        copies = memory.term_copies(facets, duties, self._resources, facet, overhead)
+        shards = duties.shards_per_facet + (copies - 1) * duties.terms
         sub_bands = np.column_stack([boxes.low[SUB_BAND], boxes.high[SUB_BAND]]).astype(np.uint8)
         return Plan(
             layout=layout,
@@ -341,7 +344,7 @@ class _LayoutSearch:
             facet_bytes=facet,
             overhead_bytes=overhead,
             facet_worker_bytes=memory.facet_worker_bytes(
-                self._shards, self._resources, facet, overhead
+                shards * facets, self._resources, facet, overhead
             ),
             chunks=self._reading_order(units, model.batches(boxes) > 1),
             edges=units.edges,
@@ -350,7 +353,8 @@ class _LayoutSearch:
             bundles=self._bundles,
             band_edges=self._duties.band_edges,
             sub_bands=sub_bands if self._duties.band_edges else sub_bands[:0],
-            shards_per_facet=self._duties.shards_per_facet,
+            shards_per_facet=shards,
+            term_copies=copies,
         )
 
     def _reading_order(

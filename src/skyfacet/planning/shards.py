@@ -36,7 +36,7 @@ class Shards:
     """The shards of one pass, numbered in layers that have one for each facet.
 
     The main shards come first, so each has the number of its facet. Then come the sub-bands, and
-    then the terms. With neither, the main shards are whole facets.
+    then the terms, once for each copy of the model. With neither, the main shards are whole facets.
     """
 
     facets: int
@@ -44,10 +44,11 @@ class Shards:
     terms: int = 0
     has_sums: bool = True  # or there are only terms
     band_edges: tuple[float, ...] = ()  # Hz
+    copies: int = 1  # of the terms. Each serves its share of the units.
 
     @property
     def count(self) -> int:
-        return self.summing + self.terms * self.facets
+        return self.summing + self.copies * self.terms * self.facets
 
     @property
     def summing(self) -> int:
@@ -58,6 +59,11 @@ class Shards:
     def serving(self) -> range:
         """Those that serve the model, if the pass has one."""
         return range(self.summing if self.terms else 0, self.count)
+
+    def serving_unit(self, unit: int) -> range:
+        """Return those of them from which this unit reads the model."""
+        each = len(self.serving) // self.copies
+        return self.serving[unit % self.copies * each :][:each]
 
     def reach(self, plan: Plan) -> NDArray[np.bool_]:
         """Return which layers each unit may add to, as [unit, layer].
@@ -82,7 +88,7 @@ class Shards:
         if not (self.sub_bands or self.terms):
             return WHOLE_FACET
         if shard >= self.summing:
-            term = (shard - self.summing) // self.facets
+            term = (shard - self.summing) // self.facets % self.terms
             return Holding(range(0), range(term, term + 1), is_main=False)
         if band := shard // self.facets:
             return Holding(range(band - 1, band), range(0), is_main=False)

@@ -273,7 +273,8 @@ class InvertSchedule(Schedule):
                 size += each.contribution_bytes // gridding.layers
                 subgrids += gridding.result.subgrids / gridding.layers
                 gridding.awaited -= answered
-                self._free_unit_if_added(gridding)
+                if not gridding.awaited:
+                    self._free_unit_if_added(gridding)
         self.pace.record(host, size=len(applied) * sum(each.contribution_bytes for each in units))
         self.counts["exchanged_bytes"] += size * len(applied)
         self.counts["contributions"] += round(subgrids * len(applied))

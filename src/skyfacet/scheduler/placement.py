@@ -35,6 +35,7 @@ class FacetMemoryDemand:
     alone: bool = False  # it is suspected of using more memory than it states
     small: bool = False
     owner: str = ""
+    by_plane: bool = False  # its facets are shards, of which the last are the busiest
 
     def housed(self, homes: Homes) -> "FacetMemoryDemand":
         placed = Counter({worker: len(facets) for worker, facets in homes.items()})
@@ -94,7 +95,8 @@ def assign_facets_to_workers(
 
     Workers end up with counts as equal as their memory allows, and each gets a block of
     consecutive facets, which share rows. A large worker counts as several. A shunned worker is
-    used only when the rest are full.
+    used only when the rest are full. Shards are dealt out in rounds instead, from the last, so
+    that the busiest do not share a worker.
     """
     free = {worker: worker.memory - PROCESS_BYTES - demand.overhead_bytes for worker in workers}
     for other in others:
@@ -120,11 +122,21 @@ def assign_facets_to_workers(
             heapq.heappush(emptiest, rank(worker))
     if unplaced:
         return None
+    if demand.by_plane:
+        return _dealt(demand.homeless, counts)
     blocks, start = {}, 0
     for worker, count in sorted(counts.items()):
         blocks[worker] = demand.homeless[start : start + count]
         start += count
     return blocks
+
+
+def _dealt(shards: Sequence[int], counts: Counter[Worker]) -> Homes:
+    places = sorted((turn, count, each) for each, count in counts.items() for turn in range(count))
+    homes: dict[Worker, list[int]] = {}
+    for (*_, worker), shard in zip(places, reversed(shards), strict=True):
+        homes.setdefault(worker, []).append(shard)
+    return dict(homes)
 
 
 def _relative_sizes(workers: Collection[Worker]) -> dict[Worker, int]:

@@ -464,9 +464,9 @@ class Schedule(ABC):
 
     # Keeping facets resident
 
-    def model_hosts(self) -> Mapping[Worker, Sequence[FacetIncarnation]]:
-        """Return the shards that serve the model, by their hosts. None of them may be away."""
-        return self.facets.hosts_of(self.shards.serving)
+    def model_hosts(self, unit: int) -> Mapping[Worker, Sequence[FacetIncarnation]]:
+        """Return the shards that serve a unit's model, by their hosts. None may be away."""
+        return self.facets.hosts_of(self.shards.serving_unit(unit))
 
     def demand(self, now: float, leaving: Collection[FacetIncarnation] = ()) -> FacetMemoryDemand:
         """Return the run's need for facet memory, as it is now or once the facets `leaving` have

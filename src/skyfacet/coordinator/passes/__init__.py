@@ -39,6 +39,7 @@ async def new_pass(context: PassContext, runs: Runs, fenced: FencedRun, id: str)
         owner=run.owner,
         sample_bytes=plan.sample_bytes,
         by_plane=plan.shards_per_facet > 1,
+        term_copies=plan.term_copies,
     )
     if isinstance(operation, PerFacet):
         materials = await retry_until_available(operation.prepare, job, store)

@@ -138,7 +138,7 @@ class MapPass(ReceiptPass[Map]):
         elif self.schedule.facets.away:  # since the attempt was chosen
             return self.schedule.on_attempt_abandoned(attempt)
         else:
-            hosts = self.schedule.model_hosts()
+            hosts = self.schedule.model_hosts(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.predict, hosts, attempt.unit)
         self.schedule.on_attempt_computed(attempt)
         self._feed(attempt.gridder)

@@ -12,6 +12,13 @@ from skyfacet.state.artifacts import refs_in
 from skyfacet.state.commits import FencedRun
 from skyfacet.workers.facet_worker import FacetWorker, FinishedResult
 
+UNPACED_FACETS = 16
+PERIOD_PER_FACET = 0.02
+"""Seconds between asking for a facet's result, for each unfinished facet beyond those."""
+
+DELAY = 0.03
+"""The most by which that may lengthen a facet's work, as a share of it."""
+
 
 class PerFacetPass(Pass[FacetSchedule, PerFacet]):
     """A pass that measures every facet, decides once, and then finishes each."""
@@ -56,7 +63,10 @@ class PerFacetPass(Pass[FacetSchedule, PerFacet]):
         No call lasts long. A long one would hold one of the few threads that all runs share, and
         at its deadline the worker would be killed, with other users' facets.
         """
+        began = self._now()
         while answer is None:
+            if (crowd := len(self.schedule.facets.current) - UNPACED_FACETS) > 0:
+                await asyncio.sleep(min(crowd * PERIOD_PER_FACET, DELAY * (self._now() - began)))
             answer = await self._call_facet_worker(
                 incarnation, FacetWorker.poll, self.job.id, incarnation
             )

@@ -135,7 +135,7 @@ class ReducePass(Pass[InvertSchedule, Reduce]):
             return
         else:
             self._gridders_idle.clear()
-            hosts = self.schedule.model_hosts() if self._model else {}
+            hosts = self.schedule.model_hosts(attempt.unit) if self._model else {}
             bundles = self.schedule.plan.unit_bundles(attempt.unit)
             result = await self._call_gridder(attempt, Gridder.grid, hosts, bundles, attempt.unit)
         self.schedule.counts.update(result.read)
