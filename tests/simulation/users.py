@@ -136,7 +136,10 @@ class User:
     # Promise 4
 
     def _ingest(self) -> str:
-        """Send the chunks in requests of several sizes. Some chunks are in two of them."""
+        """Send the chunks in requests of several sizes. Some chunks are in two of them.
+
+        The first few are each sent twice at once, as a slow one is, so that the two race to commit.
+        """
         name, size = self._observation, self._random.choice([1, 1, 3, 8])
         opening = name, self._name, POINTING, name, None, CONTENTS
         id = self._ask(lambda api: api.observations.open(*opening)).id
@@ -157,7 +160,7 @@ class User:
             self._counts["chunks acknowledged"] += len(bodies)
 
         with ThreadPoolExecutor(8) as threads:
-            list(threads.map(send, requests))
+            list(threads.map(send, sorted(requests[:3] + requests, key=requests.index)))
         self._ask(lambda api: api.observations.seal(name, len(self._chunks), id))
         return id
 
