@@ -118,14 +118,18 @@ Seeds 820200 to 820259 were run once with all the repairs, and not with the earl
 
 ### Seed 820061
 
-**It is not mended**: its error is 297 sigmas, where cleaning alone has 213 and the true gains 208. Another draw of the noise gives the same. Six antennas see a flare of 164 Jy in one dump, and the gains move it to a sidelobe.
-On one point, any place is exactly a set of phases. The steady sky could tell the places apart, but it is a hundredth as bright, and the errors of amplitude are a tenth.
-The uncorrected dump has 132 Jy at the true place and 150 to 161 at eight others, and the amplitudes misfit by 17.5 to 17.6 Jy at all nine. So the false place needs smaller gains than the true one.
-This prints the survey's place and flux, which are (16.5, 24.0) and 161 Jy, where the flare is at (-0.4, 31.6):
+Six antennas see a flare of 164 Jy in one dump. Its error was 297 sigmas, where cleaning alone has 213 and the true gains 208, and it is now 200. There were two causes.
 
-    python -c "
-    from tests.science.test_sky_survey import Case, places, surveyed
-    flare = surveyed(Case.random(820061)).transients[0]
-    print(places([flare]), flare.fluxes)"
+**The survey put the flare on a sidelobe.** On one point, any place is exactly a set of phases, and the uncorrected dump has 132 Jy at the true place and 150 to 161 at eight others. We first took that for something that the data cannot decide.
+An independent review fitted the dump with free gains and the true steady sky: the chi squared was 116 at the true place, for 117 degrees of freedom, and 1.2 million at the false one. So the flare's beats with the steady sky do decide it.
+Where a snapshot has a second peak of over 0.8 of its first, the survey now seeks the place that fits best with any gains (`closure.py`).
+It was tried on 60 new skies of up to ten antennas with errors of 30 degrees, from seed 832000. Of the 48 flares that it judged, it moved 21. None then agreed less well with the true fringe, and the five worst of those went from between 0.32 and 0.77 to between 0.54 and 1.
 
-The data cannot place this flare. But a run could leave that dump's gains alone, and would then not sharpen the false source, so the bug stays open.
+**That dump then lost its gains.** With the flare in its place the error was still 305. A refinement caps each row's power, and weights a loud row by the inverse of its variance. The cap was a multiple of the weight that was left, so a flare's rows paid twice.
+Their signal to noise fell from 200 to 0.1, and their gains were shrunk to the antennas' means. The cap now uses the weight from before. This change was not tried without the first.
+
+| wrong guess | result |
+|---|---|
+| The final clean stops too soon, after 3 rounds where cleaning alone takes 10 | Going on while the noise fell by 3% gave 223, but broke seeds 9015 and 8187. How deeply a flare's artefacts are cleaned is a matter of chance |
+| The first cycle should not have been doubted | 288 |
+| Later surveys move the flare again | 304 with its place held |

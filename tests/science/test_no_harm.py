@@ -146,6 +146,11 @@ def test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sources():
     assert case.service.selfcal(**case.request).has_gains
 
 
+def test_the_dump_of_a_flare_that_outshines_the_sky_keeps_its_gains():
+    case = Case.random(820061)
+    assert not case.trial(case.service.selfcal(**case.request)).harms
+
+
 def test_the_delays_of_a_misplaced_flare_do_not_move_the_sky():
     case = Case.random(820140)
     assert case.errors(case.service.selfcal(**case.request)).position < 0.1

@@ -24,6 +24,14 @@ def places(sources) -> np.ndarray:
     return np.array([(-each.l, each.m) for each in sources]) / PIXEL
 
 
+@pytest.mark.parametrize("seed", [820061, 832289, 834023])
+def test_a_flare_that_outshines_the_sky_is_not_put_on_a_sidelobe(seed):
+    case = replace(Case.random(seed), degrees=30.0)
+    [true] = (each[:2] for each in case.sources if each.dump is not None)
+    found = [each for each in surveyed(case).transients if each.axis == "time"]
+    assert places(found) == pytest.approx(np.array([true]), abs=0.7)
+
+
 @pytest.mark.parametrize("place", [(64.5, 20), (120, -90), (-70, -480)])
 @pytest.mark.parametrize("array", [{}, REGULAR], ids=["compact", "grating lobes"])
 def test_a_source_outside_is_found_once_and_none_of_its_aliases(place, array):

@@ -165,7 +165,7 @@ class _OpenRows:
     sampling: Sampling
     good: NDArray[np.bool_]  # [row, 2]
     parts: NDArray[np.float32]  # [part, row, column], without the squares
-    shared: Floats  # [row, (W, W |M|^2)]
+    shared: Floats  # [row, (W, W |M|^2, W with the outliers)]
     binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
     heard: NDArray[np.float32]  # [row], the weight in its first chunk, with that of the outliers
     levels: Floats  # [row, LEVEL_SUMS]
@@ -219,14 +219,14 @@ class UnitAntennaSums:
         earlier = self._open.get(block)
         if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
             self._close_rows(self._open.pop(block))
-        kept = heard if shares is None else heard * shares
-        weights = tapered_weights(self._solving, kept, sampling)
+        tapered = tapered_weights(self._solving, heard, sampling)
+        weights = tapered if shares is None else tapered * shares
         rest = model if corrected.patches is None else model - corrected.patches
         whole = model if corrected.added is None else model + corrected.added
         basis = fast_basis(self._table.band, sampling.frequencies).astype(np.float32)
         skies = [rest, *corrected.seen, whole] if corrected.seen else [rest]
         parts = np.array([_loops.sum_along_rows(residuals, weights, sky, basis) for sky in skies])
-        shared = np.column_stack([weights @ basis[0], parts[0, :, POWER.start]])
+        shared = np.column_stack([weights @ basis[0], parts[0, :, POWER.start], tapered @ basis[0]])
         if block in self._open:
             self._open[block].parts += parts
             self._open[block].shared += shared
@@ -257,8 +257,12 @@ class UnitAntennaSums:
             self._close_rows(self._open.popitem()[1])
 
     def _balance(self, shared: NDArray) -> NDArray:
-        """Return each row's factor, which keeps those of an extended sky from ruling the fit."""
-        weight, power = shared.T
+        """Return each row's factor, which keeps those of an extended sky from ruling the fit.
+
+        The cap is by the weight before outliers lost theirs. A bright flare's rows are loud too,
+        and if they were weighted down for both, its gains would be lost.
+        """
+        _, power, weight = shared.T
         most = self._max_power * weight
         return np.divide(most, power, out=np.ones_like(most), where=(power > most) & (most > 0))
 
@@ -320,7 +324,7 @@ class UnitAntennaSums:
 
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""
-        sampling, (weight, power) = each.sampling, each.shared.T
+        sampling, (weight, power, _) = each.sampling, each.shared.T
         assert sampling.antennas is not None
         times = self._locator.times(sampling)
         heard = (times >= 0) & (weight + each.heard > 0) & np.not_equal(*sampling.antennas.T)

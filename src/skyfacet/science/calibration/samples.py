@@ -18,7 +18,7 @@ SAMPLES = 2**18
 SAMPLE = np.dtype(
     [
         *[("rank", "<f8"), ("uvw", "<f8", 3), ("time", "<f8"), ("frequency", "<f8")],
-        *[("value", "<c8"), ("weight", "<f8")],
+        *[("value", "<c8"), ("weight", "<f8"), ("antennas", "<u4", 2)],
     ]
 )
 """The record of one sample, with uvw in wavelengths. Those of the lowest rank are kept."""
@@ -70,6 +70,7 @@ def draw_sample(
     samples = np.empty(count, SAMPLE)
     samples["rank"] = random.random(count) * min(oversampled, 1)
     samples["time"] = 0 if sampling.times is None else sampling.times[rows]
+    samples["antennas"] = 0 if sampling.antennas is None else sampling.antennas[rows]
     samples["frequency"] = sampling.frequencies[channels]
     samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
     samples["value"], samples["weight"] = residuals[rows, channels], weights[rows, channels]

@@ -13,6 +13,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.science.calibration.chain import Floats, Visibilities
+from skyfacet.science.calibration.closure import placed_by_closure
 from skyfacet.science.calibration.directions import Axis, PointSource, Transient
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 
@@ -22,6 +23,7 @@ _MAX_RUNS = 3  # that are tried along each axis, in one search
 _LOUDER, _LOUDER_SIGMAS = 1.1, 5.0  # times the usual median, and that median's own noise
 _MEDIAN_NOISE = 0.72  # relative, of the median size of one complex Gaussian
 PEAKS_TRIED = 4  # since the sidelobes of a snapshot are high
+_AS_HIGH = 0.8  # of the highest peak: errors can lift such a sidelobe above its source
 _MAX_UNEXPLAINED = 0.7  # of a run's excess power: errors of 30 degrees alone leave 0.4
 _LEAST = {False: 0.8, True: 0.3}
 """The shares of the data's usual amplitude that errors of gain may scatter into a false finding, by
@@ -99,7 +101,8 @@ def _fit(
     part = _part_of(sky, axis, edges)
     if not part:
         return None
-    fitted = (part.fit(each.l, each.m, each.pixel) for each in part.peaks(1, 0)[:PEAKS_TRIED])
+    peaks = part.peaks(1, 0)[:PEAKS_TRIED]
+    fitted = (part.fit(each.l, each.m, each.pixel) for each in peaks)
     others = ~_within(sky, axis, edges)
     data = sky.samples["value"][~others]
     point = min(filter(None, fitted), key=partial(_misfit, part, data), default=None)
@@ -117,6 +120,10 @@ def _fit(
         return None
     if _flux_beside(sky, ~others, found) > _STEADY_SHARE * part.flux_of(point):
         return None
+    if axis == "time" and len(peaks) > 1 and peaks[1].height > _AS_HIGH * peaks[0].height:
+        subtract(part, found, -1)
+        point = placed_by_closure(part, data, point)
+        found = _measured(part, replace(found, l=point.l, m=point.m))
     subtract(sky, found)
     return found
 

@@ -1,0 +1,71 @@
+"""Placing a flare that outshines the sky, by what no gains can change.
+
+For one point alone, any place is exactly a set of the antennas' phases, and errors can raise a
+sidelobe of a snapshot above it. Only its beats with the steady sky then tell where it is. They are
+faint, so they show only in what is left once each antenna has the gain that fits best.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+import scipy
+
+from skyfacet.science.calibration.chain import Visibilities
+from skyfacet.science.calibration.directions import PointSource
+from skyfacet.science.calibration.pursuit import Pursuit
+
+_ITERATIONS = 40
+_PLACES_TRIED = 32
+_PLACES_FITTED = 4
+_CLEARLY_BETTER = 0.5  # of the misfit at the first place
+
+
+def placed_by_closure(part: Pursuit, data: Visibilities, point: PointSource) -> PointSource:
+    """Return a flare at the place where it and the steady sky fit best, with any gains.
+
+    Args:
+        part: The samples of the flare's times, less the steady sky.
+        data: [sample], their values with that sky, in Jy.
+        point: The flare at the highest peak, where it stays unless another is clearly better.
+    """
+    steady, flux, pixel = data - part.left, part.flux_of(point), part.image.pixel
+    times = np.unique(part.samples["time"], return_inverse=True)[1]
+    antennas = part.samples["antennas"]
+    ends = np.unique(antennas + times[:, None] * (antennas.max() + 1), return_inverse=True)[1]
+    ends, weights = ends.reshape(-1, 2), part.samples["weight"]
+
+    def misfit(place: np.ndarray) -> float:
+        model = steady + flux * part.wave(*(place * pixel))
+        return float(weights @ np.abs(data - _with_best_gains(data, model, weights, ends)) ** 2)
+
+    def fit(place: np.ndarray) -> scipy.optimize.OptimizeResult:
+        options = {"initial_simplex": place + np.eye(3, 2), "xatol": 0.02, "fatol": np.inf}
+        return scipy.optimize.minimize(misfit, place, method="Nelder-Mead", options=options)
+
+    # To first order, what the gains leave is the steady sky over the flare.
+    alone = _with_best_gains(data, part.wave(point.l, point.m), weights, ends)
+    beats = part.samples.copy()
+    beats["value"] = ((data - alone) * alone.conj()).conj() * steady
+    peaks = Pursuit(beats, part.image, part.band, part.invert).peaks(1, 0)[:_PLACES_TRIED]
+    places = sorted((np.array([each.l, each.m]) / pixel for each in peaks), key=misfit)
+    best = min(map(fit, places[:_PLACES_FITTED]), key=lambda each: each.fun, default=None)
+    if best is None or best.fun >= _CLEARLY_BETTER * misfit(np.array([point.l, point.m]) / pixel):
+        return point
+    l, m = (best.x * pixel).tolist()
+    return replace(point, l=l, m=m)
+
+
+def _with_best_gains(
+    data: Visibilities, model: Visibilities, weights: np.ndarray, ends: np.ndarray
+) -> np.ndarray:
+    """Return g_p conj(g_q) times a model, by StEFCal. `ends` numbers each sample's two gains."""
+    own, other = ends.T.ravel(), ends[:, ::-1].T.ravel()
+    cross, power = weights * data * model.conj(), np.tile(weights * np.abs(model) ** 2, 2)
+    cross, gains = np.r_[cross, cross.conj()], np.ones(ends.max() + 1, complex)
+    gains *= np.sqrt(np.abs(cross).sum() / power.sum())
+    for _ in range(_ITERATIONS):
+        terms = cross * gains[other]
+        tops = np.bincount(own, terms.real) + 1j * np.bincount(own, terms.imag)
+        bottoms = np.bincount(own, power * np.abs(gains[other]) ** 2)
+        gains = (gains + tops / bottoms.clip(1e-300)) / 2
+    return gains[ends[:, 0]] * gains[ends[:, 1]].conj() * model
