@@ -24,6 +24,9 @@ can make a mean that cancels from the data. With more planes such a mean gets a 
 **The continuum is fitted to 64 bins.** A fit to every channel needs the cube transposed, and a broad line is faint in each channel. In bins it stands out, and they are few enough to
 read whole for each strip. On 3,000 simulated spectra, a Gaussian line that peaks at 8 sigmas of a bin lost 2.1% of its flux to a first-order fit. We had guessed under 2%.
 
+**Dynamic spectra are a cube of snapshots.** Summing in the read itself would spare the scratch, but needs sums of places times dumps times channels on the facets. As planes, they have the same
+receipts, digests and recovery for nothing. The sum is NumPy, with a recurrence along even channels: 2.4 ns for a sample at a place, where a native prototype took 0.2. At 1,000 places it would be worth writing that.
+
 ## Speed
 
 [The guide](../docs/cubes.md#speed) has the times. All were taken on four cores of a machine whose others were busy, and repeats differ by 10 to 20%.

@@ -48,6 +48,8 @@ LARGEST_TILE = 2048
 
 CHECKPOINT_SECONDS = 300.0
 
+MAX_PLACES = 1000  # of dynamic spectra
+
 MAX_PORTIONS = 256
 """The most observations in one run, times any sub-bands that are steps. Commits list them all."""
 
@@ -528,6 +530,27 @@ class NewSolve(RequestBody):
     options: RunOptions = Field(default_factory=RunOptions)
 
 
+class NewDynspec(RequestBody):
+    kind: Literal["dynspec"] = "dynspec"
+    owner: Owner
+    observation: str
+    places: list[Direction] = Field(description="1 to 1,000 directions, in J2000 radians.")
+    subtract: Identifier | None = Field(default=None, description="A model or run to take away.")
+    gains: Identifier | None = Field(default=None, description="Correct by this run's gains.")
+    selection: Selection = EVERYTHING
+    options: RunOptions = Field(default_factory=RunOptions)
+
+    @model_validator(mode="after")
+    def _check_places(self) -> Self:
+        if not 0 < len(self.places) <= MAX_PLACES:
+            raise errors.BadInputError(
+                f"Give 1 to {MAX_PLACES:,} places, not {len(self.places):,}."
+            )
+        for each in self.places:
+            check_direction(each)
+        return self
+
+
 class NewRegroup(RequestBody):
     kind: Literal["regroup"] = "regroup"
     owner: Owner
@@ -597,7 +620,7 @@ class SelfcalPlanRequest(RequestBody):
     )
 
 
-NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup
+NewRun = NewInvert | NewPredict | NewSolve | NewSelfcal | NewRegroup | NewDynspec
 
 
 class LiveInfo(ResponseBody):
@@ -678,7 +701,7 @@ class RunObservation(ResponseBody):
 class RunStatus(ResponseBody):
     id: str
     owner: str
-    kind: Literal["invert", "predict", "solve", "selfcal", "regroup"]
+    kind: Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec"]
     observation: str = Field(description="For display: the names, joined by commas.")
     observations: list[RunObservation] = []
     state: Literal["queued", "running", "complete", "failed", "cancelled"]

@@ -18,6 +18,7 @@ from skyfacet.api.schemas import explain
 from skyfacet.cli import (
     cluster,
     drains,
+    dynspec,
     files,
     jobs,
     observations,
@@ -109,6 +110,7 @@ _PANELS: dict[str, list[Callable[..., None]]] = {
         selecting.describe,
         sizing.suggest,
         observations.abandon,
+        dynspec.dynspec,
         jobs.regroup,
         restoring.restore_ms,
     ],

@@ -176,7 +176,10 @@ def export(
             client.check_gains(run, product)  # to be refused before any image is written
         if to_ms and applied and status.kind == "predict":
             raise BadInputError(f"Run {run} is a predict, with one result: leave out --product.")
-        if output and (cube or (status.planes and not product)):
+        if output and status.kind == "dynspec":
+            client.export_dynamic_spectra(run, output)
+            print(f"Wrote {output}.")
+        elif output and (cube or (status.planes and not product)):
             kinds = [product] if product else outputs.planes_beside(status)
             with side_files.replacing_earlier(output, run, inputs):
                 outputs.write_planes(client, run, output, kinds, cube)

@@ -299,6 +299,9 @@ class Api:
         path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
 
+    def spectra_of_dump(self, run: str, dump: int) -> bytes:
+        return self._request("GET", f"{_run_path(run)}/spectra/{dump}", BULK).content
+
     def source_rows(self, run: str, facet: int, columns: int = 6) -> bytes:
         path = f"{_run_path(run)}/sources/{facet}?columns={columns}"
         return self._request("GET", path, BULK).content

@@ -298,6 +298,23 @@ class Client(Jobs):
 
         return export_planes(self, run, Path(path), kinds, progress)
 
+    def dynamic_spectra(self, run: str) -> NDArray[np.floating]:
+        """Download a complete run's spectra, as [place, dump, channel] in Jy/beam.
+
+        They are NaN where there are no data. `planes` gives the times and the frequencies.
+        """
+        import numpy as np
+
+        from skyfacet.client.planes import spectra_by_dump
+
+        return np.stack([each[:-1] for each in spectra_by_dump(self, run)], axis=1)
+
+    def export_dynamic_spectra(self, run: str, path: str | Path) -> None:
+        """Write them as a FITS file, a few dumps at a time, with their weights and their axes."""
+        from skyfacet.client.planes import export_dynamic_spectra
+
+        export_dynamic_spectra(self, run, Path(path))
+
     def plane_exporter(self, status: RunStatus) -> Callable[..., list[Path]]:
         """Return `export_cube` if a run was asked for as one file, and else `export_planes`."""
         return self.export_cube if status.provenance.settings.get("cube") else self.export_planes

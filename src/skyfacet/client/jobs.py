@@ -11,6 +11,7 @@ from pydantic import ValidationError
 
 from skyfacet.api.schemas import (
     MAX_PORTIONS,
+    NewDynspec,
     NewInvert,
     NewPredict,
     NewRegroup,
@@ -181,6 +182,36 @@ class Jobs(Api):
                 fit_order=fit_order,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],
                 pointing=pointing,
+            )
+            return self._queue(new)
+
+    def dynspec(
+        self,
+        name: str,
+        places: Sequence[Direction],
+        options: RunOptions | None = None,
+        *,
+        selection: Selection = EVERYTHING,
+        subtract: AnyModel | None = None,
+        gains: str | None = None,
+        progress: Progress | None = None,
+    ) -> RunStatus:
+        """Queue a run that finds the brightness in every dump and channel, at up to 1,000 places.
+
+        `places` are in J2000 radians. The rest is as for `invert`.
+        """
+        options = options or RunOptions()
+        with self._model_uploader(
+            [name], options, progress, None, selection.centre, may_sum=True
+        ) as stored:
+            new = NewDynspec(
+                owner=self.owner,
+                observation=name,
+                places=list(places),
+                subtract=None if subtract is None else stored(subtract, any_pixels=True),
+                gains=gains,
+                selection=selection,
+                options=options,
             )
             return self._queue(new)
 

@@ -8,6 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
+from numpy.typing import NDArray
+
 from skyfacet.api.schemas import RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import Progress, in_threads, reporting
@@ -127,9 +130,32 @@ def export_cube(
     return list(paths.values())
 
 
+def spectra_by_dump(api: Api, run: str) -> Iterator[NDArray[np.float32]]:
+    """Download each dump of a complete run's spectra in turn, as [place + 1, channel]."""
+    status = api.status(run)
+    if status.kind != "dynspec" or status.state != "complete":
+        raise BadInputError(f"Run {run} has no dynamic spectra: name a complete run of `dynspec`.")
+    rows = len(status.provenance.settings["places"]) + 1
+
+    def fetch(dump: int) -> NDArray[np.float32]:
+        return np.frombuffer(api.spectra_of_dump(run, dump), "<f4").reshape(rows, -1)
+
+    return in_threads(fetch, range(names_of(status).count), _FILES_AT_ONCE)
+
+
+def export_dynamic_spectra(api: Api, run: str, path: Path) -> None:
+    from skyfacet.formats.dynspec import write_dynamic_spectra  # astropy is slow to load
+
+    require_fits(path)
+    dumps, provenance = spectra_by_dump(api, run), api.status(run).provenance.model_dump()
+    places = provenance["settings"].pop("places")  # which have a table of their own
+    label = ImageMetadata(None, {"run": run, "product": "spectra"} | provenance, "Jy/beam")
+    write_dynamic_spectra(path, places, api.planes(run).axes, dumps, label)
+
+
 def require_fits(path: Path) -> None:
     if split_name(path)[1].lower() != ".fits":
-        raise BadInputError("A cube is one FITS file: give -o NAME.fits, or leave out --cube.")
+        raise BadInputError("A cube or a set of spectra is one FITS file: give -o NAME.fits.")
 
 
 def _products(status: RunStatus, kinds: Sequence[str]) -> list[str]:

@@ -94,6 +94,16 @@ class PlaneAxes:
             _intervals(contents, selection, intervals) if intervals > 1 else (),
         )
 
+    @classmethod
+    def finest(cls, contents: Sequence[Contents], selection: Selection) -> Self:
+        """Give each selected channel and each selected dump a cell of its own."""
+        intervals = _intervals(contents, selection, None)
+        if len(intervals) > MAX_PLANES:
+            raise BadInputError(
+                f"A run may have {MAX_PLANES:,} dumps, not {len(intervals):,}: give an --interval."
+            )
+        return cls(_bands(contents, selection, None), intervals)
+
     @property
     def band_count(self) -> int:
         return len(self.bands) or 1
@@ -130,9 +140,12 @@ def even_step(cells: Sequence[AxisCell]) -> float | None:
     return step if max(misses) <= step / 100 else None
 
 
-def _bands(contents: Sequence[Contents], selection: Selection, count: int) -> tuple[AxisCell, ...]:
+def _bands(
+    contents: Sequence[Contents], selection: Selection, count: int | None
+) -> tuple[AxisCell, ...]:
     widths = dict(sorted(channel for each in contents for channel in selection.channels_of(each)))
     channels = list(widths.items())
+    count = count or len(channels)
     if count > len(channels):
         raise BadInputError(
             f"{len(channels)} channels cannot fill {count} sub-bands: ask for fewer."
@@ -144,7 +157,7 @@ def _bands(contents: Sequence[Contents], selection: Selection, count: int) -> tu
 
 
 def _intervals(
-    contents: Sequence[Contents], selection: Selection, count: int
+    contents: Sequence[Contents], selection: Selection, count: int | None
 ) -> tuple[AxisCell, ...]:
     if not (everything := dumps_of(contents)):
         raise BadInputError(
@@ -155,10 +168,13 @@ def _intervals(
         for each, (first, last) in zip(contents, map(selection.times_of, contents), strict=True)
     ]
     dumps = [d for d in everything if any(max(a, d.first) <= min(b, d.last) for a, b in spans)]
+    count = count or len(dumps)
     if count > len(dumps):
         raise BadInputError(f"{len(dumps)} dumps cannot fill {count} intervals: ask for fewer.")
     steps = (late.middle - early.middle for early, late in pairwise(dumps))
-    length = min(filter(None, (each.interval for each in contents)), default=0.0) or min(steps)
+    length = min(filter(None, (each.interval for each in contents)), default=0.0) or min(
+        steps, default=0.0
+    )
     return tuple(
         AxisCell(
             dumps[own.start].first, *band_centre_and_width((d.middle, length) for d in dumps[own])

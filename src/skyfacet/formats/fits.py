@@ -97,6 +97,10 @@ def _history_lines(name: str, value: Any) -> Iterator[str]:
         yield f"{json.dumps(name)[1:-1]} = {json.dumps(value)}"  # so that it is all ASCII
 
 
+def history_cards(label: ImageMetadata) -> list[tuple[str, str]]:
+    return [("HISTORY", line) for line in _history_lines("", label.provenance)]
+
+
 def image_header(
     geometry: ImageGeometry, pointing: Pointing, dtype: str, label: ImageMetadata
 ) -> fits.Header:
@@ -104,8 +108,7 @@ def image_header(
     height, width = geometry.sides
     header.update(sky_keywords(geometry, pointing), NAXIS1=width, NAXIS2=height)
     header.update(label_keywords(label))
-    for line in _history_lines("", label.provenance):
-        header.append(("HISTORY", line), end=True)
+    header.extend(history_cards(label), end=True)
     return header
 
 

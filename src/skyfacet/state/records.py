@@ -56,7 +56,7 @@ _ROUNDING = 1e-12  # of a sum of shares
 
 T = TypeVar("T")
 RunState = Literal["queued", "running", "complete", "failed", "cancelled"]
-RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup"]
+RunKind = Literal["invert", "predict", "solve", "selfcal", "regroup", "dynspec"]
 Priority = Literal["low", "normal", "high", "urgent"]
 
 THIN_DIRTY = "thin-dirty"

@@ -31,7 +31,14 @@ from skyfacet.state.chunk_objects import StoredChunk
 from skyfacet.state.intents import intent_key
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations import Observations
-from skyfacet.state.planes import MEANS, PLANES, plane_objects, plane_problems, read_plane
+from skyfacet.state.planes import (
+    MEANS,
+    PLANES,
+    PlaneRecord,
+    plane_objects,
+    plane_problems,
+    read_plane,
+)
 from skyfacet.state.predictions import PredictedChunks, indexed_objects, read_index
 from skyfacet.state.records import (
     EARLIER,
@@ -134,7 +141,8 @@ def bytes_written(run: Run) -> int:
     held = run.agenda.held_bytes
     if "visibilities" in run.step.makes and not run.step.manifest:  # its chunks stay readable
         held += round(run.step_progress * VISIBILITY_BYTES * run.observation.accepted.visibilities)
-    if (names := run.agenda.planes) and run.step.kind == PLANES and not run.step.manifest:
+    names = run.agenda.planes
+    if names and names.products and run.step.kind == PLANES and not run.step.manifest:
         pixels = run.provenance.settings["image"]["size"] ** 2 * names.count * len(names.products)
         held += round(run.step_progress * 4 * pixels)  # and so do its finished planes
     return held
@@ -534,7 +542,8 @@ class Runs:
         See `Run.products`. The first plane comes with the others behind it.
         """
         name, _, plane = run.resolve_product(product).partition(":")
-        if (cube := run.agenda.planes) and all(name != each.name for each in run.all_steps):
+        cube = run.agenda.planes
+        if cube and cube.products and all(name != each.name for each in run.all_steps):
             return self._plane_manifest(run, cube, product)
         planes = {each.name: 1 for each in run.agenda.forecast}
         planes |= {each.name: each.planes for each in run.steps_ever}
@@ -554,10 +563,14 @@ class Runs:
                 f"Run {run.id} has no product {product}: "
                 f"choose one such as {names.name(first)} to {names.name(last)}."
             )
-        for step in (s for s in run.steps if s.kind == (MEANS if wanted.is_mean else PLANES)):
-            entry = self.catalog.get(receipt_key(run.id, step.name, wanted.plane))
+        return self.plane(run, wanted.plane, wanted.is_mean).images[wanted.product]
+
+    def plane(self, run: Run, number: int, is_mean: bool = False) -> PlaneRecord:
+        """Read the record of one plane or mean of a cube, or raise if it has no receipt."""
+        for step in (s for s in run.steps if s.kind == (MEANS if is_mean else PLANES)):
+            entry = self.catalog.get(receipt_key(run.id, step.name, number))
             if entry and (record := decode(Receipt, entry.value).index):
-                return read_plane(self.store, record).images[wanted.product]
+                return read_plane(self.store, record)
         raise _no_result(run)
 
     def finished_planes(self, run: Run) -> list[int]:

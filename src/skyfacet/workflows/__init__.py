@@ -20,6 +20,7 @@ from skyfacet.workflows.base import RunDocuments, SpareWantedError, Workflow
 from skyfacet.workflows.calibrate import Calibrate
 from skyfacet.workflows.clean import Clean
 from skyfacet.workflows.cube import Cube
+from skyfacet.workflows.cube.dynspec import DynamicSpectra
 from skyfacet.workflows.image import Image
 from skyfacet.workflows.predict import Prediction
 from skyfacet.workflows.regroup import Regroup
@@ -29,6 +30,7 @@ WORKFLOWS: list[type[Workflow]] = [
     Calibrate,
     Clean,
     Cube,
+    DynamicSpectra,
     Image,
     Prediction,
     Regroup,

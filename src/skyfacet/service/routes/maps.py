@@ -113,7 +113,11 @@ def _coverage(context: Context, id: str) -> Coverage:
         farthest = max(farthest, float(np.abs([page["low"][:, :2], page["high"][:, :2]]).max()))
         total += len(page)
     pixel = context.runs.plan(run).layout.image.pixel
-    pixel = run.provenance.settings["image"]["pixel"] if run.agenda.planes else pixel
+    pixel = (
+        run.provenance.settings["image"]["pixel"]
+        if run.kind == "invert" and run.agenda.planes
+        else pixel
+    )
     reach = 1.06 * min(farthest, 0.5 / pixel) or 1.0
     counts = np.zeros((UV_CELLS, UV_CELLS))
     chosen = np.random.default_rng(0).choice(total, min(total, 2**14), replace=False)

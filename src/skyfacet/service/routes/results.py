@@ -291,6 +291,19 @@ def get_sources(
     return Download(context.downloads, ref.size, fetch)
 
 
+@router.get("/spectra/{dump}", response_class=Response, responses=BINARY_RESPONSE)
+def get_spectra(context: Shared, id: Identifier, dump: Index) -> Response:
+    """Download one dump of dynamic spectra, as little-endian float32 [place + 1, channel].
+
+    They are in Jy/beam, and NaN where there is no weight. The last row has the weights.
+    """
+    run = context.runs.get(id)
+    if not (run.kind == "dynspec" and run.agenda.planes and dump < run.agenda.planes.count):
+        raise NotFoundError(f"Run {id} has no spectra of a dump {dump}: see its planes.")
+    [ref] = context.runs.plane(run, dump).arrays
+    return Download(context.downloads, ref.size, lambda: [read(context.store, ref)])
+
+
 @router.get("/predicted")
 def list_predicted_chunks(context: Shared, id: Identifier) -> list[int]:
     """List the predicted chunks that can be read, even while the run is going.

@@ -1,6 +1,7 @@
 """From a user's request to its workflow, with a module for each kind."""
 
 from skyfacet.api.schemas import (
+    NewDynspec,
     NewInvert,
     NewPredict,
     NewSelfcal,
@@ -10,6 +11,7 @@ from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.clean import clean_workflow
 from skyfacet.service.workflows.cube import cube_workflow
+from skyfacet.service.workflows.dynspec import dynspec_workflow
 from skyfacet.service.workflows.image import image_workflow
 from skyfacet.service.workflows.predict import predict_workflow
 from skyfacet.service.workflows.selfcal import selfcal_workflow
@@ -18,10 +20,12 @@ from skyfacet.workflows.base import Workflow
 
 
 def build_workflow(
-    builder: WorkflowBuilder, new: NewInvert | NewPredict | NewSolve | NewSelfcal
+    builder: WorkflowBuilder, new: NewDynspec | NewInvert | NewPredict | NewSolve | NewSelfcal
 ) -> Workflow:
     if isinstance(new, NewPredict):
         return predict_workflow(builder, new)
+    if isinstance(new, NewDynspec):
+        return dynspec_workflow(builder, new)
     if isinstance(new, NewSolve):
         return solve_workflow(builder, new)
     inputs = InvertInputs(builder.context, new)

@@ -10,12 +10,12 @@ from numpy.typing import NDArray
 
 from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
 from skyfacet.data.planes import PlaneAxes, PlaneNames
-from skyfacet.data.sky import ImageGeometry, same_centre
+from skyfacet.data.sky import Direction, ImageGeometry, Stokes, same_centre
 from skyfacet.errors import BadInputError
 from skyfacet.operations import ScatterPlanes
 from skyfacet.operations.base import Dataset, Input, Precision
 from skyfacet.operations.scatter_planes import ScatteringMemory
-from skyfacet.planning import ExtraPassWork, WorkerResources, task_plan
+from skyfacet.planning import ExtraPassWork, Plan, WorkerResources, task_plan
 from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
@@ -69,10 +69,11 @@ def cube_workflow(
     can clean one image, and make dirty sub-bands: those that are few, too large for a gridder, or
     too few for the cores. But any model must have the image's pixels, and a clean restores it.
     """
-    count, centre = new.plane_count, inputs.whole.observation.pointing.direction
+    count = new.plane_count
     stored = builder.stored_image(new.subtract) if new.subtract else None
-    is_elsewhere = stored and not same_centre(stored.pointing.direction, centre, stored.geometry)
-    is_unlike = is_elsewhere or (stored and not new.image.has_pixels_of(stored.geometry))
+    is_unlike = stored and not (
+        _is_centred(stored, inputs) and new.image.has_pixels_of(stored.geometry)
+    )
     could_pass = not (
         is_unlike or new.intervals_out > 1 or (new.cleaning and (stored or count > 1))
     )
@@ -81,25 +82,12 @@ def cube_workflow(
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
     if could_pass and count <= FEW_SUB_BANDS:
         return None
-    selection = inputs.selection
-    if stored and is_elsewhere:  # the data are read about the model's centre, and then shifted
-        selection = replace(selection, centre=stored.pointing.direction)
-    portions = {each: inputs.data_for_stokes(each, selection) for each in inputs.stokes}
-    first = portions[inputs.stokes[0]]
-    model = _model_for(builder, new, first, stored.geometry) if stored else None
     contents = builder.contents() if count > 1 else []
     axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
     if new.cube:
         axes.require_one_file()
-    duties = replace(duties, antialiasing=False, terms=term_count(model)).needing(
-        ScatteringMemory()
-    )
-    duties = builder.fine_enough(duties, model, first, new.options)
-    field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
-    data = {}
-    for stokes, portion in portions.items():
-        plan, resources = builder.planner(portion.source, field, duties, None)
-        data[stokes] = portion, plan
+    scatter = plan_scatter(builder, new, inputs, duties, gains)
+    resources = scatter.resources
     try:
         trial = _fit_plane(builder, new, inputs, axes, resources)
     except TooLittleMemoryError:
@@ -109,35 +97,79 @@ def cube_workflow(
     if could_pass and _passes_are_quicker(new, trial, resources):
         return None
 
-    if model and new.cleaning:
+    if stored and new.cleaning:
         builder.warnings.append(_LACKS_THE_MODEL)
-    recipe, documents = trial.recipe, builder.documents
+    recipe = trial.recipe
     has_means = new.channels_out > 1 and not (new.cleaning or is_for_lines)
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
     smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
-    stored_axes = documents.add("axes", encode(axes))
+    operation, data = scatter.register(builder, axes)
     return Cube(
         names=names,
-        axes=stored_axes,
+        axes=operation.axes,
         recipe=recipe,
-        scatter=ScatterPlanes(
-            axes=stored_axes,
-            model=builder.refer_to(model),
-            gains=gains,
-            centre=centre if is_elsewhere else None,
-        ),
-        data={
-            stokes: documents.dataset(portion.observation, plan, portion.picks)
-            for stokes, (portion, plan) in data.items()
-        },
-        planes=_tasks(builder, inputs.whole, count, trial.seconds, recipe),
+        scatter=operation,
+        data=data,
+        planes=tasks_of(builder, inputs.whole, count, trial.seconds, recipe.gridder_bytes),
         averagings=tuple(_averagings(builder, inputs.whole, names, recipe)),
-        smoothing=_tasks(builder, inputs.whole, count, smoothing, recipe)
+        smoothing=tasks_of(builder, inputs.whole, count, smoothing, recipe.gridder_bytes)
         if new.common_beam
         else None,
         fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
-        scratch_bytes=_scratch_bytes(inputs.whole),
+        scratch_bytes=scratch_bytes(inputs.whole),
     )
+
+
+@dataclass(frozen=True)
+class PlannedScatter:
+    """The pass that reads the data, with its plan for each Stokes parameter."""
+
+    model: StoredImage | None
+    gains: Input | None
+    centre: Direction | None
+    plans: dict[Stokes, tuple[ImageData, Plan]]
+    resources: WorkerResources
+
+    def register(
+        self, builder: WorkflowBuilder, axes: PlaneAxes
+    ) -> tuple[ScatterPlanes, dict[Stokes, Dataset]]:
+        """Make its inputs the run's, and return the operation with its data."""
+        documents, model = builder.documents, builder.refer_to(self.model)
+        stored = documents.add("axes", encode(axes))
+        return ScatterPlanes(axes=stored, model=model, gains=self.gains, centre=self.centre), {
+            stokes: documents.dataset(portion.observation, plan, portion.picks)
+            for stokes, (portion, plan) in self.plans.items()
+        }
+
+
+def plan_scatter(
+    builder: WorkflowBuilder,
+    new: NewInvert,
+    inputs: InvertInputs,
+    duties: ExtraPassWork,
+    gains: Input | None,
+) -> PlannedScatter:
+    """Plan the one read, on the pixels and about the centre of any model that it subtracts."""
+    stored = builder.stored_image(new.subtract) if new.subtract else None
+    selection, centre = inputs.selection, None
+    if stored and not _is_centred(stored, inputs):
+        selection = replace(selection, centre=stored.pointing.direction)
+        centre = inputs.whole.observation.pointing.direction
+    portions = {each: inputs.data_for_stokes(each, selection) for each in inputs.stokes}
+    first, plans = portions[inputs.stokes[0]], {}
+    model = _model_for(builder, new, first, stored.geometry) if stored else None
+    duties = replace(duties, antialiasing=False, terms=term_count(model))
+    duties = builder.fine_enough(duties.needing(ScatteringMemory()), model, first, new.options)
+    field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
+    for stokes, portion in portions.items():
+        plan, resources = builder.planner(portion.source, field, duties, None)
+        plans[stokes] = portion, plan
+    return PlannedScatter(model, gains, centre, plans, resources)
+
+
+def _is_centred(model: StoredImage, inputs: InvertInputs) -> bool:
+    centres = model.pointing.direction, inputs.whole.observation.pointing.direction
+    return same_centre(*centres, model.geometry)
 
 
 def _model_for(
@@ -224,7 +256,9 @@ def _averagings(
     while names.has_means and given > 1:
         made = math.isqrt(given) if given == names.channels > _ONE_STEP_MEAN else 1
         seconds = _TASK_SECONDS + _PIXEL_SECONDS * pixels * given / made
-        yield Averaging(made, _tasks(builder, whole, names.intervals * made, seconds, recipe))
+        yield Averaging(
+            made, tasks_of(builder, whole, names.intervals * made, seconds, recipe.gridder_bytes)
+        )
         given = made
 
 
@@ -257,7 +291,7 @@ def _fit(
 
     def tasks(count: int, planes_read: float, seconds: float = 0.0) -> Dataset:
         seconds += _TASK_SECONDS + _PIXEL_SECONDS * pixels * planes_read
-        return _tasks(builder, whole, count, seconds, recipe)
+        return tasks_of(builder, whole, count, seconds, recipe.gridder_bytes)
 
     return ContinuumFit(
         order=new.fit_order,
@@ -270,16 +304,16 @@ def _fit(
     )
 
 
-def _tasks(
-    builder: WorkflowBuilder, whole: ImageData, count: int, seconds: float, recipe: PlaneRecipe
+def tasks_of(
+    builder: WorkflowBuilder, whole: ImageData, count: int, seconds: float, gridder_bytes: int
 ) -> Dataset:
     """Register a step of so many like units, each of which takes these seconds."""
     sizes = np.full(count, max(whole.observation.accepted.visibilities // count, 1))
-    plan = task_plan(sizes, np.full(count, seconds), recipe.gridder_bytes)
+    plan = task_plan(sizes, np.full(count, seconds), gridder_bytes)
     return builder.documents.dataset(whole.observation, plan, whole.picks)
 
 
-def _scratch_bytes(whole: ImageData) -> int:
+def scratch_bytes(whole: ImageData) -> int:
     pages = whole.source.footprint_pages()
     size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)

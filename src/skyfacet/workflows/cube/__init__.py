@@ -1,7 +1,6 @@
 """The workflow of a cube: read the data once into pieces, and then make each plane as a task."""
 
-from dataclasses import dataclass
-from itertools import count
+from dataclasses import dataclass, replace
 from typing import Any
 
 from skyfacet.data.planes import PlaneNames, PlaneProduct
@@ -13,7 +12,13 @@ from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.cube.fitting import BinPlanes, FitContinuum, SubtractContinuum
 from skyfacet.workflows.cube.plane import PlaneRecipe
-from skyfacet.workflows.cube.tasks import AveragePlanes, ImagePlanes, SmoothPlanes, beam_in
+from skyfacet.workflows.cube.tasks import (
+    AveragePlanes,
+    FromPieces,
+    ImagePlanes,
+    SmoothPlanes,
+    beam_in,
+)
 
 # These live here because a plane takes the steps of other workflows.
 OPERATIONS.extend(
@@ -72,7 +77,15 @@ class Cube(Workflow):
         return self.names
 
     def steps(self, history: StepHistory) -> None:
-        tries = self._image_planes(history)
+        planes = ImagePlanes(
+            axes=self.axes,
+            recipe=self.recipe,
+            plane_count=self.names.count,
+            stokes=tuple(self.data),
+            reports_beams=bool(self.smoothing),
+            is_draft=bool(self.smoothing or self.fit),
+        )
+        tries = from_pieces(history, self.scatter, self.data, planes, self.planes)
         last, given = tries[-1], self.names.channels
         if self.smoothing:
             beams = [b for each in tries if each.finished and (b := beam_in(each.statistics))]
@@ -112,28 +125,6 @@ class Cube(Workflow):
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         return super().max_bytes(forecast) + self.scratch_bytes
 
-    def _image_planes(self, history: StepHistory) -> list[StepOutcome]:
-        """Scatter and image, and do both again for any planes whose pieces the store has lost."""
-        tries = list[StepOutcome]()
-        for number in count(1):
-            suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
-            planes = ImagePlanes(
-                axes=self.axes,
-                recipe=self.recipe,
-                plane_count=self.names.count,
-                scattered=self._scatter(history, suffix),
-                stokes=tuple(self.data),
-                earlier=earlier,
-                is_last_try=number == TRIES,
-                reports_beams=bool(self.smoothing),
-                is_draft=bool(self.smoothing or self.fit),
-            )
-            tries.append(history.run(f"planes{suffix}", planes, self.planes))
-            if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
-                break
-            history.warnings.append("The store lost some scratch, so the data are read again.")
-        return tries
-
     def _subtract_continuum(
         self, history: StepHistory, fit: ContinuumFit, planes: Input
     ) -> StepOutcome:
@@ -147,22 +138,41 @@ class Cube(Workflow):
         )
         return history.run("lines", lines, fit.subtracting)
 
-    def _scatter(self, history: StepHistory, suffix: str) -> tuple[Input, ...]:
-        several = len(self.data) > 1
-        return tuple(
-            history.run(f"{stokes}-" * several + f"pieces{suffix}", self.scatter, data).result
-            for stokes, data in self.data.items()
-        )
-
     def _warn(self, history: StepHistory, tries: list[StepOutcome], last: StepOutcome) -> None:
         for option, sentence in _SHORTFALLS.items():
             if planes := round(sum(each.statistics.get(f"{option}_planes", 0) for each in tries)):
                 history.warnings.append(sentence.format(f"{planes} of {self.names.count} planes"))
-        wanted = self.recipe.precision.wanted
-        if (reached := max(each.statistics["accuracy"] for each in tries)) > wanted:
+        if reached := max(each.statistics["missed_accuracy"] for each in tries):
             history.warn_of_accuracy("Some plane", reached)
-        elif (reached := last.statistics["accuracy"]) > wanted:
+        elif reached := last.statistics["missed_accuracy"]:
             history.warnings.append(
                 f"The sub-bands so nearly cancel that their mean may be wrong by {reached:.0e} of "
                 "its peak: for that image, invert without --channels-out."
             )
+
+
+def from_pieces(
+    history: StepHistory,
+    scatter: ScatterPlanes,
+    data: dict[Stokes, Dataset],
+    making: FromPieces,
+    planes: Dataset,
+) -> list[StepOutcome]:
+    """Scatter the data and make the planes, and do both again for any whose pieces were lost.
+
+    Returns:
+        Each step that has made planes.
+    """
+    tries = list[StepOutcome]()
+    for number in range(1, TRIES + 1):
+        suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
+        scattered = tuple(
+            history.run(f"{stokes}-" * (len(data) > 1) + f"pieces{suffix}", scatter, own).result
+            for stokes, own in data.items()
+        )
+        making = replace(making, scattered=scattered, earlier=earlier, is_last_try=number == TRIES)
+        tries.append(history.run(f"planes{suffix}", making, planes))
+        if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
+            break
+        history.warnings.append("The store lost some scratch, so the data are read again.")
+    return tries

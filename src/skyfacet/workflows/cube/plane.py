@@ -25,6 +25,7 @@ from skyfacet.state.planes import PlaneRecord
 from skyfacet.state.records import Observation, Step, encode
 from skyfacet.state.runs import count_mismatches
 from skyfacet.store import Ref
+from skyfacet.system import allocator
 from skyfacet.transform.layout import FACET_QUANTA
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import Clean
@@ -83,15 +84,14 @@ class PlaneRecipe:
         return make_plan(self.image, footprints, _resources(half + shift, half - shift), options)
 
     def cleaning_plan(self, plan: Plan, footprints: NDArray[np.void]) -> Plan:
-        """Likewise for minor cycles, which have all the room but the transform's workspace."""
+        """Likewise for minor cycles, which have all the room that the samples leave."""
         assert self.cleaning
         multiscale, tile = bool(self.cleaning.multiscale), PIXEL_BYTES * self.image.size**2
         # One facet has the fewest boxes, each of which is padded and has margins.
         quantum = math.ceil(self.image.size / FACET_QUANTA)
         whole = replace(plan, layout=replace(plan.layout, facets_per_axis=1, quantum=quantum))
-        workspace = plan.sample_bytes + memory.tower_bytes(plan.layout)
         return for_cleaning(
-            whole, _resources(0, self._room_beside(footprints) - workspace), multiscale, tile
+            whole, _resources(0, self._room_beside(footprints, 1)), multiscale, tile
         )
 
     @property
@@ -101,13 +101,13 @@ class PlaneRecipe:
         fixed = memory.PROCESS_BYTES + memory.IO_BYTES + held * PIXEL_BYTES * self.image.size**2
         return max(self.gridder_bytes - fixed, 0)
 
-    def _room_beside(self, footprints: NDArray[np.void]) -> int:
-        """Return what these samples leave of it, allowing for the sorting of their loads."""
+    def _room_beside(self, footprints: NDArray[np.void], copies: int = 3) -> int:
+        """Return what these samples leave of it. A load has three `copies` while it is sorted."""
         rows, channels = (
             footprints["rows"].astype(np.int64),
             footprints["channels"].astype(np.int64),
         )
-        return self._room - 3 * len(self.images) * min(
+        return self._room - copies * len(self.images) * min(
             int(rows @ (32 + 12 * channels)), self.load_bytes
         )
 
@@ -229,6 +229,8 @@ class _PlaneSteps(StepHistory):
         plan, means = self._plans[data.plan], self._means
         if not isinstance(operation, Reduce):
             plan = self._recipe.cleaning_plan(plan, samples.footprints)
+            allocator.drop_pages(means.workspace.scratch(0))  # that plan counts on their room
+            allocator.drop_pages(means.workspace.store(0))
         job = replace(
             self._job,
             observation=data.observation,

@@ -35,7 +35,7 @@ from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.science.common_beam import common_beam, smoothed
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
-from skyfacet.state.pieces import LostPieceError, PieceFinder, Scratch
+from skyfacet.state.pieces import LostPieceError, PieceFinder, SampleSums, Scratch
 from skyfacet.state.planes import (
     MEANS,
     PLANES,
@@ -70,8 +70,6 @@ class _PlaneTasks(Rewrite):
     MAKES: ClassVar[tuple[ArtifactKind, ...]] = ("planes",)
 
     axes: Ref  # the encoded `PlaneAxes`
-    recipe: PlaneRecipe
-    reports_beams: bool = False  # and then its statistics have one that encloses them all
     is_draft: bool = False  # a later step changes its images, so they are not the run's products
 
     @property
@@ -83,9 +81,6 @@ class _PlaneTasks(Rewrite):
     def count(self) -> int:
         """How many planes it makes."""
 
-    def result_bytes(self, data: Dataset) -> int:
-        return PIXEL_BYTES * self.recipe.image.size**2 * len(self.recipe.products) * self.count
-
     def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
         return [receipt.index, *tiles_of_plane(store, receipt.index)] if receipt.index else []
 
@@ -95,6 +90,45 @@ class _PlaneTasks(Rewrite):
     def _written(self, unit: RewriteUnit, data: Bytes) -> Ref:
         key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
         return write_new(unit.store, [key], data)[0]
+
+    def _result(
+        self,
+        gathered: PassResults,
+        counted: Tally,
+        earlier: list[Ref | None] | None = None,
+        scattered: tuple[Ref, ...] = (),
+    ) -> Result:
+        """List the planes' records, with any from an `earlier` try, and sum up their reports."""
+        receipts: list[Receipt] = gathered.materials.receipts()
+        pairs = zip(receipts, earlier or [None] * self.count, strict=True)
+        records = [receipt.index or before for receipt, before in pairs]
+        reports = [
+            decode(dict[str, float], each.report.encode()) for each in receipts if each.report
+        ]
+        counts = Counter(name for each in reports for name in each if name in _COUNTED)
+        if counts["blank"] == self.count:
+            raise BadInputError(NOTHING_TO_IMAGE)
+        statistics = {f"{name}_planes": float(count) for name, count in counts.items()}
+        statistics["missing_planes"] = records.count(None)
+        if beams := list(filter(None, map(beam_in, reports))):
+            statistics |= dict(zip(_BEAM, astuple(common_beam(beams)), strict=True))
+        statistics["missed_accuracy"] = max([0, *(each.get("accuracy", 0) for each in reports)])
+        listing = write_document(
+            gathered.store, gathered.job.run, "planes", encode(PlaneList(records))
+        )
+        planes = StoredPlanes(listing, scattered)
+        return Result(replace(gathered, counted=(counted,)).manifest(planes=planes), statistics)
+
+
+@dataclass(frozen=True, kw_only=True)
+class _ImageTasks(_PlaneTasks):
+    """An operation whose planes are images."""
+
+    recipe: PlaneRecipe
+    reports_beams: bool = False  # and then its statistics have one that encloses them all
+
+    def result_bytes(self, data: Dataset) -> int:
+        return PIXEL_BYTES * self.recipe.image.size**2 * len(self.recipe.products) * self.count
 
     def _store_plane(
         self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, warnings: list[str]
@@ -123,43 +157,13 @@ class _PlaneTasks(Rewrite):
             encode(figures).decode() if figures else "",
         )
 
-    def _result(
-        self,
-        gathered: PassResults,
-        counted: Tally,
-        earlier: list[Ref | None] | None = None,
-        scattered: tuple[Ref, ...] = (),
-    ) -> Result:
-        """List the planes' records, with any from an `earlier` try, and sum up their reports."""
-        receipts: list[Receipt] = gathered.materials.receipts()
-        pairs = zip(receipts, earlier or [None] * self.count, strict=True)
-        records = [receipt.index or before for receipt, before in pairs]
-        reports = [
-            decode(dict[str, float], each.report.encode()) for each in receipts if each.report
-        ]
-        counts = Counter(name for each in reports for name in each if name in _COUNTED)
-        if counts["blank"] == self.count:
-            raise BadInputError(NOTHING_TO_IMAGE)
-        statistics = {f"{name}_planes": float(count) for name, count in counts.items()}
-        statistics["missing_planes"] = records.count(None)
-        if beams := list(filter(None, map(beam_in, reports))):
-            statistics |= dict(zip(_BEAM, astuple(common_beam(beams)), strict=True))
-        wanted = self.recipe.precision.wanted
-        statistics["accuracy"] = max([wanted, *(each.get("accuracy", 0) for each in reports)])
-        listing = write_document(
-            gathered.store, gathered.job.run, "planes", encode(PlaneList(records))
-        )
-        planes = StoredPlanes(listing, scattered)
-        return Result(replace(gathered, counted=(counted,)).manifest(planes=planes), statistics)
-
 
 @dataclass(frozen=True, kw_only=True)
-class ImagePlanes(_PlaneTasks):
-    """The operation that images each plane from its pieces, and cleans it if that is asked for."""
+class FromPieces(_PlaneTasks):
+    """An operation that makes each plane from its pieces."""
 
     plane_count: int
-    scattered: tuple[Input, ...]  # for each Stokes parameter
-    stokes: tuple[Stokes, ...]
+    scattered: tuple[Input, ...] = ()  # for each Stokes parameter
     earlier: Input | None = None  # a try that lacked some pieces. Its planes are not made again.
     is_last_try: bool = False  # otherwise a plane that lacks a piece is left for the next
 
@@ -167,18 +171,19 @@ class ImagePlanes(_PlaneTasks):
     def count(self) -> int:
         return self.plane_count
 
+    @abstractmethod
+    def make(self, unit: RewriteUnit) -> Receipt:
+        """Make and store one plane, and call `_require_all_samples` before storing it."""
+
     def rewrite(self, unit: RewriteUnit) -> Receipt:
         if self.earlier and unit.cached(self._earlier_records)[unit.index]:
             return Receipt(Tally())
-        held = OverlayStore(unit.store)
         try:
-            return self._store_plane(unit, held, *self._make(unit, held))
+            return self.make(unit)
         except LostPieceError:
             if self.is_last_try:
                 raise
             return Receipt(Tally())
-        finally:
-            held.objects.clear()
 
     def result(self, gathered: PassResults) -> Result:
         store = gathered.store
@@ -188,6 +193,33 @@ class ImagePlanes(_PlaneTasks):
         off_grid += self.earlier.read(store).counted[0].off_grid if self.earlier else 0
         counted = sum((each.counted[0] for each in manifests), Tally(off_grid=off_grid))
         return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
+
+    def _require_all_samples(self, unit: RewriteUnit, found: list[SampleSums]) -> None:
+        sent = (each.scratch.sums_of(unit.index) for each in unit.cached(self._finders))
+        for problem in sample_mismatches(unit.index, found, sent):
+            raise ConflictError(problem)
+
+    def _finders(self, job: Job, store: Store) -> list[PieceFinder]:
+        lists = (each.read(store).scattered[0] for each in self.scattered)
+        return [PieceFinder(decode(Scratch, read(store, each))) for each in lists]
+
+    def _earlier_records(self, job: Job, store: Store) -> list[Ref | None]:
+        assert self.earlier
+        return _records_or_gaps(self.earlier, store)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ImagePlanes(FromPieces, _ImageTasks):
+    """The operation that images each plane from its pieces, and cleans it if that is asked for."""
+
+    stokes: tuple[Stokes, ...]
+
+    def make(self, unit: RewriteUnit) -> Receipt:
+        held = OverlayStore(unit.store)
+        try:
+            return self._store_plane(unit, held, *self._make(unit, held))
+        finally:
+            held.objects.clear()
 
     def _make(self, unit: RewriteUnit, held: OverlayStore) -> tuple[PlaneRecord, list[str]]:
         with suppress(TooLittleMemoryError):
@@ -204,28 +236,18 @@ class ImagePlanes(_PlaneTasks):
             PlaneSamples(unit.store, unit.threads, own, recipe.image, recipe.load_bytes, sorts)
             for own in pieces
         ]
-        sent = (each.scratch.sums_of(plane) for each in finders)
-        for problem in sample_mismatches(plane, (each.sums for each in samples), sent):
-            raise ConflictError(problem)
+        self._require_all_samples(unit, [each.sums for each in samples])
         where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
         pointings = [replace(where, stokes=each) for each in self.stokes]
         means = InProcess(held, unit.cached(self._workspace), unit.check)
         return make_plane(recipe, samples, pointings, unit.job, means)
-
-    def _finders(self, job: Job, store: Store) -> list[PieceFinder]:
-        lists = (each.read(store).scattered[0] for each in self.scattered)
-        return [PieceFinder(decode(Scratch, read(store, each))) for each in lists]
-
-    def _earlier_records(self, job: Job, store: Store) -> list[Ref | None]:
-        assert self.earlier
-        return _records_or_gaps(self.earlier, store)
 
     def _workspace(self, job: Job, store: Store) -> Workspace:
         return Workspace()
 
 
 @dataclass(frozen=True, kw_only=True)
-class DerivedPlanes(_PlaneTasks):
+class DerivedPlanes(_ImageTasks):
     """An operation that works on the planes of an earlier step, and counts what that counted."""
 
     source: Input

@@ -11,7 +11,7 @@ const OFFERED = ["image", "dirty", "residual", "model", "psf"];
 
 /** Null unless the run is complete. `size` is that of its images. */
 export function downloads(run, size) {
-  if (run.state !== "complete" || run.kind === "regroup") return null;
+  if (run.state !== "complete" || ["regroup", "dynspec"].includes(run.kind)) return null;
   const images = OFFERED.filter((name) => run.cycles.length || run.products.includes(name));
   const button = (name) =>
     h("button", { "data-download": name, "data-run": run.id }, `Download ${name}`);

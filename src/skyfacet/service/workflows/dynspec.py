@@ -1,0 +1,45 @@
+"""From a request for dynamic spectra to its workflow."""
+
+from dataclasses import replace
+
+from skyfacet.api.schemas import NewDynspec, NewInvert
+from skyfacet.data.planes import PlaneAxes
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
+from skyfacet.service.inputs import InvertInputs
+from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
+from skyfacet.service.workflows.cube import plan_scatter, scratch_bytes, tasks_of
+from skyfacet.state.pieces import OBJECT_BYTES
+from skyfacet.state.records import encode
+from skyfacet.workflows.cube.dynspec import DynamicSpectra, Places, SumPlaces
+
+_ANY_IMAGE = ImageGeometry(256, 1e-5)  # since the scatter is planned as a pass, and none is made
+_SECONDS_PER_SUM = 2e-9  # of one sample at one place
+_VALUE_BYTES = 32  # of a dump's sums, with those of one piece
+
+
+def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectra:
+    reading = NewInvert(image=_ANY_IMAGE, **{k: v for k, v in new if k not in ("kind", "places")})
+    inputs = InvertInputs(builder.context, reading)
+    builder.observation, whole = inputs.whole.observation, inputs.whole
+    found = builder.find_gains(new.gains)
+    gains = builder.documents.gains(found) if found else None
+    duties = duties_of(reading).needing(builder.chain_size(found))
+    axes = PlaneAxes.finest(builder.contents(), new.selection)
+    scatter = plan_scatter(builder, reading, inputs, duties, gains)
+    count, values = len(axes.intervals), (len(new.places) + 1) * len(axes.bands)
+    sums = whole.observation.accepted.visibilities * (len(new.places) + 10) / count
+    memory = PROCESS_BYTES + IO_BYTES + 4 * OBJECT_BYTES + _VALUE_BYTES * values
+    operation, data = scatter.register(builder, replace(axes, bands=()))
+    return DynamicSpectra(
+        scatter=operation,
+        data=data,
+        summing=SumPlaces(
+            axes=builder.documents.add("axes", encode(axes)),
+            plane_count=count,
+            places=builder.documents.add("places", encode(Places(list(new.places)))),
+            values=values,
+        ),
+        dumps=tasks_of(builder, whole, count, 0.02 + _SECONDS_PER_SUM * sums, memory),
+        scratch_bytes=scratch_bytes(whole),
+    )
