@@ -47,3 +47,41 @@ The whole plan has 139,000 units and 84 TB of exchange, and a node's workers may
   Those sums are not in the exchange above. At 0.9 solutions a row they add about 19 TB to a full pass that solves with 10 directions, and 31 TB with 20.
 - **Model images in single precision**, which the taper's correction would magnify beyond the error budget.
 - We first blamed the many tiny units on the halving at the end of a pass. Turning that off removed only 400 of them.
+
+## Refolding
+
+The planner refused a plan only if refolding took 10 times the rest of the pass and over 10 minutes, and even then accepted it if 12 more slots would not have helped.
+Its estimate took every plane in a window of units to be visited alike, and counted each refold for all the sub-bands, so it could not be trusted with a tighter rule.
+We replayed plans through a facet's cache of spectra, with each unit starting when a gridder is free, and counted the folds of a term of the model.
+
+| plan, w-planes | slots | replayed folds | old estimate of refolds | new |
+|---|---|---|---|---|
+| the true run, 10 | 4 | 13 | 441 | 364 |
+| | 3 | 27 | 13,655 | 3,434 |
+| | 2 | 807 | 70,104 | 11,366 |
+| its 64th, 5 | 3 | 5 | 2,682 | 16 |
+| 100 antennas in 2 dumps, 4 | 3 | 57 | 427 | 86 |
+| | 1 | 1,159 | 1,405 | 1,364 |
+| 400 antennas in 6 dumps, 6 | 3 | 6 | 72 | 310 |
+
+The new estimate counts the visits to planes beyond a stretch's most visited ones, in the order that units really go in. It is still high, which leaves room for stragglers.
+A plan is now refused whenever refolding would take over twice the rest of the pass and over two minutes, with the memory that would do. A one-way sweep refolded no less, and ended 3% later.
+
+## The thinned pass
+
+A 64th of the data has 26,600 units where it had 61,000, and holds all its 5 w-planes, so it never refolds. **But its transform costs a 16th of a full pass, and not a 64th**, and its exchange is 27 TB.
+Its chunks are spread over the whole of (u, v, w) in every sub-band, so the units' images cover as much with a 64th of the rays. Only a sample that kept whole regions and left others empty could be in proportion.
+That would change its PSF, and was not tried.
+
+The rehearsal also found a dense unit of that pass that alone outlasted it. Gains cost the same for each visibility, and the costs had left them out. They now have them.
+
+## The time of planning
+
+| change | CPU seconds, on a crowded machine |
+|---|---|
+| no chunk is cut, so none is read | not timed apart |
+| footprints are joined as bytes, and merged once, 32,768 at a time | reading and grouping: 84 to 57, the latter from a quarter of the table |
+| the layout is chosen on a tree that goes on with one unit in 11, and the table is then cut once | 87 to 111 before, and 48 to 57 after |
+
+That tree's units cost 30% less than the whole plan's, since a few sparse regions weigh much. It ranks layouts well enough, as they differ by only 1%.
+So small a difference left the choice to chance, between 76 and 94 TB of exchange. A vast plan now also counts its links' time.

@@ -184,7 +184,7 @@ class _Sampler:
         in_full = sum(65 * each.present.size for each in slow)  # as if none were zero
         return _Sample(
             visibilities=float(own.visibilities[0]),
-            planned_seconds=plan.costs[number]
+            planned_seconds=plan.transform_costs[number]
             * (estimates.seconds(own) / estimates.seconds(whole))[0],
             planned_bytes=estimates.exchange_bytes(own)[0],
             transform_seconds=unit.in_transform.seconds,
@@ -252,7 +252,9 @@ def measure(step: Step, plan: Plan, table: SimulatedTable, store: Store) -> Pass
     by_area = plan.exchange_bytes / mean.planned_bytes
     by_size = plan.visibilities / mean.visibilities
     return PassCosts(
-        transform_seconds=mean.transform_seconds * float(plan.costs.sum()) / mean.planned_seconds,
+        transform_seconds=mean.transform_seconds
+        * float(plan.transform_costs.sum())
+        / mean.planned_seconds,
         other_seconds=mean.other_seconds * by_size,
         sent_bytes=mean.image_bytes * by_area,
         term_bytes=mean.term_bytes * (by_size if "gains" in step.makes else by_area),

@@ -85,7 +85,7 @@ class Workload:
 
     @cached_property
     def units(self) -> list[UnitWork]:
-        shares = self.plan.costs / self.whole.costs.sum()
+        shares = self.plan.transform_costs / self.whole.transform_costs.sum()
         reach = self.reach[:, 1:].sum(axis=1)
         return list(map(self._unit, shares.tolist(), self.plan.sizes.tolist(), reach.tolist()))
 

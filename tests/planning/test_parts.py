@@ -131,7 +131,7 @@ def test_an_observation_with_too_many_parts_is_told_to_regroup(monkeypatch):
         plan_for(*pushed(262, 1000, count=3))
 
 
-def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_smaller_facets() -> None:
+def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_shards() -> None:
     simulation = Simulation("karoo", 1, dumps=1)
     middle, width = simulation.pointing.frequency, simulation.pointing.bandwidth
     edges = middle + width * np.linspace(-0.5, 0.5, 9)
@@ -145,7 +145,8 @@ def test_a_spectrum_at_the_true_size_fits_500_nodes_by_way_of_smaller_facets() -
 
     options = PlanOptions(duties=duties)
     plan = plan_with_parts(simulation.image, simulation.footprints(), nodes, options, sampling)
-    assert 64 < plan.layout.facet_count <= 500 and plan.slots >= 2
+    assert plan.layout.facet_count <= 500 < plan.shard_count and plan.slots >= 2
+    assert plan.refold_seconds < plan.pass_seconds / 2
     assert plan.gridder_bytes < nodes.gridder_memory
     assert for_cleaning(plan, nodes, True, 0, (8, 4)).facet_worker_bytes < nodes.facet_memory
 

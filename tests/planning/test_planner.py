@@ -9,7 +9,9 @@ from hypothesis import strategies as st
 
 from skyfacet.data import chunks, ordering
 from skyfacet.errors import BadInputError, ConflictError
-from skyfacet.planning import Plan, PlanOptions, WorkerResources, make_plan, memory
+from skyfacet.planning import Plan, PlanOptions, WorkerResources, costs, make_plan, memory, shapes
+from skyfacet.planning.boxes import chunk_boxes
+from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.simulate import Simulation
 from tests.support.geometries import examples
 from tests.support.samples import GIB, Samples, band, geometry
@@ -153,6 +155,31 @@ def test_a_pass_that_would_keep_folding_its_planes_is_refused_with_the_memory_th
     roomy = replace(cramped, facet_memory=int(advised.replace(",", "")) * MIB)
     plan = make_plan(image, footprints, roomy)
     assert plan.fold_seconds < 2 * plan.costs.sum()
+
+
+@pytest.mark.parametrize("gibibytes", [5.5, 6.5, 8, 12])
+def test_no_plan_is_accepted_that_mostly_folds_its_planes_again(gibibytes):
+    """A facet's spectra are replayed, with each unit starting when a gridder is free."""
+    simulation = Simulation("karoo", 2, antennas=100, dumps=4)
+    footprints, cluster = simulation.footprints(), WorkerResources(128, 32, 8 * GIB, 0)
+    cluster = replace(cluster, facet_memory=int(gibibytes * GIB))
+    try:
+        plan = make_plan(simulation.image, footprints, cluster)
+    except TooLittleMemoryError as refusal:
+        assert "again and again" in str(refusal)
+        plan = make_plan(simulation.image, footprints, refusal.enough)
+    units = chunk_boxes(plan.layout, footprints).merged(plan.chunks, plan.edges[:-1])
+    (first, last), free, ends = shapes.plane_range(plan.layout, units), np.zeros(128), []
+    for cost in plan.costs:
+        free[gridder := free.argmin()] += cost
+        ends.append(free[gridder])
+    held, folds = list[int](), 0
+    for unit in np.argsort(ends):
+        for plane in sorted(range(first[unit], last[unit] + 1), key=lambda e: e not in held):
+            folds += plane not in held
+            held = [*(each for each in held if each != plane), plane][-plan.slots :]
+    once, each = plan.layout.plane_count, costs.fold_seconds(plan.layout)
+    assert (folds - once) * each < plan.costs.sum() + once * each
 
 
 def test_a_crowd_of_gridders_finishes_together_although_units_go_plane_by_plane():

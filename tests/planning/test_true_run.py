@@ -12,7 +12,15 @@ from skyfacet.errors import BadInputError
 from skyfacet.operations.density import WeighingMemory
 from skyfacet.operations.invert import CorrectingMemory
 from skyfacet.operations.refine_memory import ChainSize, RefiningMemory
-from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, groups, parts, planner
+from skyfacet.planning import (
+    ExtraPassWork,
+    PlanOptions,
+    WorkerResources,
+    costs,
+    groups,
+    parts,
+    planner,
+)
 from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.science.calibration import Calibration, GainSolveSetup, Refinement
 from skyfacet.science.calibration.selfcal import Strategy
@@ -67,6 +75,13 @@ def test_with_a_spectrum_each_unit_has_one_sub_band_and_no_chunk_is_cut(karoo, m
     assert {plan.unit_sub_bands(unit) for unit in range(plan.unit_count)} == {
         range(band, band + 1) for band in range(6)
     }
+
+
+def test_no_dense_unit_of_a_pass_with_gains_outlasts_the_pass(karoo, monkeypatch):
+    """Gains cost the same for every visibility, where the transform costs dense data far less."""
+    plan = plan_for(*karoo, monkeypatch)
+    seconds = 2 * plan.transform_costs + costs.CHAIN_VISIBILITY * plan.sizes
+    assert seconds.max() < 1.3 * seconds.sum() / CLUSTER.gridders
 
 
 def test_chunks_that_ingest_has_cut_are_refused_without_advice_to_regroup(karoo, monkeypatch):

@@ -133,11 +133,9 @@ def test_a_sample_decides_on_the_number_of_parts_only_with_a_margin(share, error
 
 
 def test_an_accepted_run_that_would_refold_is_planned_with_a_warning(service, context, monkeypatch):
-    def refuse(*_: object) -> None:
-        raise TooLittleMemoryError("It would refold.")
-
+    refusal = TooLittleMemoryError("It would refold.")
     monkeypatch.setattr(planner, "_mostly_refolds", lambda *_: True)
-    monkeypatch.setattr(planner, "_refuse_if_more_slots_help", refuse)
+    monkeypatch.setattr(planner, "_refolding_error", lambda *_: refusal)
     service.client.submit("run", INVERT)
     run = planned(context, "run")
     assert not run.lacks_plan and "It would refold." in run.warnings

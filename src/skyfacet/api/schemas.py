@@ -613,7 +613,7 @@ class SelfcalPlanRequest(RequestBody):
         default=128,
         ge=1,
         le=1e5,
-        description="Of memory, a quarter of it for facets.",
+        description="Of memory, shared out as a node does by default.",
     )
     terabytes: float | None = Field(
         default=None, gt=0, le=1e4, description="Plan for an observation like it, but this long."

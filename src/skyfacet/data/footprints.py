@@ -28,7 +28,8 @@ class ChannelBlocks:
         columns = windows, summaries["first_channel"], summaries["footprint"]["channels"]
         shape = [int(each.max(initial=0)) + 1 for each in columns]
         keys = np.ravel_multi_index(columns, shape)
-        distinct = np.unique(keys)
+        distinct = np.sort(keys)  # which is several times as fast as `np.unique`
+        distinct = distinct[np.diff(distinct, prepend=-1) != 0]
         windows, firsts, counts = np.unravel_index(distinct, shape)
         blocks = np.column_stack([self._numbers[windows], firsts, counts])
         return list(map(tuple, blocks.tolist())), distinct.searchsorted(keys)

@@ -124,11 +124,8 @@ class UvBoundingBoxes:
         return type(self)(self.bounds.take(indices, axis=-1), self.counts.take(indices, axis=-1))
 
     def thinned(self, most: int) -> Self:
-        """Return at most `most` evenly spaced boxes, with their counts scaled up to
-        stand for all.
-        """
-        sample = self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
-        return sample.scaled(len(self) / len(sample))
+        """Return at most `most` evenly spaced boxes."""
+        return self.take(np.linspace(0, len(self) - 1, min(most, len(self))).astype(int))
 
     def scaled(self, factors: Floats | float) -> Self:
         """Return the same boxes, with their counts multiplied by `factors`."""

@@ -24,13 +24,6 @@ SECONDS_FOR_EACH = TimeTerms(gridding=2.31, reading=1.28e-09, fetching=3.76e-09)
 USUAL_PASSES = 16
 """About how many passes a self-calibration makes, thinned or not."""
 
-SELFCAL_PASS_COST = 5.0
-"""The cost of predicting spectra and imaging sub-bands, over that of an invert."""
-
-CHAIN_SECONDS = 1.4e-7
-"""Of a core, for each visibility, to apply and refine a chain of gains. With the two figures above,
-it gives the 270 ns that such a pass took on a crowded machine: see journal/recipe.md."""
-
 
 def source_of(streamed: bool, remote: bool) -> Source:
     return "generated" if streamed else "network" if remote else "folder"
@@ -79,6 +72,7 @@ def estimate(
 def estimate_selfcal(
     plan: Mapping[str, float],
     fold_seconds: float,
+    pass_seconds: float,
     longer: float,
     reads: float | None,
     weight_reads: int,
@@ -91,6 +85,7 @@ def estimate_selfcal(
     Args:
         plan: The summary of the plan for its passes.
         fold_seconds: The part of that plan's core-seconds that does not grow with the data.
+        pass_seconds: Its core-seconds with gains, the model's terms and all the sub-bands.
         longer: How many times as much data there will be as were planned.
         reads: Its limit on reads, if it has one.
         weight_reads: Its passes that read only weights.
@@ -98,10 +93,9 @@ def estimate_selfcal(
     """
     reads, visibilities = reads or USUAL_PASSES, longer * plan["visibilities"]
     gridding = longer * (plan["core_seconds"] - fold_seconds)
-    work = (SELFCAL_PASS_COST * reads + weight_reads) * gridding
-    work += CHAIN_SECONDS * reads * visibilities
+    work = reads * longer * (pass_seconds - fold_seconds) + weight_reads * gridding
     whole = {
-        "core_seconds": work + SELFCAL_PASS_COST * USUAL_PASSES * fold_seconds,
+        "core_seconds": work + USUAL_PASSES * fold_seconds,
         "visibilities": (reads + weight_reads / 2) * visibilities,  # a weight has half the bytes
         "exchange_bytes": (reads + weight_reads) * longer * plan["exchange_bytes"],
     }

@@ -72,6 +72,8 @@ UNIT = 10e-3  # for handing it out, and for the calls that fetch its contributio
 PULL = 2.5e-3  # for each of those calls, if they are many
 FOLD_POINT = 6e-9  # of a facet along one axis
 SCREEN_POINT = 8e-9
+CHAIN_VISIBILITY = 1.4e-7  # to apply and refine a chain of gains: see journal/recipe.md
+LINK_BYTE = 6.4e-9  # of the 8 cores that share a link of 10 Gbit/s
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
 STEP_BYTES = 16  # or a point of a lattice
@@ -92,18 +94,20 @@ class CostModel:
         sample_bytes: What a unit may hold in lattices and waiting samples, or what each may.
         lattice_copies: 2 if the pass goes in both directions at once, and otherwise 1.
         hosts: The facet workers that pull each unit.
+        gain_seconds: What gains add to each visibility, for each set of subgrids.
     """
 
     layout: Layout
     sample_bytes: Floats | float
     lattice_copies: int = 1
     hosts: int = 1
+    gain_seconds: float = 0.0
 
     def seconds(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> Floats:
         """Estimate each unit's core-seconds, those of the facets that it feeds included."""
         work = self.work(units, any_lattice_fits)
         terms = (amount * each for amount, each in zip(work, SECONDS_FOR_EACH, strict=True))
-        return sum(terms, np.full(len(units), max(UNIT, self.hosts * PULL)))
+        return sum(terms, max(UNIT, self.hosts * PULL) + self.gain_seconds * units.visibilities)
 
     def exchange_bytes(self, units: UvBoundingBoxes) -> Floats:
         return 16 * self.work(units).exchanged_bins

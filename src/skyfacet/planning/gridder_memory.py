@@ -19,6 +19,7 @@ from skyfacet.data.neighbourhoods import VAST_IMAGE
 from skyfacet.planning import costs, memory
 from skyfacet.planning.boxes import SLAB, Floats, UvBoundingBoxes
 from skyfacet.planning.costs import CostModel
+from skyfacet.planning.estimates import trial_image_bytes
 from skyfacet.planning.groups import ChunkGroups
 from skyfacet.planning.memory import MIB
 from skyfacet.planning.request import PlanOptions, WorkerResources
@@ -33,7 +34,8 @@ _MIN_SAMPLE_BYTES = 8 * MIB
 # one as much as takes this share of its time.
 _SHORT_PASS_SAMPLE_BYTES = 256 * MIB
 _FAULTING_SHARE = 0.04
-_WIDEST_CHUNKS = 256
+_LARGEST = 256  # chunks by each measure, which a layout is tried on
+_USUAL_LAYOUT = 48, 73  # tiles across a subgrid, and slabs in a plane
 
 
 class UnitNeeds(NamedTuple):
@@ -112,10 +114,11 @@ class GridderMemory:
         options: PlanOptions,
     ) -> None:
         duties, largest = options.duties, groups.largest
+        self._refining = duties.refining
         self._hosts = min(faceting.facet_count, resources.facet_workers)
-        self._planes = planes = duties.unit_planes(groups.footprints)
+        self.planes = planes = duties.unit_planes(groups.footprints)
         self._model_terms = duties.subtracting * duties.terms
-        self._largest = _largest_of(undivided)
+        self._largest = _largest_of(faceting, undivided)
         self._fixed = memory.PROCESS_BYTES + memory.IO_BYTES + options.source_bytes
         self._fixed += memory.duty_bytes(faceting.image, largest, duties)
         self.room = max(memory.SLACK * resources.gridder_memory - self._fixed, 16 * MIB)
@@ -142,7 +145,7 @@ class GridderMemory:
 
     def needs(self, layout: Layout, units: UvBoundingBoxes) -> UnitNeeds:
         each = memory.image_bytes(layout, units)
-        batch = self._planes.stores * memory.batch_bytes(units) * (units.chunks > 1)
+        batch = self.planes.stores * memory.batch_bytes(units) * (units.chunks > 1)
         more = (self._with_joined(batch) - self._least_samples).clip(0)
         is_one_batch = more <= self._model_terms * each
         return UnitNeeds(
@@ -170,7 +173,7 @@ class GridderMemory:
         free = max(free - self._scratch(layout, images, terms), least)
 
         # What a unit with the largest images would leave, or half of all if that is more.
-        usual = images * (1 + self._model_terms / self._planes.of_chunk)
+        usual = images * (1 + self._model_terms / self.planes.of_chunk)
         rest = max(free - min(usual, free / 2) - least_rows, 0)
         rest -= float(self._with_joined(rest)) - rest
         samples = min((1 - self._row_share) * rest, self._max_samples - self._min_samples)
@@ -204,9 +207,7 @@ class GridderMemory:
         held = np.array([each.total(waiting) for each in passes]) - needs.more_samples
         spare = (free - waiting - held).clip(0)
         spare = (2 * spare - self._with_joined(spare)).clip(self._min_samples, self._max_samples)
-        wanted = (
-            self._planes.stores * self.cost_model(layout, spare.max()).wanted_bytes(units).max()
-        )
+        wanted = self.planes.stores * self.cost_model(layout, spare.max()).wanted_bytes(units).max()
         samples = np.maximum(spare.clip(max=1.5 * wanted + self._min_samples), needs.samples)
         working, outbox = (held + self._with_joined(samples)).max() - result, result + waiting
         if waiting == result:
@@ -222,9 +223,9 @@ class GridderMemory:
         )
 
     def cost_model(self, layout: Layout, sample_bytes: Floats | float) -> CostModel:
-        return CostModel(
-            layout, sample_bytes / self._planes.stores, self._planes.lattice_copies, self._hosts
-        )
+        planes, gains = self.planes, self._refining * costs.CHAIN_VISIBILITY
+        means = sample_bytes / planes.stores, planes.lattice_copies, self._hosts
+        return CostModel(layout, *means, gain_seconds=gains / planes.sets)
 
     @property
     def _waiting_bytes(self) -> float:
@@ -232,7 +233,7 @@ class GridderMemory:
 
     def _with_joined(self, samples: Floats | float) -> Floats:
         """Add the chunks that wait for their rows' other channels to some bytes of samples."""
-        planes = self._planes
+        planes = self.planes
         return samples + memory.joined_bytes(samples / (planes.terms if planes.of_unit == 1 else 1))
 
     def _credit(self, layout: Layout, images: float, terms: float) -> int:
@@ -244,11 +245,14 @@ class GridderMemory:
         return memory.tower_bytes(layout) + memory.overhead_bytes(credit)
 
 
-def _largest_of(boxes: UvBoundingBoxes) -> UvBoundingBoxes:
-    """Pick the boxes that are likely to need the most memory, both of one chunk and of several."""
-    area = boxes.chunk_area
-    sizes = area, area * (boxes.spans[SLAB] + 8), boxes.rows, memory.row_bytes(boxes)
-    count, chosen = min(_WIDEST_CHUNKS, len(boxes)), []
-    for size in (*sizes, *(each * (boxes.chunks > 1) for each in sizes[:2])):
-        chosen.append(np.argsort(size, kind="stable")[-count:])
-    return boxes.take(np.unique(chosen))
+def _largest_of(faceting: Faceting, boxes: UvBoundingBoxes) -> UvBoundingBoxes:
+    """Pick the boxes that are likely to need the most memory, whatever the layout is."""
+    area, images = boxes.chunk_area, trial_image_bytes(faceting, boxes, *_USUAL_LAYOUT)
+    with_model = np.minimum(images, memory.batch_bytes(boxes)) * (boxes.chunks > 1)
+    sizes = area, area * (boxes.spans[SLAB] + 8), images, images + 3 * with_model, boxes.rows
+    chosen = [np.flatnonzero(each >= _least_of_largest(each))[:_LARGEST] for each in sizes]
+    return boxes.take(np.unique(np.concatenate([*chosen, [each.argmax() for each in sizes]])))
+
+
+def _least_of_largest(sizes: NDArray[np.floating]) -> float:
+    return float(np.partition(sizes, place := max(len(sizes) - _LARGEST, 0))[place])

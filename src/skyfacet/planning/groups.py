@@ -34,7 +34,7 @@ _CURVE_BITS = 21
 
 # A group's chunks stay alone if its images, with the model's, would take more than this share of a
 # gridder. Without a model they count twice, so that two results can wait.
-_IMAGE_SHARE, _FEWEST_SETS = 0.35, 2
+_IMAGE_SHARE, _FEWEST_SETS = 0.3, 2
 _OTHER_BYTES = PROCESS_BYTES + IO_BYTES
 
 _CHUNKS_IN_CACHE = 2**15
@@ -83,17 +83,21 @@ class ChunkGroups:
             largest = largest.including(batch)
             visibilities += int(np.multiply(batch["rows"], batch["channels"], dtype=np.int64).sum())
             max_size = min(-(-(count + len(batch)) // MIN_GROUPS), MAX_GROUP_CHUNKS)
-            order = starts = np.arange(len(batch))
-            if max_size > 1:
-                kept = order[: 0 if count else single]
-                rest = _group_neighbours(image, batch[len(kept) :], max_size, resources, duties)
-                order, starts = (np.r_[kept, len(kept) + each] for each in rest)
-                batch = merged_footprints(batch.take(order), starts)
-            footprints.append(batch)
-            sizes.append(np.diff(starts, append=len(order)).astype(np.uint8))
-            chunks.append((count + order).astype(np.uint32))
-            count += len(order)
-        joined = np.concatenate(footprints), np.concatenate(sizes), np.concatenate(chunks)
+            kept = min(0 if count else single, len(batch)) if max_size > 1 else len(batch)
+            footprints.append(batch[:kept].copy())
+            sizes.append(np.ones(kept, np.uint8))
+            chunks.append(np.arange(count, count + kept, dtype=np.uint32))
+            if kept < len(batch):
+                order, starts = _neighbours(image, batch[kept:], max_size, duties)
+                for own, edges in _in_blocks(order, starts):
+                    found = _merge_if_narrow(
+                        image, batch[kept:].take(own), edges, resources, duties
+                    )
+                    footprints.append(found[0])
+                    sizes.append(found[1])
+                chunks.append((count + kept + order).astype(np.uint32))
+            count += len(batch)
+        joined = _joined(footprints), np.concatenate(sizes), np.concatenate(chunks)
         return cls(*joined, visibilities, largest)
 
     def chunks_of(self, groups: NDArray[np.integer]) -> NDArray[np.uint32]:
@@ -134,18 +138,21 @@ def batches(pages: Iterable[NDArray[np.void]]) -> Iterator[NDArray[np.void]]:
             waiting.append(page[first : first + CHUNKS_AT_ONCE])
             count += len(waiting[-1])
             if count >= CHUNKS_AT_ONCE:
-                batch, waiting, count = np.concatenate(waiting), [], 0
+                batch, waiting, count = _joined(waiting), [], 0
                 yield batch
     if waiting:
-        yield np.concatenate(waiting)
+        yield _joined(waiting)
 
 
-def _group_neighbours(
-    image: ImageGeometry,
-    footprints: NDArray[np.void],
-    max_size: int,
-    resources: WorkerResources,
-    duties: ExtraPassWork,
+def _joined(pages: list[NDArray[np.void]]) -> NDArray[np.void]:
+    """Concatenate footprints as bytes, since NumPy is slow to copy them field by field."""
+    if len(pages) == 1:
+        return pages[0]
+    return np.concatenate([each.view(f"V{FOOTPRINT.itemsize}") for each in pages]).view(FOOTPRINT)
+
+
+def _neighbours(
+    image: ImageGeometry, footprints: NDArray[np.void], max_size: int, duties: ExtraPassWork
 ) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Group neighbouring chunks. Return them in Z-order, and where each group starts among them."""
     keys = curve_keys(image, footprints)
@@ -158,15 +165,34 @@ def _group_neighbours(
         differs = np.diff(kinds[order], prepend=-1) != 0
     firsts = np.flatnonzero(differs | (np.diff(places[order], prepend=-1) != 0))
     ranks = np.arange(len(keys)) - firsts.repeat(np.diff(firsts, append=len(keys)))
-    starts = np.flatnonzero(ranks % max_size == 0)
-    merged, sizes = (
-        merged_footprints(footprints.take(order), starts),
-        np.diff(starts, append=len(keys)),
-    )
+    return order, np.flatnonzero(ranks % max_size == 0)
+
+
+def _in_blocks(
+    order: NDArray[np.int64], starts: NDArray[np.int64]
+) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64]]]:
+    """Yield the same for as many groups at a time as stay in the processor's cache."""
+    for own in np.split(starts, starts.searchsorted(range(0, starts[-1], _CHUNKS_IN_CACHE))[1:]):
+        after = starts.searchsorted(own[-1]) + 1
+        yield order[own[0] : starts[after] if after < len(starts) else None], own - own[0]
+
+
+def _merge_if_narrow(
+    image: ImageGeometry,
+    footprints: NDArray[np.void],
+    starts: NDArray[np.int64],
+    resources: WorkerResources,
+    duties: ExtraPassWork,
+) -> tuple[NDArray[np.void], NDArray[np.uint8]]:
+    """Return the groups' footprints and sizes, with each chunk alone where a group is too broad."""
+    merged, sizes = merged_footprints(footprints, starts), np.diff(starts, append=len(footprints))
     sets = np.diff(duties.sub_bands_of(merged)).ravel() + 1 + duties.subtracting * duties.terms
-    images = sets.clip(_FEWEST_SETS) * estimated_bytes(merged, image, resources)[0]
-    alone = (images > _IMAGE_SHARE * (resources.gridder_memory - _OTHER_BYTES)).repeat(sizes)
-    return order, np.flatnonzero(alone | (ranks % max_size == 0))
+    images = sets.clip(_FEWEST_SETS) * estimated_bytes(merged.copy(), image, resources)[0]
+    alone = images > _IMAGE_SHARE * (resources.gridder_memory - _OTHER_BYTES)
+    counts = np.where(alone, sizes, 1)
+    out = merged.repeat(counts)
+    out[alone.repeat(counts)] = footprints[alone.repeat(sizes)]
+    return out, np.where(alone, 1, sizes).repeat(counts).astype(np.uint8)
 
 
 def merged_footprints(footprints: NDArray[np.void], starts: NDArray[np.int64]) -> NDArray[np.void]:

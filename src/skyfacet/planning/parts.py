@@ -179,10 +179,12 @@ def _cut_table(
                 held = needed
                 wide = judge_for(found)(found)
             in_all = count_to_cut() if wide.sum() > _MANY_TO_CUT else 0
-            split = SplitChunks.cut(
-                found, sampling, judge_for(found), first, compared, in_all, options.stands_for
-            )
-            if len(split.parts):  # their footprints are of all their rows, outliers included
+            split = SplitChunks(found, np.empty(0, PART), np.empty(0, np.int64), first)
+            if wide.any():
+                split = SplitChunks.cut(
+                    found, sampling, judge_for(found), first, compared, in_all, options.stands_for
+                )
+                # Their footprints are of all their rows, outliers included.
                 found = trimmed(split.footprints, split.__getitem__)
             numbering.add(split, len(batch))
             others.append(found[len(batch) :].copy())

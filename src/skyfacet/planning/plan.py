@@ -42,7 +42,7 @@ class Plan:
 
     chunks: NDArray[np.uint32]  # unit after unit
     edges: NDArray[np.int64]  # unit i is chunks[edges[i] : edges[i + 1]]
-    costs: NDArray[np.float64]  # estimated core-seconds of each unit
+    costs: NDArray[np.float64]  # estimated core-seconds of each unit, for one set of subgrids
     sizes: NDArray[np.int64]  # visibilities of each unit
 
     # A chunk that is cut is in `chunks` once for each of its parts. These say which part is where.
@@ -54,6 +54,10 @@ class Plan:
 
     more_sample_bytes: NDArray[np.int64] = field(default_factory=lambda: np.empty((0, 2), np.int64))
     """What each unit has beyond `sample_bytes`, if any has more, as [unit, whether it solves]."""
+
+    gain_seconds: float = 0.0  # of `costs`, for each visibility, if its passes refine gains
+    pass_seconds: float = 0.0  # estimated core-seconds of its heaviest pass, with all its planes
+    refold_seconds: float = 0.0  # of those, for w-planes that facets could not keep
 
     band_edges: tuple[float, ...] = ()  # Hz, of the sub-bands that it was made for
     sub_bands: NDArray[np.uint8] = field(default_factory=lambda: np.empty((0, 2), np.uint8))
@@ -70,6 +74,11 @@ class Plan:
     @property
     def unit_count(self) -> int:
         return len(self.costs)
+
+    @property
+    def transform_costs(self) -> NDArray[np.float64]:
+        """The `costs` of a pass that has no gains."""
+        return self.costs - self.gain_seconds * self.sizes
 
     def unit(self, index: int) -> NDArray[np.uint32]:
         """Return the indices of one work unit's chunks.
@@ -137,7 +146,7 @@ class Plan:
             "w_layers": layout.high[2] - layout.low[2] + 1,
             "w_planes": layout.plane_count,
             "resident_w_planes": self.slots,
-            "core_seconds": float(self.costs.sum()) + self.fold_seconds,
+            "core_seconds": float(self.transform_costs.sum()) + self.fold_seconds,
             "exchange_bytes": self.exchange_bytes,
             "gridder_bytes": self.gridder_bytes,
             "facet_worker_bytes": self.facet_worker_bytes,

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError
-from skyfacet.planning import costs, memory, shapes
+from skyfacet.planning import costs, folding, memory
 from skyfacet.planning.boxes import AXES, SUB_BAND, UvBoundingBoxes, chunk_boxes
 from skyfacet.planning.bundles import NO_BUNDLES, bundles_of
 from skyfacet.planning.faceting import (
@@ -39,10 +39,13 @@ from skyfacet.transform.layout import Faceting, Layout
 _SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
 _PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
 _TRIAL_CHUNKS = 4000
-_TRIAL_UNITS = 300
+_TRIAL_UNITS, _SWEPT_UNITS = 300, 10_000  # by which a layout's gridding is judged, and its folding
 _MAX_CUTS = 3
-_MAX_REFOLDING = 10  # times the rest of the pass
-_SLOW_FOLDING, _LONG_REFOLDING = 120, 600  # seconds
+_UNITS_AT_ONCE = 2  # for each gridder
+# Times the rest of the pass. The estimate is up to several times too high.
+_BEARABLE_REFOLDING, _MAX_REFOLDING = 0.25, 2
+_REFOLDING_RISK = 4  # what it counts for in choosing a layout, since late units add much to it
+_SLOW_FOLDING = 120  # seconds
 _WORTH_RECUTTING = 0.98
 _NEARLY_LEAST = 1.1  # times the least memory that any facets need
 _SHORT_PASS_SECONDS = 10  # in which trying every layout would take longer than it could save
@@ -96,7 +99,7 @@ def plan_groups(
         raise BadInputError(_NO_ROOM_FOR_SPARE)
     if fits:
         if refolds and not options.may_refold and options.stands_for == 1:
-            _refuse_if_more_slots_help(plan, resources, fit)
+            raise _refolding_error(plan, groups, options.duties, resources)
         sizes = np.add.reduceat(groups.sizes[plan.chunks], plan.edges[:-1], dtype=np.int64)
         return replace(plan, chunks=groups.chunks_of(plan.chunks), edges=np.r_[0, sizes.cumsum()])
     # A plan grows with the room that it has, so find caps that the next plan really fits.
@@ -111,34 +114,41 @@ def plan_groups(
     raise too_little_memory_error(image, resources, enough, options.duties)
 
 
-def _seconds_without_refolding(plan: Plan) -> float:
-    return plan.costs.sum() + plan.layout.plane_count * costs.fold_seconds(plan.layout)
-
-
 def _mostly_refolds(plan: Plan, resources: WorkerResources) -> bool:
     """Return whether facets hold so few w-planes that the pass would mostly repeat their FFTs."""
-    long = _LONG_REFOLDING * _folding_threads(plan, resources)
-    return plan.fold_seconds >= max(_MAX_REFOLDING * _seconds_without_refolding(plan), long)
+    is_long = plan.fold_seconds >= _SLOW_FOLDING * _folding_threads(plan, resources)
+    rest = plan.pass_seconds - plan.refold_seconds
+    return is_long and plan.refold_seconds >= _MAX_REFOLDING * rest
 
 
-def _refuse_if_more_slots_help(
-    plan: Plan, given: WorkerResources, fit: Callable[[WorkerResources], Plan]
-) -> None:
-    """Raise if larger facet workers would spare a plan its refolding, and say how large."""
-    threads, usual = _folding_threads(plan, given), _seconds_without_refolding(plan)
-    facets_each = math.ceil(plan.shard_count / given.facet_workers)
-    step = 1.1 * facets_each * memory.spectrum_bytes(plan.layout)
-    step /= memory.COMFORTABLE_SHARE * memory.SLACK
-    for slots in (1, 2, 3, 4, 6, 8, 12):
-        cap = math.ceil((given.facet_memory + slots * step) / MIB) * MIB
-        if fit(replace(given, facet_memory=cap)).fold_seconds < usual:
-            raise TooLittleMemoryError(
-                f"Facet workers can hold only {plan.slots} of this image's w-planes, and would "
-                f"spend {plan.fold_seconds / threads / 60:,.0f} minutes transforming the "
-                f"{plan.layout.plane_count} again and again: give each at least {cap // MIB:,} MiB "
-                f"instead of {given.facet_memory // MIB:,}, add nodes, or ask for a smaller image.",
-                replace(given, facet_memory=cap),
-            )
+def _refolding_error(
+    plan: Plan, groups: ChunkGroups, duties: ExtraPassWork, given: WorkerResources
+) -> TooLittleMemoryError:
+    """Return the refusal of a plan that mostly refolds, with facet workers that would spare it."""
+    layout, duties = plan.layout, replace(duties, by_plane=plan.shards_per_facet > 1)
+    boxes = chunk_boxes(layout, groups.footprints, groups.sizes).merged(
+        plan.chunks, plan.edges[:-1]
+    )
+    visits = folding.plane_visits(layout, boxes, _UNITS_AT_ONCE * given.gridders, by_planes=True)
+    bearable = _BEARABLE_REFOLDING * (plan.pass_seconds / max(plan.refold_seconds, 1) - 1)
+    bearable *= folding.refolds(visits, plan.slots)
+    slots = next(
+        n
+        for n in range(plan.slots + 1, layout.plane_count + 1)
+        if folding.refolds(visits, n) <= bearable
+    )
+    held = memory.facet_bytes(layout, slots, duties)
+    held *= math.ceil(plan.shard_count / given.facet_workers)
+    peak = max(held / memory.COMFORTABLE_SHARE, held + plan.overhead_bytes) + memory.PROCESS_BYTES
+    cap = _cap_for(math.ceil(peak), 0)
+    minutes = plan.fold_seconds / _folding_threads(plan, given) / 60
+    return TooLittleMemoryError(
+        f"Facet workers can hold only {plan.slots} of this image's w-planes, and would spend "
+        f"{minutes:,.0f} minutes transforming the {layout.plane_count} again and again: give each "
+        f"at least {cap // MIB:,} MiB instead of {given.facet_memory // MIB:,}, add nodes, or ask "
+        "for a smaller image.",
+        replace(given, facet_memory=cap),
+    )
 
 
 def _folding_threads(plan: Plan, resources: WorkerResources) -> int:
@@ -163,20 +173,20 @@ def _nearest_fit(
         oversampling = oversampling_against_aliases(groups.visibilities, options.kernel_accuracy)
 
     def rank(plan: Plan) -> tuple[float, float]:
-        folding = plan.fold_seconds / _folding_threads(plan, resources)
-        return max(_memory_overrun(plan, resources), 1), folding
+        seconds = plan.fold_seconds / _folding_threads(plan, resources)
+        return max(_memory_overrun(plan, resources), 1), seconds
 
     for faceting, duties in _with_room_for_planes(image, resources, options):
         own = replace(options, duties=duties)
         plan = _plan_on(faceting, groups, bundles, own, resources, oversampling)
         if oversampling and rank(plan)[0] > 1:  # which is no reason to refuse a run
             plan = _plan_on(faceting, groups, bundles, own, resources)
-        overrun, folding = rank(plan)
+        overrun, seconds = rank(plan)
         if best and (rank(plan) >= rank(best) or overrun > max(0.98 * rank(best)[0], 1)):
             break
         best, has_free_nodes = plan, (faceting.facets_per_axis + 1) ** 2 < resources.facet_workers
         takes_first = options.is_spare or options.stands_for > 1
-        if overrun == 1 and (takes_first or not has_free_nodes or folding <= _SLOW_FOLDING):
+        if overrun == 1 and (takes_first or not has_free_nodes or seconds <= _SLOW_FOLDING):
             break
         if _is_hurried(groups, options) and plan.gridder_bytes > resources.gridder_memory:
             break  # smaller facets do little for gridders
@@ -242,17 +252,25 @@ def _plan_on(
     is_hurried = _is_hurried(groups, options)
     if is_hurried and not search(supports[-1]).has_room_for(layout):
         raise BadInputError(_NO_ROOM_FOR_SPARE)
+
+    def best_for(units: UnitPartition, weight: float = 1.0) -> tuple[float, Layout]:
+        ranks = (search(support).best(units, weight) for support in supports)
+        rank, found = min(ranks, key=itemgetter(0))
+        return rank[-1], found
+
+    is_vast = len(groups.sizes) > MIN_GROUPS
+    if is_vast:
+        layout = best_for(*search(supports[-1]).foresee(layout))[1]
     plans: dict[Layout, Plan] = {}
     while layout not in plans and len(plans) < (1 if is_hurried else _MAX_CUTS):
         own = search((layout.support, layout.w_support))
         units = own.cut(layout)
         plans[layout] = plan = own.plan(layout, units)
-        ranks = (search(support).best(units) for support in supports)
-        (*_, seconds), layout = min(ranks, key=itemgetter(0))
-        if (
-            seconds > _WORTH_RECUTTING * _core_seconds(plan, resources)
-            and _memory_overrun(plan, resources) <= 1
-        ):
+        fits = _memory_overrun(plan, resources) <= 1
+        if is_vast and fits and _REFOLDING_RISK * plan.refold_seconds < plan.pass_seconds:
+            break  # another cut would take long, and gain little
+        seconds, layout = best_for(units)
+        if fits and seconds > _WORTH_RECUTTING * _core_seconds(plan, resources):
             break
     return min(
         plans.values(),
@@ -262,7 +280,7 @@ def _plan_on(
 
 def _core_seconds(plan: Plan, resources: WorkerResources) -> float:
     faulting = _faulting_seconds(plan.layout, min(plan.unit_count, resources.gridders))
-    return float(plan.costs.sum()) + plan.fold_seconds + faulting
+    return plan.pass_seconds + (_REFOLDING_RISK - 1) * plan.refold_seconds + faulting
 
 
 def _faulting_seconds(layout: Layout, gridders: int) -> float:
@@ -300,21 +318,23 @@ class _LayoutSearch:
 
     def initial_layout(self) -> Layout:
         """Choose the layout that would be best if every chunk were a unit."""
-        return self._best_layout(self._chunks.thinned(_TRIAL_CHUNKS), refolding=False)[1]
+        trial = self._chunks.thinned(_TRIAL_CHUNKS)
+        return self._best_layout(trial.scaled(len(self._chunks) / len(trial)), refolding=False)[1]
 
     def has_room_for(self, layout: Layout) -> bool:
         """Return whether a gridder can hold the least that a unit needs on this layout."""
         return self._memory.limits(layout).excess <= 1
 
     def cut(self, layout: Layout) -> UnitPartition:
-        limits, gridders = self._memory.limits(layout), self._resources.gridders
-        cutter = WorkUnitCutter(limits, self._undivided, gridders, self._by_planes(layout))
-        units = cutter.cut(self._first_units())
-        cut = self._members.take(units.order.astype(np.int64))
-        return UnitPartition(cut.order, np.add.reduceat(cut.sizes, units.edges[:-1]))
+        return self._of_groups(self._cutter(layout).cut(self._first_units()))
 
-    def best(self, units: UnitPartition) -> tuple[tuple[float, ...], Layout]:
-        return self._best_layout(units.boxes(self._chunks))
+    def foresee(self, layout: Layout) -> tuple[UnitPartition, float]:
+        """Return a sample of the units that `cut` would, and how many each one stands for."""
+        units, weight = self._cutter(layout).halve(self._first_units(), sampling=True)
+        return self._of_groups(units), weight
+
+    def best(self, units: UnitPartition, weight: float = 1.0) -> tuple[tuple[float, ...], Layout]:
+        return self._best_layout(units.boxes(self._chunks), weight=weight)
 
     def plan(self, layout: Layout, units: UnitPartition) -> Plan:
         boxes = units.boxes(self._chunks)
@@ -324,12 +344,16 @@ class _LayoutSearch:
         overhead = memory.facet_overhead_bytes(layout, facet_credit, self._resources.gridders)
         overhead += self._duties.subtracting * memory.overhead_bytes(credit)  # it serves, too
         overhead += self._finishing
-        slots, folds = self._slots_and_folds(layout, boxes, overhead)
+        slots, refolds = self._slots_and_refolds(layout, boxes, overhead)
 
         more = gridder.more_sample_bytes[:, 0] if len(gridder.more_sample_bytes) else 0
         model = self._memory.cost_model(layout, np.add(gridder.sample_bytes, more, dtype=float))
-        facet = memory.facet_bytes(layout, slots, self._duties)
-        duties, facets = self._duties, layout.facet_count
+        duties, seconds = self._duties, model.seconds(boxes)
+        folds = refolds * max(self._memory.planes.of_unit, duties.terms)
+        folds += layout.plane_count * max(duties.sub_bands, duties.terms)
+        whole, once = (self._pass_seconds(layout, seconds.sum(), each) for each in (refolds, 0))
+        facet = memory.facet_bytes(layout, slots, duties)
+        facets = layout.facet_count
         copies = memory.term_copies(facets, duties, self._resources, facet, overhead)
         shards = duties.shards_per_facet + (copies - 1) * duties.terms
         sub_bands = np.column_stack([boxes.low[SUB_BAND], boxes.high[SUB_BAND]]).astype(np.uint8)
@@ -337,7 +361,10 @@ class _LayoutSearch:
             layout=layout,
             slots=slots,
             visibilities=self._groups.visibilities,
-            fold_seconds=folds * self._fold_seconds(layout),
+            fold_seconds=folds * costs.fold_seconds(layout),
+            gain_seconds=model.gain_seconds,
+            pass_seconds=float(whole),
+            refold_seconds=float(whole - once),
             exchange_bytes=int(model.exchange_bytes(boxes).sum()),
             **gridder._asdict(),
             facet_credit_bytes=facet_credit,
@@ -348,7 +375,7 @@ class _LayoutSearch:
             ),
             chunks=self._reading_order(units, model.batches(boxes) > 1),
             edges=units.edges,
-            costs=model.seconds(boxes),
+            costs=seconds,
             sizes=boxes.visibilities.astype(np.int64),
             bundles=self._bundles,
             band_edges=self._duties.band_edges,
@@ -396,24 +423,26 @@ class _LayoutSearch:
                 )
 
     def _best_layout(
-        self, units: UvBoundingBoxes, refolding: bool = True
+        self, units: UvBoundingBoxes, refolding: bool = True, weight: float = 1.0
     ) -> tuple[tuple[float, ...], Layout]:
         """Find the cheapest layout for these units, with its rank, which ends in its core-seconds.
 
         Only those that fit in memory are considered, or failing that, those that come nearest.
         With `refolding`, count the planes that facets fold again for want of slots.
+        Each of the units stands for `weight` of them.
         """
-        trial = units.take(
-            np.linspace(0, len(units) - 1, min(len(units), _TRIAL_UNITS)).astype(int)
-        )
+        count = len(units) * weight
+        trial, swept = (units.thinned(most) for most in (_TRIAL_UNITS, _SWEPT_UNITS))
 
         def rank(layout: Layout) -> tuple[float, float, float]:
             budget = self._memory.limits(layout)
-            seconds = budget.costs.seconds(trial).mean() * len(units)
-            folds = self._slots_and_folds(layout, units)[1] if refolding else layout.plane_count
-            seconds += folds * self._fold_seconds(layout)
+            gridding = budget.costs.seconds(trial).mean() * count
+            if weight > 1:  # a pass so large needs many nodes, whose links also carry its chunks
+                gridding += budget.costs.exchange_bytes(trial).mean() * count * costs.LINK_BYTE
+            refolds = refolding and self._slots_and_refolds(layout, swept, 0, count / len(swept))[1]
+            seconds = self._pass_seconds(layout, gridding, _REFOLDING_RISK * refolds)
             scratch = memory.tower_bytes(layout)
-            seconds += _faulting_seconds(layout, min(len(units), self._resources.gridders))
+            seconds += _faulting_seconds(layout, min(int(count), self._resources.gridders))
             excess = scratch / min(_TOWER_SHARE * self._memory.room, memory.MAX_SCRATCH)
             return max(1, budget.excess), max(1, excess), seconds
 
@@ -423,6 +452,15 @@ class _LayoutSearch:
             best = min(layouts, key=rank_once)
         return rank_once(best), best
 
+    def _cutter(self, layout: Layout) -> WorkUnitCutter:
+        limits, gridders = self._memory.limits(layout), self._resources.gridders
+        return WorkUnitCutter(limits, self._undivided, gridders, self._by_planes(layout))
+
+    def _of_groups(self, units: UnitPartition) -> UnitPartition:
+        """Convert units of bundles into units of the groups that those have."""
+        cut = self._members.take(units.order.astype(np.int64))
+        return UnitPartition(cut.order, np.add.reduceat(cut.sizes, units.edges[:-1]))
+
     def _first_units(self) -> UnitPartition:
         """Return the units from which cutting begins: one, or one for each sub-band."""
         if not self._duties.by_sub_band:
@@ -430,8 +468,12 @@ class _LayoutSearch:
         kinds = self._duties.kinds_of(self._groups.footprints)
         return UnitPartition.by_kind(kinds[self._members.edges[:-1]])
 
-    def _fold_seconds(self, layout: Layout) -> float:
-        return max(self._duties.sub_bands, self._duties.terms) * costs.fold_seconds(layout)
+    def _pass_seconds(self, layout: Layout, gridding: float, refolds: float) -> float:
+        """Return the core-seconds of a whole pass, given those of gridding one set of subgrids."""
+        duties, planes = self._duties, self._memory.planes
+        folds = refolds * (planes.sets - 1 + planes.of_unit)
+        folds += layout.plane_count * max(duties.planes, 1)
+        return planes.sets * gridding + folds * costs.fold_seconds(layout)
 
     def _by_planes(self, layout: Layout) -> bool:
         """Return whether units must be done in order of w-plane, because facets cannot hold all
@@ -449,25 +491,19 @@ class _LayoutSearch:
         each = math.ceil(self._shards / self._resources.facet_workers)
         return memory.most_slots(layout, self._duties, room / each)
 
-    def _slots_and_folds(
-        self, layout: Layout, units: UvBoundingBoxes, overhead: int = 0
+    def _slots_and_refolds(
+        self, layout: Layout, units: UvBoundingBoxes, overhead: int = 0, weight: float = 1.0
     ) -> tuple[int, float]:
-        """Choose how many spectra a facet holds, and estimate how many plane FFTs that leads to."""
-        first, last = shapes.plane_range(layout, units)
-        order = np.argsort(first + last, kind="stable")
-        if not self._by_planes(layout):
-            first, last = np.zeros_like(first), np.full_like(last, layout.plane_count - 1)
-        in_flight = min(len(order), 2 * self._resources.gridders - 1)
-        highest = np.maximum.accumulate(last[order])[in_flight - 1 :]
-        lowest = np.minimum.accumulate(first[order][::-1])[::-1][: len(highest)]
-        live = highest - lowest + 1 if len(order) > 1 else np.ones(1, int)
-        wanted = int(live.max())
+        """Choose how many spectra a facet holds, and estimate how often it folds a plane again.
 
-        useful = min(layout.plane_count, wanted + wanted // 2)  # units do not end in order
+        Each of the units stands for `weight` of them.
+        """
+        by_planes, at_once = self._by_planes(layout), _UNITS_AT_ONCE * self._resources.gridders
+        visits = folding.plane_visits(layout, units, at_once / weight, by_planes)
+        live = np.count_nonzero(visits, axis=1).max() if by_planes else layout.plane_count
+        useful = min(layout.plane_count, live + live // 2)  # units do not end in order
         slots = int(np.clip(self._affordable_slots(layout, overhead), 1, useful))
-        visits = float((last - first + 1).sum())
-        missed = np.maximum(0, 1 - slots / live).mean()
-        return slots, min(visits, layout.plane_count + float(missed) * visits)
+        return slots, weight * folding.refolds(visits, slots)
 
 
 def _descend(layouts: list[Layout], rank: Callable[[Layout], tuple[float, ...]]) -> Layout:

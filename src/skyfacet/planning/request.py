@@ -156,6 +156,11 @@ class UnitPlanes(NamedTuple):
     of_unit: int
 
     @property
+    def sets(self) -> int:
+        """How many sets of subgrids each sample is in: the model's, and its sub-band's."""
+        return 1 + self.subtracting * self.terms
+
+    @property
     def geometries(self) -> int:
         """How many a row may be in."""
         return self.of_chunk + (self.of_unit > 1 and self.subtracting)

@@ -11,9 +11,9 @@ from typing import Self
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.planning import shapes
 from skyfacet.planning.boxes import AXES, RADIUS, SLAB, SLOPE, Floats, UvBoundingBoxes
 from skyfacet.planning.costs import CostModel
+from skyfacet.planning.folding import sweep_ranks
 from skyfacet.planning.gridder_memory import UnitLimits
 from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS
@@ -35,6 +35,7 @@ _LATE_BALANCE = 4.0  # the same at the end of a pass, when other gridders would 
 _TRIAL_CHUNKS = 16_000  # cuts are tried on a sample of about this many
 _MIN_TRIAL_CHUNKS = 48  # of each unit
 _UNITS_AT_ONCE = 512
+_SAMPLED_FROM, _SAMPLED_ONE_IN = 2048, 11  # odd, so as to take lower halves and upper ones
 _EVENING_ROUNDS = 3
 _OVERRUN_SHARE, _OVERRUN_SECONDS = 0.03, 0.4  # by which a unit may end after the rest of a pass
 
@@ -129,12 +130,23 @@ class WorkUnitCutter:
 
     def cut(self, start: UnitPartition) -> UnitPartition:
         """Cut these units further, and put them in the order to hand them out."""
+        return self._order_and_balance(self.halve(start)[0])
+
+    def halve(self, start: UnitPartition, sampling: bool = False) -> tuple[UnitPartition, float]:
+        """Halve units until none is worth it. Return them, and how many each one stands for.
+
+        That is more than one if it is `sampling`, and goes on with only some once they are many.
+        """
         finished: list[UnitPartition] = []
-        finished_seconds = 0.0
+        finished_seconds, weight = 0.0, 1
         units, boxes = start, start.boxes(self.chunks)
         seconds = self.costs.seconds(boxes)
         while len(boxes):
-            share = (finished_seconds + seconds.sum()) / self.gridders
+            if sampling and weight == 1 and len(boxes) >= _SAMPLED_FROM:
+                weight, some = _SAMPLED_ONE_IN, _every_so_many(len(boxes))
+                units, boxes, seconds = units.take(some), boxes.take(some), seconds[some]
+                finished = [each.take(_every_so_many(len(each.sizes))) for each in finished]
+            share = (finished_seconds + weight * seconds.sum()) / self.gridders
             forced = self._too_large(boxes)
             halve = (units.sizes > 1) & (forced | (seconds > 2 * self._min_unit_seconds(share)))
             if not halve.any():
@@ -148,11 +160,11 @@ class WorkUnitCutter:
             worth = self._worth_halving(seconds[halve], hoped[0::2] + hoped[1::2], share)
             halve[halve] = worth = worth | forced[halve]
             finished.append(units.only(~halve))
-            finished_seconds += seconds[~halve].sum()
+            finished_seconds += weight * seconds[~halve].sum()
             kept = worth.repeat(2)
             units, boxes = halves.only(kept), half_boxes.take(np.flatnonzero(kept))
             seconds = half_seconds[kept]
-        return self._order_and_balance(UnitPartition.joined(finished))
+        return UnitPartition.joined(finished), weight
 
     def _too_large(self, units: UvBoundingBoxes) -> NDArray[np.bool_]:
         tiles = ((units.spans[:2] + 2 * MARGIN_CELLS) / TILE + 2).prod(axis=0)
@@ -249,15 +261,12 @@ class WorkUnitCutter:
         """Put units in order, and halve those that would still be running when the rest had ended.
 
         The costliest go first, but plane by plane if facets cannot hold every plane's spectrum.
-        Planes are swept towards w = 0 from below and then from above, to end where data are dense.
         """
         layout = self.costs.layout
         for rounds_left in range(_EVENING_ROUNDS, -1, -1):
             boxes = units.boxes(self.chunks)
-            middles = np.add(*shapes.plane_range(layout, boxes)) * self.by_planes
-            above = middles > 2 * (-layout.low[SLAB] // layout.plane_slabs)
             seconds = self.costs.seconds(boxes)
-            ranks = np.lexsort((-seconds, np.where(above, -middles, middles), above))
+            ranks = np.lexsort((-seconds, sweep_ranks(layout, boxes) * self.by_planes))
             last = ranks[-self.gridders :]  # which are under way together, whatever their planes
             last[:] = last[np.argsort(-seconds[last], kind="stable")]
             units, seconds = units.take(ranks), seconds[ranks]
@@ -277,6 +286,10 @@ class WorkUnitCutter:
             late[late] = worth = price < saved
             units = UnitPartition.joined([units.only(~late), halves.only(worth.repeat(2))])
         return units
+
+
+def _every_so_many(count: int) -> Indices:
+    return np.arange(_SAMPLED_ONE_IN // 2, count, _SAMPLED_ONE_IN)
 
 
 def _either_side(reducer: np.ufunc, bins: Floats, cuts: Indices) -> Floats:

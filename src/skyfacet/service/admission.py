@@ -49,6 +49,7 @@ from skyfacet.state.records import Node, Observation, Provenance, Run
 from skyfacet.state.runs import Submission
 from skyfacet.state.sources import ChunkSource
 from skyfacet.state.users import User
+from skyfacet.system.machine import affordable_cores, memory_caps
 from skyfacet.workflows import SelfCalibrate, new_submission
 from skyfacet.workflows.base import Workflow
 
@@ -228,8 +229,9 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     """Plan a self-calibration without running it, and estimate its memory, reads and time."""
     new, nodes = request.run, request.nodes
     if nodes:
-        cores, quarter = request.cores_per_node, int(request.gib_per_node * _GIB / 4)
-        resources = WorkerResources(nodes * cores, nodes, 3 * quarter // cores, quarter)
+        memory = int(request.gib_per_node * _GIB)
+        cores = affordable_cores(memory, request.cores_per_node)
+        resources = WorkerResources(nodes * cores, nodes, *memory_caps(memory, cores))
     else:
         resources = _resources(_known_nodes(context))
 
@@ -257,7 +259,7 @@ def forecast_selfcal(context: Context, request: SelfcalPlanRequest) -> dict[str,
     cluster = resources.facet_workers, resources.gridders, source
     weights = 1 + new.weighting.needs_density
     return {"sub_bands": max(len(workflow.band_edges) - 1, 1)} | capacity.estimate_selfcal(
-        figures, plan.fold_seconds, longer, workflow.max_reads, weights, *cluster
+        figures, plan.fold_seconds, plan.pass_seconds, longer, workflow.max_reads, weights, *cluster
     )
 
 
