@@ -1,13 +1,26 @@
 """Tracking which worker holds each facet of a run."""
 
+import pickle
 from collections import Counter
 from collections.abc import Iterable
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from itertools import count
+from typing import Any
 
 from skyfacet.scheduler.messages import FacetIncarnation, Worker
 
 KNOWN_SETS = 64
+
+
+class FacetsByHost(dict[Worker, tuple[FacetIncarnation, ...]]):
+    """Some facets by their workers. It is pickled only once, since it goes with every unit."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pickle.loads, (self._pickled,)
+
+    @cached_property
+    def _pickled(self) -> bytes:
+        return pickle.dumps(dict(self))
 
 
 class FacetLocations:
@@ -64,9 +77,9 @@ class FacetLocations:
             hosts.setdefault(incarnation.host, []).append(incarnation)
         return hosts
 
-    def _hosts_of(self, facets: Iterable[int]) -> dict[Worker, tuple[FacetIncarnation, ...]]:
+    def _hosts_of(self, facets: Iterable[int]) -> FacetsByHost:
         """Group these facets, which must all have a worker, by that worker."""
-        hosts: dict[Worker, tuple[FacetIncarnation, ...]] = {}
+        hosts = FacetsByHost()
         for incarnation in (self.current[facet] for facet in sorted(facets)):
             hosts[incarnation.host] = (*hosts.get(incarnation.host, ()), incarnation)
         return hosts
