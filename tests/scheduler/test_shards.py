@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from skyfacet.data.chunks import Tally
-from skyfacet.planning import ExtraPassWork, WorkerResources, memory
+from skyfacet.data.sky import ImageGeometry
+from skyfacet.planning import ExtraPassWork, PlanOptions, WorkerResources, memory
+from skyfacet.planning.faceting import candidate_facetings
 from skyfacet.planning.shards import Shards
 from skyfacet.scheduler.invert import FinishFacetOrder, SaveCheckpointOrder
 from skyfacet.scheduler.messages import DeliveryReport, Worker
@@ -143,3 +145,21 @@ def test_copies_of_the_model_spread_its_units_over_the_nodes(nodes: int, copies:
     for own in read:
         found = {(shards.facet_of(each), *shards.holding(each).terms) for each in own}
         assert found == {(facet, term) for facet in range(64) for term in range(3)}
+
+
+@pytest.mark.parametrize(
+    ("size", "nodes", "sub_bands", "is_sharded"),
+    [
+        (65536, 500, 6, True),
+        (65536, 500, 1, True),
+        (65536, 64, 6, False),  # every node has a facet already
+        (65536, 65, 1, False),  # three shards would take more than the one facet
+        (65536, 500, 32, False),  # too many checkpoints
+        (4096, 500, 6, False),
+    ],
+)
+def test_only_large_facets_on_many_nodes_are_split(size, nodes, sub_bands, is_sharded) -> None:
+    duties = ExtraPassWork(subtracting=True).with_spectrum(1, range(1, sub_bands + 2))
+    resources = WorkerResources(8 * nodes, nodes, 4 * GIB, 16 * GIB)
+    [faceting] = candidate_facetings(ImageGeometry(size, 1e-6), resources, PlanOptions(facets=64))
+    assert memory.is_worth_sharding(faceting, duties, resources) == is_sharded

@@ -57,7 +57,7 @@ def estimate(
         return sum(term * factor for term, factor in zip(terms, SECONDS_FOR_EACH, strict=True))
 
     seconds, sent = seconds_if(fetched), plan["exchange_bytes"] + fetched
-    hosts = min(nodes, plan["facets"])
+    hosts = min(nodes, plan.get("shards", plan["facets"]))
     return {
         "estimated_seconds": seconds,
         **({"estimated_cached_seconds": seconds_if(0)} if fetched else {}),
@@ -99,7 +99,7 @@ def estimate_selfcal(
         "visibilities": (reads + weight_reads / 2) * visibilities,  # a weight has half the bytes
         "exchange_bytes": (reads + weight_reads) * longer * plan["exchange_bytes"],
     }
-    kept = ("facets", "facet_pixels", "gridder_bytes", "facet_worker_bytes")
+    kept = ("facets", "shards", "facet_pixels", "gridder_bytes", "facet_worker_bytes")
     return (
         {"visibilities": visibilities, "reads": reads, "reads_of_weights": weight_reads}
         | {name: plan[name] for name in kept}

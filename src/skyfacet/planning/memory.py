@@ -1,6 +1,7 @@
 """Bounds on the memory of each process, in bytes. Each operation adds its own `OperationMemory`."""
 
 import math
+from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
@@ -42,6 +43,9 @@ LARGE_SHARE = 0.125
 
 MESSAGE_COPIES = 3
 """How many times a message takes its size, with its transport buffers."""
+
+MOST_CHECKPOINTS = 1024
+"""The most shards with sums, since the run's record must name all their checkpoints."""
 
 MIN_HOSTS = 4
 """The leader is spared facets only if so many other nodes can share them."""
@@ -182,9 +186,13 @@ def term_copies(
 def is_worth_sharding(
     faceting: Faceting, duties: ExtraPassWork, resources: WorkerResources
 ) -> bool:
-    """Return whether whole facets would be large for their workers, while others had none."""
-    is_large = planes_bytes(faceting, duties) > LARGE_SHARE * resources.facet_memory
-    return is_large and duties.planes > 1 and resources.facet_workers > faceting.facet_count
+    """Return whether whole facets would be large for their workers, and shards would take less."""
+    facets, workers = faceting.facet_count, resources.facet_workers
+    if duties.planes < 2 or workers <= facets or facets * (1 + duties.sub_bands) > MOST_CHECKPOINTS:
+        return False
+    whole, sharded = planes_bytes(faceting, duties), replace(duties, by_plane=True)
+    each = math.ceil(facets * sharded.shards_per_facet / workers) * planes_bytes(faceting, sharded)
+    return whole > max(each, LARGE_SHARE * resources.facet_memory)
 
 
 def can_spare_leader(facets: int, workers: int, cap: int, facet: int, overhead: int) -> bool:

@@ -68,6 +68,12 @@ class Plan:
     term_copies: int = 1  # of each shard that serves a model, which those include
 
     @property
+    def checkpoint_count(self) -> int:
+        """The most shards that have sums: the main ones, and those of any sub-bands."""
+        layers = min(self.shards_per_facet, max(len(self.band_edges), 2))
+        return self.layout.facet_count * layers
+
+    @property
     def shard_count(self) -> int:
         return self.layout.facet_count * self.shards_per_facet
 

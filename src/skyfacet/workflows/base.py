@@ -308,7 +308,7 @@ class RunDocuments:
         if picks:
             observation = replace(observation, table=self.add("picks", picks))
         self.needs |= folders_of(observation)
-        self.max_facets = max(self.max_facets, plan.shard_count)
+        self.max_facets = max(self.max_facets, plan.checkpoint_count)
         seconds, pixels = float(plan.costs.sum()), plan.layout.image.size**2
         self.unit_counts[ref := self.add("plan", plan.encode())] = plan.unit_count
         return Dataset(observation, ref, seconds, pixels, thin)
