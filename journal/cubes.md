@@ -20,6 +20,7 @@ would have been shorter than that runner, and would have drifted.
 
 **Passes of the whole cluster stay for a few dirty sub-bands.** We meant to delete them. But a plane of 65,536 pixels fits no gridder, two planes would use two cores, and only those passes
 can make a mean that cancels from the data. With more planes such a mean gets a warning instead.
+The mean of 64 planes of noise already does, with a bound of 1.6e-6, since the alias of a hidden source would not average down. A finer grid for every plane would only put that off.
 
 **The continuum is fitted to 64 bins.** A fit to every channel needs the cube transposed, and a broad line is faint in each channel. In bins it stands out, and they are few enough to
 read whole for each strip. On 3,000 simulated spectra, a Gaussian line that peaks at 8 sigmas of a bin lost 2.1% of its flux to a first-order fit. We had guessed under 2%.

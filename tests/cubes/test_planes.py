@@ -245,3 +245,13 @@ def test_sub_bands_too_large_for_a_gridder_are_made_by_the_whole_cluster(cluster
     assert len(workflow(700 * 2**20).bands) == 6
     with pytest.raises(BadInputError, match="made by one gridder, and needs more than its 700 MiB"):
         workflow(700 * 2**20, cleaning=DEEP)
+
+
+def test_a_mean_that_cancels_states_its_error(client):
+    signs = np.repeat([1, -1, 1, -1, 1e-4], 4)
+    blocks = [(u, f, signs + 0 * v, np.ones(v.shape)) for u, f, v, _ in blocks_of()]
+    push_blocks(client, "cancelling", SKY, [(u * 1e-3, *rest) for u, *rest in blocks])
+    run = finished(client, client.invert("cancelling", IMAGE, channels_out=5))
+
+    assert client.manifest(run.id, "0000-image").accuracy == 1e-6 < client.manifest(run.id).accuracy
+    assert any("mean of the sub-bands is so faint" in each for each in run.warnings)

@@ -146,8 +146,8 @@ class Cube(Workflow):
             history.warn_of_accuracy("Some plane", reached)
         elif reached := last.statistics["missed_accuracy"]:
             history.warnings.append(
-                f"The sub-bands so nearly cancel that their mean may be wrong by {reached:.0e} of "
-                "its peak: for that image, invert without --channels-out."
+                f"The mean of the sub-bands is so faint that it may be wrong by {reached:.0e} of "
+                "its own peak: if you need that image, invert without --channels-out."
             )
 
 
