@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 import pytest
 
-from skyfacet.errors import ConflictError
+from skyfacet.coordinator.run_queue import RETRY_SECONDS
+from skyfacet.errors import ConflictError, UnavailableError
 from skyfacet.operations import Invert
 from skyfacet.runtime.simulated.world import this_thread
 from skyfacet.service import planning
@@ -63,6 +64,25 @@ def a_vast_run_meets(desk: Desk, fault: str) -> None:
 @pytest.mark.parametrize("fault", ["none", "worker", "leader", "error"])
 def test_a_run_is_planned_once_by_a_worker_whatever_is_lost(fault: str) -> None:
     play(a_vast_run_meets, 3, fault)
+
+
+def a_read_fails_while_planning(desk: Desk) -> None:
+    treat_as_vast()
+
+    def fail_at_first(submission, count: int):
+        if count == 1:
+            raise UnavailableError("The catalog does not answer.")
+        return submission
+
+    tries = count_calls(planning, "build_submission", fail_at_first)
+    id = desk.submit("invert", "run")
+    desk.wait(lambda: tries)
+    time.sleep(RETRY_SECONDS / 2)
+    assert len(tries) == 2 and desk.completed(id)
+
+
+def test_a_read_that_fails_does_not_make_planning_rest() -> None:
+    play(a_read_fails_while_planning, 3)
 
 
 def a_run_is_deleted_with_its_inputs(desk: Desk) -> None:

@@ -12,7 +12,13 @@ from functools import partial
 from pydantic import TypeAdapter, ValidationError
 
 from skyfacet.api.schemas import NewRun, NewSelfcal, RunOptions
-from skyfacet.errors import ConflictError, DamagedError, SkyfacetError, UnavailableError
+from skyfacet.errors import (
+    ConflictError,
+    DamagedError,
+    SkyfacetError,
+    SuspectObjectError,
+    UnavailableError,
+)
 from skyfacet.planning.parts import TooManyPartsError
 from skyfacet.planning.planner import GridderMemoryError
 from skyfacet.planning.request import TooLittleMemoryError
@@ -46,6 +52,9 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     Returns:
         The run as it should begin; or its workflow, now with the spare plan that it waits for; or
         why there is neither.
+
+    Raises:
+        UnavailableError: The store or the catalog did not answer, so another node may try at once.
     """
     if run.held and run.held.order and not run.must_begin_again:
         return _with_spare(context, run, run.held.order)
@@ -56,6 +65,8 @@ def make_plans(context: Context, run: Run) -> Submission | Ref | Refusal:
     try:
         submission = _build(context, run, new)
     except SkyfacetError as error:
+        if isinstance(error, UnavailableError) and not isinstance(error, SuspectObjectError):
+            raise
         return Refusal(str(error), _may_pass(context, new, error))
     _store(context, submission.documents)
     return replace(submission, documents={})
@@ -80,7 +91,7 @@ def _may_pass(context: Context, new: NewRun, error: SkyfacetError) -> bool:
     if isinstance(error, ConflictError) and isinstance(new, NewSelfcal) and new.parent:
         return new.parent.run in context.runs.waiting()
     return isinstance(
-        error, TooLittleMemoryError | TooManyPartsError | UnavailableError | DamagedError
+        error, TooLittleMemoryError | TooManyPartsError | SuspectObjectError | DamagedError
     )
 
 
