@@ -226,6 +226,8 @@ def test_gains_beside_a_bright_line_do_the_steady_sky_no_harm():
         for name in ("steady-image", "uncalibrated-image")
     )
     assert calibrated.image < 1.5 and not harms(calibrated, cleaned)
+    trial = case.trial(run)  # in 27 draws, data with no errors of gain are up to 12% worse
+    assert trial.calibrated.image < 1.15 * trial.cleaned.image and set(trial.harms) <= {"image"}
 
 
 def test_a_line_that_is_left_out_as_outliers_gets_the_bandpass_of_its_neighbours():
