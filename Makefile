@@ -56,6 +56,7 @@ test: test-tools lint docs $(PEERS)
 chaos: test-tools .venv/dev.stamp
 	$(COMPILE)
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) $(CHAOS)
+	$(BIN)/python -m tests.faults campaign --seed $(SEED) --vast --cubers 2 $(CHAOS)
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster plain --only random-signal \
 		--faults 15 --overlap 1 --rest 12
 	$(BIN)/python -m tests.faults campaign --seed $(SEED) --cluster up --only random-signal \

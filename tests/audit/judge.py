@@ -63,6 +63,11 @@ def made(status: Line) -> list[str]:
     return kept + [step["name"] for step in status["steps"] if step["expired"]]
 
 
+def _waits_for_plan(line: Line) -> bool:
+    live = isinstance(line["answer"], dict) and line["answer"].get("live")
+    return bool(live) and live["waiting_for"].startswith("its plan")
+
+
 def read_record(path: Path) -> Iterator[Line]:
     """A run's statuses repeat most of each other, so the parts that are equal are kept once."""
     known: dict[bytes, object] = {}
@@ -139,6 +144,11 @@ class Judge:
         for seen in self._events["saved"]:
             self._hold(seen["saved"] + 1e-9 >= seen["reported"], "progress is saved", seen)
         self.problems += [line["problem"] for line in self._events["trouble"]]
+        sharded = {(line["run"], line["step"]) for line in self._events["sharded"]}
+        self.evidence["sharded steps seen part saved"] = len(sharded)
+        self.evidence["runs seen to wait for a worker's plan"] = len(
+            {line["path"] for line in self._events["http"] if _waits_for_plan(line)}
+        )
         self.evidence["faults during a predict"] = sum(
             any(run.startswith("predict") for run in line.get("runs", ()))
             for line in self._events["fault"]

@@ -3,6 +3,7 @@
 The formulae are those of docs/imaging.md, docs/selection.md and docs/calibration.md, in float64.
 """
 
+import re
 import struct
 from functools import lru_cache
 from typing import Any
@@ -107,7 +108,12 @@ def selected(samples: Samples, selection: dict[str, Any]) -> Samples:
     kept = np.isin(samples["window"], selection.get("windows", (0, 1)))
     for name in ("channel", "dump"):
         kept &= np.isin(samples[name], range(*selection.get(f"{name}s", (0, 99))))
-    return shifted(samples[kept], selection["centre"]) if "centre" in selection else samples[kept]
+    chosen = samples[kept]
+    if "line_channels" in selection:
+        window, first, last = map(int, re.split("[:~]", selection["line_channels"]))
+        is_line = (chosen["window"] == window) & np.isin(chosen["channel"], range(first, last + 1))
+        chosen["weight"] *= ~is_line
+    return shifted(chosen, selection["centre"]) if "centre" in selection else chosen
 
 
 def sub_bands(samples: Samples, count: int) -> list[Samples]:
@@ -169,7 +175,8 @@ def predicted(
 def _degridded(samples: Samples, model: Sources, size: int) -> np.ndarray:
     """By ducc0, for a model with too many pixels to sum. A few samples are summed as a check."""
     (y, x, fluxes), pixels = model, np.zeros((size, size))
-    pixels[x, y], kept = fluxes, np.flatnonzero(on_grid(samples))
+    np.add.at(pixels, (x, y), fluxes)
+    kept = np.flatnonzero(on_grid(samples))
     values, few = np.zeros(len(samples), complex), kept[:: len(kept) // 8]
     values[kept] = wgridder.dirty2vis(
         uvw=_wavelengths(samples[kept]) * [1, -1, 1],

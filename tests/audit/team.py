@@ -7,6 +7,7 @@ One that got no answer may yet arrive, so nothing here counts on it having faile
 import itertools
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from random import Random
 from types import ModuleType
@@ -14,6 +15,7 @@ from types import ModuleType
 import numpy as np
 from xxhash import xxh3_128_hexdigest as digest
 
+from skyfacet.errors import SkyfacetError
 from tests.audit import nights
 from tests.audit.users import POINTING, Line, Load, upload
 
@@ -66,9 +68,11 @@ class Team(Load):
         status = self.insist("GET", path)["answer"]
         self.insist("POST", f"{path}/verify")
         for product in status["products"]:
-            manifest = self.insist("GET", f"{path}/manifest?product={product}")["answer"]
-            for index in np.flatnonzero(manifest["image"]["tiles"]):
-                self.insist("GET", f"{path}/tiles/{index}?product={product}")
+            self.read_image(run, product)
+        if status["planes"]:
+            finished = self.insist("GET", f"{path}/planes")["answer"]["finished"]
+            for dump in finished if status["kind"] == "dynspec" else ():
+                self.insist("GET", f"{path}/spectra/{dump}")
         for step in status["steps"]:
             if step["kind"] in ("survey", "outliers") and step["progress"] >= 1:
                 self.insist("GET", f"{path}/manifest?product={step['name']}")
@@ -77,6 +81,21 @@ class Team(Load):
                 self.insist("GET", f"{path}/gains?product={table}")["answer"]["tiles"]
             ):
                 self.insist("GET", f"{path}/gains/{index}?levels=true&product={table}")
+
+    def read_image(self, run: str, product: str) -> None:
+        manifest = self.insist("GET", f"/runs/{run}/manifest?product={product}")["answer"]
+        for index in np.flatnonzero(manifest["image"]["tiles"]):
+            self.insist("GET", f"/runs/{run}/tiles/{index}?product={product}")
+
+    def spoil_scratch(self, run: str, dice: Random) -> bool:
+        """A fault: the store loses or damages an object of a cube's scratch, if it has one yet."""
+        with suppress(SkyfacetError):
+            if keys := sorted(self._store.keys(f"runs/{run}/pieces/")):
+                data = bytearray(self._store.get(key := dice.choice(keys)))
+                data[dice.randrange(len(data))] ^= 0x10
+                self._store.put(key, data) if dice.random() < 0.5 else self._store.delete(key)
+            return bool(keys)
+        return True
 
     def enrol(self, name: str, settings: Line) -> str:
         return self._enrol(name, settings)["token"]

@@ -174,6 +174,8 @@ class TeamJudge(Judge):
                 if name == "residual-unrejected" or (name == "residual-final-0" and varies):
                     data.spared = spared  # for all the passes that follow too
                     data.outliers = wished_outliers * _still_rejects(step, last["steps"])
+                    spares = bool(spared) or varies or not data.outliers
+                    self._hold(spares, "outliers that are sky are kept", (path, name))
                 elif name == "residual-flagged-0":
                     data.outliers, data.spared = wished_outliers, spared
                 if model is not None:

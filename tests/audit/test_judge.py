@@ -3,15 +3,17 @@
 import json
 import time
 from collections.abc import Callable
+from fractions import Fraction
 from pathlib import Path
 
 import pytest
 
+from tests.audit.cube_judge import CubeJudge
+from tests.audit.cubers import Cuber
 from tests.audit.outsider import Outsider
 from tests.audit.specialists import Specialist
 from tests.audit.surveyors import Surveyor
 from tests.audit.team import Astronomer, Team
-from tests.audit.team_judge import TeamJudge
 from tests.audit.users import Line, Record
 from tests.support.clusters import wait_for
 
@@ -21,6 +23,8 @@ SHIFTING, REFINING = 24, 10
 """A specialist's seeds, for a model with spectra in another direction, and for chains of gains."""
 OUTSIDE, FLARE, INTERFERENCE = 300_000, 300_001, 300_020
 """A surveyor's seeds, whose runs it does not cancel."""
+SNAPSHOTS, CLEANED, SPECTRA = 900_000, 900_002, 900_008
+"""A cuber's seeds, likewise."""
 
 
 def other_weights(line: Line) -> None:
@@ -101,6 +105,35 @@ def no_wish_to_reject(line: Line) -> None:
         line["sent"]["strategy"] = {"outliers": 0}
 
 
+def other_weights_in_planes(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{CLEANED}-0":
+        line["sent"]["weighting"] = {"scheme": "briggs", "robust": -0.4}
+
+
+def a_sample_counted_twice(line: Line) -> None:
+    if "/manifest" in line["path"] and line["status"] == 200:
+        counted = line["answer"]["counted"][0]
+        counted["exact_weight_sum"] = str(Fraction(counted["exact_weight_sum"]) + 1)
+
+
+def a_wider_beam(line: Line) -> None:
+    if "/manifest" in line["path"] and line["status"] == 200 and line["answer"]["image"]["beam"]:
+        line["answer"]["image"]["beam"]["major"] *= 1.01
+
+
+def another_place(line: Line) -> None:
+    if line["method"] == "PUT" and line["path"] == f"/runs/t{SPECTRA}-0":
+        line["sent"]["places"][1][0] += 1e-8
+
+
+CUBE_TAMPERINGS = {
+    another_place: "spectral dumps are within 1e-6",
+    other_weights_in_planes: "residual planes are within 1e-6",
+    a_sample_counted_twice: "a plane's weight is exact",
+    a_wider_beam: "restored planes are within 1e-6",
+}
+
+
 def tampered(folder: Path, copy: Path, tamper: Callable[[Line], None]) -> Path:
     lines = [json.loads(line) for line in (folder / "record.jsonl").read_text().splitlines()]
     for line in lines:
@@ -141,8 +174,9 @@ def submissions_win(monkeypatch) -> None:
         (Surveyor, [OUTSIDE], {a_brighter_source_outside: "the survey adds its sources"}),
         (Surveyor, [FLARE], {a_flare_elsewhere: "residuals are within 1e-6"}),
         (Surveyor, [INTERFERENCE], {no_wish_to_reject: "residual-flagged-"}),
+        (Cuber, [SNAPSHOTS, CLEANED, SPECTRA], CUBE_TAMPERINGS),
     ],
-    ids=["astronomer", "specialist", "outside", "flare", "interference"],
+    ids=["astronomer", "specialist", "outside", "flare", "interference", "cubes"],
 )
 def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamperings) -> None:
     record, outsider = Record(tmp_path), Outsider(tmp_path / "home")
@@ -156,7 +190,7 @@ def test_the_judge_passes_a_true_record_and_no_other(tmp_path, user, seeds, tamp
         team.finish(60)
     finally:
         outsider.kill_everything()
-    assert TeamJudge(tmp_path).problems == []
+    assert CubeJudge(tmp_path).problems == []
     for tamper, promise in tamperings.items():
-        problems = TeamJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
+        problems = CubeJudge(tampered(tmp_path, tmp_path / tamper.__name__, tamper)).problems
         assert any(promise in problem for problem in problems), tamper.__name__

@@ -21,7 +21,9 @@ from xxhash import xxh3_128_hexdigest as digest
 
 from skyfacet.catalog import Catalog
 from skyfacet.errors import NotFoundError, SkyfacetError
+from skyfacet.operations import shards_of
 from skyfacet.planning import Plan
+from skyfacet.state.records import Step, decode
 from skyfacet.store import Store
 from tests.audit import sky
 
@@ -199,14 +201,36 @@ class Load:
             (step,) = agenda["steps"]
             plan = Plan.decode(self._store.get(step["plan"]["key"]))
             shares = step["share"] * plan.costs / plan.costs.sum()
-            for checkpoint in stored["checkpoints"].values():
-                ledger = self._ledger(checkpoint["copies"], plan.unit_count)
-                saved += shares[ledger].sum() / plan.layout.facet_count
+            if stored["checkpoints"]:
+                saved += step["share"] * self._checkpointed(stored["checkpoints"], step, plan)
+            is_backed = self._has_plane if "planes" in step["makes"] else self._is_backed
             for key, receipt in self._catalog.scan(f"predicted/{run}/{step['name']}/").items():
-                if self._is_backed(json.loads(receipt.value)):
+                if is_backed(json.loads(receipt.value)):
                     saved += shares[int(key.rpartition("/")[2])]
             if self._catalog.get(f"runs/{run}") == entry or saved >= reported:
                 self.record.note("saved", run=run, reported=reported, saved=float(saved))
+                if plan.shards_per_facet > 1 and stored["checkpoints"]:
+                    self.record.note("sharded", run=run, step=step["name"])
+
+    def _checkpointed(self, checkpoints: Line, step: Line, plan: Plan) -> float:
+        """The mean, over the shards with sums, of the share that each has of its own units."""
+        shards = shards_of(decode(Step, json.dumps(step).encode()), plan, self._store)
+        costs, saved = plan.costs[:, None] * shards.reach(plan), 0.0
+        for shard, checkpoint in checkpoints.items():
+            own = costs[:, int(shard) // shards.facets]
+            ledger = self._ledger(checkpoint["copies"], plan.unit_count)
+            saved += own[ledger].sum() / own.sum() if own.any() else ledger.all()
+        return saved / shards.summing
+
+    def _has_plane(self, receipt: Line) -> bool:
+        """Its record and its tiles. A receipt with no record leaves the plane to another step."""
+        if not receipt.get("index"):
+            return True
+        if not (record := self._intact(receipt["index"])):
+            return False
+        plane = json.loads(record)
+        tiles = [tile for each in plane["images"].values() for tile in each["image"]["tiles"]]
+        return all(map(self._intact, filter(None, tiles + plane["arrays"])))
 
     def _is_backed(self, receipt: Line) -> bool:
         """A predict's index and all that it names. Of a regrouping, only the index is looked at."""

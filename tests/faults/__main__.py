@@ -47,6 +47,7 @@ def campaign(
     calibrators: AuditCount = AuditUsers.calibrators,
     pushers: AuditCount = AuditUsers.pushers,
     specialists: AuditCount = AuditUsers.specialists,
+    cubers: AuditCount = AuditUsers.cubers,
     operators: Annotated[
         bool, typer.Option(help="Add the audit's users who export corrected data and scrub.")
     ] = AuditUsers.operators,
@@ -62,6 +63,9 @@ def campaign(
     settle: Settle = 300.0,
     crowded: Annotated[
         bool, typer.Option(help="Parcels of chunks, many w-planes, and memory for barely one run.")
+    ] = False,
+    vast: Annotated[
+        bool, typer.Option(help="Treat runs as vast: shards, and plans and checks on workers.")
     ] = False,
     bug: Annotated[str, typer.Option(help="A bug to seed, from inside/bugs.py.")] = "",
     out: Out = None,
@@ -80,12 +84,13 @@ def campaign(
     audit = audit and not crowded  # there is no memory for the audit's runs
     delay = AUDIT_CHUNK_DELAY if audit else CHUNK_DELAY
     setup = Setup(cluster, nodes, cores, facet_memory=facet_memory, chunk_delay=delay, bug=bug)
+    setup = replace(setup, vast=vast)
     shape = CROWDED if crowded else Shape()
     if crowded:
         cap = tight_cap(shape, nodes)
         setup, shape = replace(setup, facet_memory=str(cap)), replace(shape, room=(nodes, cap))
     team = AuditUsers(imagers, astronomers, calibrators, pushers, specialists, operators, aim)
-    everyone = Users(users, shape, team if audit else None)
+    everyone = Users(users, shape, replace(team, cubers=cubers) if audit else None)
     plan = Campaign(seed, setup, everyone, faults, only.split(","), overlap, rest, settle, strand)
     folder = new_folder(out)
     conclude(folder, plan.run(folder))

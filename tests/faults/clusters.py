@@ -45,6 +45,7 @@ class Setup:
     facet_memory: str = "3GiB"
     chunk_delay: float = 0.0  # seconds added to a gridder's every read: long runs at little cost
     bug: str = ""  # one of `inside.bugs`
+    vast: bool = False  # see `hooks.work_as_if_vast`
 
 
 class Cluster(ABC):
@@ -62,6 +63,7 @@ class Cluster(ABC):
         self.control = root / "control"
         self.control.mkdir(parents=True)
         (self.control / "chunk-delay").write_text(str(setup.chunk_delay))
+        (self.control / "vast").write_text(str(int(setup.vast)))
         self.backends: list[Server] = []
 
     def __enter__(self) -> Self:

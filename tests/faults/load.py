@@ -17,8 +17,9 @@ from urllib.parse import urlsplit
 from skyfacet.client.address import Locator
 from skyfacet.state.backends import open_catalog, open_store
 from tests.audit.calibrators import start_calibrators
+from tests.audit.cube_judge import CubeJudge
+from tests.audit.cubers import start_cubers
 from tests.audit.operators import start_operators
-from tests.audit.push_judge import PushJudge
 from tests.audit.pushers import start_pushers
 from tests.audit.specialists import start_specialists
 from tests.audit.surveyors import start_surveyors
@@ -44,6 +45,7 @@ class AuditUsers:
     specialists: int = 2
     operators: bool = True  # one who exports corrected data, and one who scrubs
     aim: str = "(?!predict)"  # faults wait until a run whose id matches has saved some of its work
+    cubers: int = 0
 
 
 @dataclass(frozen=True)
@@ -88,6 +90,7 @@ class Load:
             start_pushers(self.team, self._seed, audit.pushers)
             start_specialists(self.team, self._seed, audit.specialists)
             start_surveyors(self.team, self._seed, audit.specialists // 2)
+            start_cubers(self.team, self._seed, audit.cubers)
             if audit.operators:
                 start_operators(self.team, self._seed, self._store, self._backends)
         self.workload.start()
@@ -156,7 +159,7 @@ def judge(folder: Path) -> Verdict:
     processes = min(len(os.sched_getaffinity(0)), MOST_JUDGES)
     with ProcessPoolExecutor(1, get_context("spawn")) as checker:
         checking = checker.submit(_check_history, folder)
-        audit = PushJudge(folder / AUDIT_FOLDER, processes)
+        audit = CubeJudge(folder / AUDIT_FOLDER, processes)
         verdict = checking.result()
     return replace(
         verdict,

@@ -58,6 +58,8 @@ def install() -> None:
     _wrap(catalog, "commit", control, describe_commit)
     if _setting(control / "chunk-delay"):
         plan_as_if_large()
+    if _setting(control / "vast"):
+        work_as_if_vast()
     if node := os.environ.get(NODE):
         true_time = time.time
         time.time = lambda: true_time() + _setting(control / f"clock-{node}")
@@ -77,6 +79,20 @@ def plan_as_if_large() -> None:
     units.SHORTEST_UNIT, units.UNITS_PER_GRIDDER = 0.001, 5
     cleaning_memory.MIN_FACET = 16
     regrouping._MIN_LOAD_BYTES = 2**19
+
+
+def work_as_if_vast() -> None:
+    """Shard every pass that has planes, accept runs by a sample, and check results on workers."""
+    from skyfacet.coordinator.passes import map as map_pass
+    from skyfacet.operations import slow_sums
+    from skyfacet.planning import memory
+    from skyfacet.service import sampling
+
+    memory.is_worth_sharding = lambda faceting, duties, resources: duties.planes > 1
+    memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)
+    slow_sums.FEW_GAINS = 0
+    sampling.MANY_CHUNKS, sampling.SAMPLE_CHUNKS = 20, 12
+    map_pass.UNITS_CHECKED_AT_ONCE, map_pass.UNITS_IN_AN_ERRAND = 2, 3
 
 
 def _backend(name: str) -> type:
