@@ -18,9 +18,11 @@ would have been shorter than that runner, and would have drifted.
 **One plane is one task.** Groups of eight could share a plan, which is 0.03 s of a plane's 0.4. But a crash would repeat finished planes, and a receipt is small enough:
 4,096 planes took 1.35 MB of the catalog.
 
-**Passes of the whole cluster stay for a few dirty sub-bands.** We meant to delete them. But a plane of 65,536 pixels fits no gridder, two planes would use two cores, and only those passes
-can make a mean that cancels from the data. With more planes such a mean gets a warning instead.
-The mean of 64 planes of noise already does, with a bound of 1.6e-6, since the alias of a hidden source would not average down. A finer grid for every plane would only put that off.
+**Passes of the whole cluster stay for a few dirty sub-bands.** We meant to delete them. But a plane of 65,536 pixels fits no gridder, and two planes would use two cores.
+
+**A mean that misses is made from finer planes.** At first it only got a warning, where 111f88ec had made it again. The mean of 64 planes of noise already had a bound of 1.6e-6, since the alias of a hidden source would not average down.
+A pass over all the data would need every plane's density. So the planes are made again from the same pieces, as drafts, with a kernel as fine as the miss asks for. Each draft also stores what rounding to single precision took from it,
+since that alone is too much once the mean is under a few hundredths of the planes' peak. Such a run takes over twice as long, which was not timed. Predicting the miss, and taking the finer kernel at once, was not tried.
 
 **The continuum is fitted to 64 bins.** A fit to every channel needs the cube transposed, and a broad line is faint in each channel. In bins it stands out, and they are few enough to
 read whole for each strip. On 3,000 simulated spectra, a Gaussian line that peaks at 8 sigmas of a bin lost 2.1% of its flux to a first-order fit. We had guessed under 2%.

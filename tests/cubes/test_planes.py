@@ -247,11 +247,27 @@ def test_sub_bands_too_large_for_a_gridder_are_made_by_the_whole_cluster(cluster
         workflow(700 * 2**20, cleaning=DEEP)
 
 
+def with_mean_of(client, share: float, **request):
+    """Image sub-bands whose mean has this share of their peak, and return the run and its error."""
+    signs = np.repeat([1, -1, 1, -1, 5 * share], 4)
+    blocks = [(u * 1e-3, f, signs + 0 * v, np.ones(v.shape)) for u, f, v, _ in blocks_of()]
+    blocks = [(u * 1e-4, f, v.astype(np.complex64), w) for u, f, v, w in blocks]
+    push_blocks(client, name := f"mean-{share}-{len(request)}", SKY, blocks)
+    run = finished(client, client.invert(name, IMAGE, **{"channels_out": 5} | request))
+    return run, reference.error(client.image(run.id), image_of(blocks))
+
+
+@pytest.mark.parametrize(("share", "bands"), [(0.1, 5), (2e-3, 5), (3e-3, 20)])
+def test_a_mean_that_misses_is_made_again_from_finer_planes(client, share, bands):
+    run, error = with_mean_of(client, share, channels_out=bands)
+
+    assert run.steps[-1].name == "finer-means"
+    assert error <= client.manifest(run.id).accuracy == 1e-6 and not run.warnings
+
+
 def test_a_mean_that_cancels_states_its_error(client):
-    signs = np.repeat([1, -1, 1, -1, 1e-4], 4)
-    blocks = [(u, f, signs + 0 * v, np.ones(v.shape)) for u, f, v, _ in blocks_of()]
-    push_blocks(client, "cancelling", SKY, [(u * 1e-3, *rest) for u, *rest in blocks])
-    run = finished(client, client.invert("cancelling", IMAGE, channels_out=5))
+    run, error = with_mean_of(client, 2e-6)
 
     assert client.manifest(run.id, "0000-image").accuracy == 1e-6 < client.manifest(run.id).accuracy
+    assert error <= client.manifest(run.id).accuracy
     assert any("mean of the sub-bands is so faint" in each for each in run.warnings)

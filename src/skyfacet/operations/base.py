@@ -65,6 +65,7 @@ class Precision:
     spare: Ref | None = None  # the order for the plan of a repeat, or that plan once it is made
     of_model: float = 0.0  # the error of the prediction that is subtracted, if it misses
     model_floor: float = 0.0  # Jy/beam: the same, if the baselines that see the model are left out
+    keeps_remainder: bool = False  # what rounding takes from a plane is kept too, for their mean
 
 
 @dataclass(frozen=True)

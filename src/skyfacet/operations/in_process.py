@@ -63,6 +63,7 @@ class InProcess:
     store: OverlayStore
     workspace: Workspace
     check: Callable[[], None]  # raises once the work is no longer wanted
+    remainders: dict[Ref | None, Ref] | None = None  # if given, gets what each tile's rounding lost
 
     def reduce(self, job: Job, units: Iterable[Sequence[Chunk]]) -> Result:
         """Do a job's reduction. Each unit's chunks must suit the job's layout, as a plan's do."""
@@ -132,9 +133,14 @@ class _Facet:
         largest = np.finfo(np.float32).max
         if not (blanks or -largest <= pixels.min() <= pixels.max() <= largest):
             raise BadInputError("The image overflows: flag or rescale the largest visibilities.")
-        return self.write(
-            "tiles", padded(pixels, self.job.layout.facet_size, "float32").data.cast("B")
-        )
+        tile = self._keep(pixels)
+        if self.means.remainders is not None:
+            self.means.remainders[tile] = self._keep(pixels - pixels.astype(np.float32))
+        return tile
+
+    def _keep(self, pixels: Pixels) -> Ref:
+        tile = padded(pixels, self.job.layout.facet_size, "float32")
+        return self.write("tiles", tile.data.cast("B"))
 
     def write(self, name: str, *parts: Bytes) -> Ref:
         return self.means.store.keep(*parts)

@@ -210,7 +210,7 @@ class Invert(Reduce):
         error = image_error(tally.amplitudes, weight, gathered.job.layout.kernel, kernel, rounded)
         error = error._replace(steady=error.steady + self.precision.model_floor)
         accuracy = max(error.relative_to(peak), self.precision.wanted, self.precision.of_model)
-        steady, random = with_own_error(error, peak, kernel)
+        steady, random = with_own_error(error, peak, kernel, not self.precision.keeps_remainder)
         return {"accuracy": accuracy, "steady_error": steady, "random_error": random}
 
     def image_of(self, gathered: PassResults, tiles: Iterable[Tiles]) -> StoredImage:

@@ -83,9 +83,11 @@ def image_error(
     return ImageError(steady, (aliased + rounded * _ROUNDED) * noise)
 
 
-def with_own_error(error: ImageError, peak: float, kernel_accuracy: float) -> ImageError:
+def with_own_error(
+    error: ImageError, peak: float, kernel_accuracy: float, rounded: bool = True
+) -> ImageError:
     """Add the error that a stored image gets from its own peak, which shows if a mean cancels."""
-    own = (_OWN_PEAK * kernel_accuracy + 2 * _ROUNDED) * peak
+    own = (_OWN_PEAK * kernel_accuracy + 2 * _ROUNDED * rounded) * peak
     return ImageError(error.steady, math.hypot(error.random, own))
 
 

@@ -567,7 +567,8 @@ class Runs:
 
     def plane(self, run: Run, number: int, is_mean: bool = False) -> PlaneRecord:
         """Read the record of one plane or mean of a cube, or raise if it has no receipt."""
-        for step in (s for s in run.steps if s.kind == (MEANS if is_mean else PLANES)):
+        steps = [each for each in run.steps if each.kind == (MEANS if is_mean else PLANES)]
+        for step in steps[-1:] if is_mean else steps:  # a mean may have been made again
             entry = self.catalog.get(receipt_key(run.id, step.name, number))
             if entry and (record := decode(Receipt, entry.value).index):
                 return read_plane(self.store, record)

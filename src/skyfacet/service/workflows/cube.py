@@ -217,7 +217,8 @@ def _fit_plane(
 def _plane_seconds(recipe: PlaneRecipe, footprints: NDArray[np.void]) -> float:
     """Plan a plane, also as it would be repeated, and estimate how long it takes."""
     plan = recipe.plan(footprints, recipe.precision.kernel)
-    recipe.plan(footprints, min(FINE_KERNELS))
+    finest = replace(recipe.precision, keeps_remainder=not recipe.cleaning)
+    replace(recipe, precision=finest).plan(footprints, min(FINE_KERNELS))
     if recipe.cleaning:
         recipe.cleaning_plan(plan, footprints)
     passes = _CLEANING_PASSES if recipe.cleaning else len(recipe.products)

@@ -7,6 +7,7 @@ from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.data.sky import Beam, Stokes
 from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import Dataset, Input
+from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
 from skyfacet.science.common_beam import common_beam
 from skyfacet.store import Ref
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
@@ -28,6 +29,7 @@ OPERATIONS.extend(
 TRIES = 3
 """How often the data are read, if the store keeps losing their pieces."""
 
+_FINER = "finer-"
 _NOT_YET = Beam(1.0, 1.0, 0.0)  # for a forecast
 _SHORTFALLS = {
     "niter": "The iterations ran out above the threshold in {}: raise --niter.",
@@ -86,7 +88,7 @@ class Cube(Workflow):
             is_draft=bool(self.smoothing or self.fit),
         )
         tries = from_pieces(history, self.scatter, self.data, planes, self.planes)
-        last, given = tries[-1], self.names.channels
+        last = tries[-1]
         if self.smoothing:
             beams = [b for each in tries if each.finished and (b := beam_in(each.statistics))]
             smooth = SmoothPlanes(
@@ -100,16 +102,21 @@ class Cube(Workflow):
             last = history.run("common-beam", smooth, self.smoothing)
         if self.fit:
             last = self._subtract_continuum(history, self.fit, last.result)
-        for each in self.averagings:
-            average = AveragePlanes(
-                axes=self.axes,
-                recipe=self.recipe,
-                source=last.result,
-                intervals=self.names.intervals,
-                given=given,
-                made=each.made,
+        last = self._means(history, last)
+        if self.averagings and last.finished and (reached := last.statistics["missed_accuracy"]):
+            # The planes' errors add up where their skies do not, so finer ones are averaged.
+            old = self.recipe.precision
+            kernel = accuracy_on_offer(
+                min(max(FINE_KERNELS), old.kernel * old.wanted / reached / 2)
             )
-            last, given = history.run(average.kind, average, each.data), each.made
+            finer = replace(
+                self.recipe, precision=replace(old, kernel=kernel, keeps_remainder=True)
+            )
+            made = tries[-1].operation
+            assert isinstance(made, ImagePlanes)
+            again = replace(made, recipe=finer, is_draft=True)
+            drafts = from_pieces(history, self.scatter, self.data, again, self.planes, _FINER)
+            last = self._means(history, drafts[-1], _FINER)
         if last.finished:
             self._warn(history, tries, last)
 
@@ -124,6 +131,20 @@ class Cube(Workflow):
 
     def max_bytes(self, forecast: list[StepOutcome]) -> int:
         return super().max_bytes(forecast) + self.scratch_bytes
+
+    def _means(self, history: StepHistory, last: StepOutcome, prefix: str = "") -> StepOutcome:
+        given = self.names.channels
+        for each in self.averagings:
+            average = AveragePlanes(
+                axes=self.axes,
+                recipe=self.recipe,
+                source=last.result,
+                intervals=self.names.intervals,
+                given=given,
+                made=each.made,
+            )
+            last, given = history.run(prefix + average.kind, average, each.data), each.made
+        return last
 
     def _subtract_continuum(
         self, history: StepHistory, fit: ContinuumFit, planes: Input
@@ -147,7 +168,7 @@ class Cube(Workflow):
         elif reached := last.statistics["missed_accuracy"]:
             history.warnings.append(
                 f"The mean of the sub-bands is so faint that it may be wrong by {reached:.0e} of "
-                "its own peak: if you need that image, invert without --channels-out."
+                "its own peak."
             )
 
 
@@ -157,8 +178,11 @@ def from_pieces(
     data: dict[Stokes, Dataset],
     making: FromPieces,
     planes: Dataset,
+    prefix: str = "",
 ) -> list[StepOutcome]:
     """Scatter the data and make the planes, and do both again for any whose pieces were lost.
+
+    The first try uses any pieces that `making` has already. `prefix` begins the steps' names.
 
     Returns:
         Each step that has made planes.
@@ -166,12 +190,13 @@ def from_pieces(
     tries = list[StepOutcome]()
     for number in range(1, TRIES + 1):
         suffix, earlier = f"-{number}" * (number > 1), tries[-1].result if tries else None
-        scattered = tuple(
-            history.run(f"{stokes}-" * (len(data) > 1) + f"pieces{suffix}", scatter, own).result
-            for stokes, own in data.items()
+        names = (prefix + f"{stokes}-" * (len(data) > 1) + f"pieces{suffix}" for stokes in data)
+        scattered = making.scattered * (number == 1) or tuple(
+            history.run(name, scatter, own).result
+            for name, own in zip(names, data.values(), strict=True)
         )
         making = replace(making, scattered=scattered, earlier=earlier, is_last_try=number == TRIES)
-        tries.append(history.run(f"planes{suffix}", making, planes))
+        tries.append(history.run(f"{prefix}planes{suffix}", making, planes))
         if not (tries[-1].finished and tries[-1].statistics["missing_planes"]):
             break
         history.warnings.append("The store lost some scratch, so the data are read again.")

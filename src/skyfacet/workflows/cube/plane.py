@@ -35,6 +35,9 @@ from skyfacet.workflows.image import Band, Image
 CLEANED = ("image", "dirty", "psf", "model", "residual")
 """The products of a plane that is cleaned."""
 
+REMAINDER = "-remainder"
+"""Ends the name of the image of what rounding has taken from another, where that is kept."""
+
 _KEPT_STEPS = 8  # four major cycles, which is further than one that diverges goes back
 _LOAD_SHARE = 1 / 8  # of the room. A load takes three times that while it is being sorted.
 
@@ -57,6 +60,11 @@ class PlaneRecipe:
     @property
     def products(self) -> tuple[str, ...]:
         return CLEANED if self.cleaning else ("psf",) * self.psf + self.images
+
+    @property
+    def stored_images(self) -> int:
+        """How many images a plane stores, with any remainders."""
+        return len(self.products) + len(self.images) * self.precision.keeps_remainder
 
     @property
     def load_bytes(self) -> int:
@@ -97,7 +105,7 @@ class PlaneRecipe:
     @property
     def _room(self) -> int:
         """The bytes that are left for samples and for the transform."""
-        held = len(self.products) + 1 + _KEPT_STEPS * bool(self.cleaning)
+        held = self.stored_images + 1 + _KEPT_STEPS * bool(self.cleaning)
         fixed = memory.PROCESS_BYTES + memory.IO_BYTES + held * PIXEL_BYTES * self.image.size**2
         return max(self.gridder_bytes - fixed, 0)
 
@@ -146,6 +154,11 @@ def make_plane(
         return PlaneRecord(_blank_images(recipe, pointings), sums), []
     images = {name: step.result.read(means.store) for name, step in steps.items()}
     images = {name: replace(each, sources=()) for name, each in images.items()}
+    for name in recipe.images if means.remainders else ():
+        image = images[name].image
+        assert image and means.remainders
+        rest = replace(image, tiles=tuple(map(means.remainders.get, image.tiles)))
+        images[name + REMAINDER] = replace(images[name], image=rest)
     statistics = {name: step.statistics for name, step in steps.items()}
     return PlaneRecord(images, sums, statistics), history.warnings
 

@@ -50,7 +50,7 @@ from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder, write_document
 from skyfacet.store import Bytes, Ref, Store, read, write_new
 from skyfacet.transform import Workspace
-from skyfacet.workflows.cube.plane import PlaneRecipe, make_plane
+from skyfacet.workflows.cube.plane import REMAINDER, PlaneRecipe, make_plane
 from skyfacet.workflows.cube.samples import PlaneSamples
 
 REMEDIES = ("niter", "nmiter", "mgain")
@@ -128,7 +128,7 @@ class _ImageTasks(_PlaneTasks):
     reports_beams: bool = False  # and then its statistics have one that encloses them all
 
     def result_bytes(self, data: Dataset) -> int:
-        return PIXEL_BYTES * self.recipe.image.size**2 * len(self.recipe.products) * self.count
+        return PIXEL_BYTES * self.recipe.image.size**2 * self.recipe.stored_images * self.count
 
     def _store_plane(
         self, unit: RewriteUnit, held: OverlayStore, record: PlaneRecord, warnings: list[str]
@@ -239,7 +239,8 @@ class ImagePlanes(FromPieces, _ImageTasks):
         self._require_all_samples(unit, [each.sums for each in samples])
         where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
         pointings = [replace(where, stokes=each) for each in self.stokes]
-        means = InProcess(held, unit.cached(self._workspace), unit.check)
+        remainders = dict[Ref | None, Ref]() if recipe.precision.keeps_remainder else None
+        means = InProcess(held, unit.cached(self._workspace), unit.check, remainders)
         return make_plane(recipe, samples, pointings, unit.job, means)
 
     def _workspace(self, job: Job, store: Store) -> Workspace:
@@ -288,12 +289,14 @@ class AveragePlanes(DerivedPlanes):
         )
         held, images, statistics, beam = OverlayStore(unit.store), {}, {}, None
         for name in self.recipe.products:
-            mean, statistics[name] = self._mean(unit, held, records, name)
+            mean, rest, statistics[name] = self._mean(unit, held, records, name)
             assert mean.image
             if name == "psf" and self.made == 1 and mean.counted[0].gridded_weight:
                 beam = fitted_beam(mean.image, held)
             pointing = replace(where, stokes=mean.image.pointing.stokes)
             images[name] = replace(mean, image=replace(mean.image, pointing=pointing, beam=beam))
+            if rest:
+                images[name + REMAINDER] = replace(mean, image=replace(mean.image, tiles=(rest,)))
         return self._store_plane(unit, held, PlaneRecord(images, (), statistics), [])
 
     def result(self, gathered: PassResults) -> Result:
@@ -301,30 +304,35 @@ class AveragePlanes(DerivedPlanes):
 
     def _mean(
         self, unit: RewriteUnit, held: OverlayStore, records: list[PlaneRecord], name: str
-    ) -> tuple[Manifest, dict[str, float]]:
+    ) -> tuple[Manifest, Ref | None, dict[str, float]]:
+        """Return a mean, its remainder if a later step wants that, and its errors."""
         manifests, image = [each.images[name] for each in records], self.recipe.image
         counted = sum((each.counted[0] for each in manifests), Tally())
         whole, total = float(counted.gridded_weight) or 1.0, np.zeros((image.size, image.size))
         weights = [float(each.counted[0].gridded_weight) for each in manifests]
-        for manifest, weight in zip(manifests, weights, strict=True):
+        rests = [each.images.get(name + REMAINDER) for each in records]
+        for manifest, weight in zip([*manifests, *rests], 2 * weights, strict=True):
             unit.check()
-            if manifest.image and weight:
+            if manifest and manifest.image and weight:
                 pixels = read_region(unit.store, manifest.image, *_WHOLE)
                 for rows in (slice(y, y + 32) for y in range(0, image.size, 32)):
                     total[rows] += np.float64(weight / whole) * pixels[rows]
         tile = held.keep(total.astype("<f4").data.cast("B")) if any(weights) else None
+        rest = None
+        if any(rests) and self.made > 1:
+            rest = held.keep((total - total.astype("<f4")).astype("<f4").data.cast("B"))
         assert manifests[0].image
         mean = replace(manifests[0].image, tile=image.size, tiles=(tile,))
         result = Manifest(sum((each.accepted for each in manifests), Tally()), (counted,), mean)
         if name == "psf" or not tile:
-            return result, {}
+            return result, rest, {}
         found = [each.statistics.get(name, {}) for each in records]
         errors = [ImageError(f.get("steady_error", 0), f.get("random_error", 0)) for f in found]
         error, precision = error_of_mean(errors, weights), self.recipe.precision
         reached = error.relative_to(float(np.abs(total[image.window]).max()))
         accuracy = max(reached, precision.wanted, precision.of_model)
         figures = {"steady_error": error.steady, "random_error": error.random}
-        return replace(result, accuracy=accuracy), figures
+        return replace(result, accuracy=accuracy), rest, figures
 
 
 @dataclass(frozen=True, kw_only=True)
