@@ -5,7 +5,6 @@ from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
 from itertools import zip_longest
-from operator import mul
 from typing import Self
 
 import numpy as np
@@ -257,13 +256,22 @@ def rounded_outwards(bounds: ArrayLike) -> NDArray[np.float32]:
 
 def tally_of(summaries: NDArray[np.void]) -> Tally:
     shapes = summaries["footprint"]
-    weights, counts = np.unique(summaries["weight_sum"], return_counts=True)
-    products = map(mul, map(Fraction, weights.tolist()), counts.tolist())
     return Tally(
         chunks=len(summaries),
         visibilities=int(shapes["rows"].astype(np.int64) @ shapes["channels"]),
-        weight_sum=sum(products, Fraction(0)),
+        weight_sum=exact_sum(summaries["weight_sum"]),
     )
+
+
+def exact_sum(values: NDArray[np.float64]) -> Fraction:
+    """Add finite numbers with no rounding, as whole numbers for each power of two."""
+    mantissas, exponents = np.frexp(values)
+    halves = np.divmod(np.ldexp(mantissas, 53).astype(np.int64), 2**26)  # whose sums fit 64 bits
+    total = Fraction(0)
+    for exponent in np.unique(exponents).tolist():
+        high, low = (int(each[exponents == exponent].sum()) for each in halves)
+        total += (high * 2**26 + low) * Fraction(2) ** (exponent - 53)
+    return total
 
 
 def has_coordinates(uvw: NDArray[np.float64], frequencies: ArrayLike) -> NDArray[np.bool_]:

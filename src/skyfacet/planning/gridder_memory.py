@@ -168,7 +168,7 @@ class GridderMemory:
         if layout.image.size >= VAST_IMAGE and self._model_terms:
             # Its outer chunks are so broad that each would otherwise be a unit by itself.
             in_messages = memory.MESSAGE_COPIES * (PADDED_QUANTA / layout.covered_quanta) ** 2
-            affordable = images + unused / (1 + in_messages)
+            affordable = images + unused / 2 / (1 + in_messages)  # as `lone` is only a sample
             images = max(images, min(_VAST_IMAGE_SHARE * self.room, affordable))
         free = max(free - self._scratch(layout, images, terms), least)
 
