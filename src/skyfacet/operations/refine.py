@@ -63,6 +63,7 @@ from skyfacet.science.calibration.patches import (
 )
 from skyfacet.science.calibration.refinement import (
     RefinementStatistics,
+    flag_digest,
     following_gains,
     refine_bandpass,
     refine_fast_terms,
@@ -239,6 +240,7 @@ class ChainRefinement:
             "antennas": antennas,
             "moved_sky": float(total.recentred > 0),
             "change_significance": total.change_chi_squares / good / len(offsets),
+            "flag_digest": float(total.flag_digest),
             "varying_sources": total.varying,
             "directions": len(directions),
             "new_directions": len(directions) - chain.solved,
@@ -406,7 +408,8 @@ class _FacetSums:
             step = max(TILE_BYTES // solutions[0].nbytes, 1)
             for first in range(0, len(block), step):
                 tiles.append(self._facet.write("gains", solutions[first : first + step].tobytes()))
-            statistics.append(found)
+            spans = np.array(self._refinement.solving.intervals.times[block.start : block.stop])
+            statistics.append(found._replace(flag_digest=flag_digest(spans, solutions["flag"])))
         shard = _RefinedShard(tiles, statistics, *self._patches())
         if not self._is_last:
             return shard._replace(slow=self._share)

@@ -36,6 +36,10 @@ MAX_BASELINE_SOLVE = 512
 """The most antennas whose first gains come from sums for each baseline, which grow as the square.
 The errors of more average out so well that refinement can start from nothing."""
 
+LARGE_ARRAY = 512
+"""With more antennas, a run ends as soon as all its data are at the noise. Fewer have a dirtier
+PSF, and go on finding diffuse flux after that. See journal/schedule.md."""
+
 FINAL_CLEANING = Cleaning(mgain=0.95, auto_threshold=1, auto_mask=5)
 """The settings of the final clean, which data that need no gains get alone."""
 

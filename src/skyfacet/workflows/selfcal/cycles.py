@@ -8,7 +8,7 @@ from skyfacet.science.calibration.selfcal import FINAL
 from skyfacet.workflows.base import StepOutcome
 from skyfacet.workflows.candidate import cleaning_of, gains_of, is_empty
 from skyfacet.workflows.selfcal import solving
-from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle
+from skyfacet.workflows.selfcal.attempt import SURVEY, Attempt, FirstCycle, MajorCycle, Verdict
 from skyfacet.workflows.selfcal.imaging import Imager
 from skyfacet.workflows.selfcal.settings import FULL_READS, SelfcalStage
 
@@ -135,6 +135,9 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
     stage, round = major_cycle.stage, imager.history.outcomes[-1]
     data, fused = imager.data_for(attempt, stage), stage.cycle.fused
     solves = not (round is attempt.last and _has_no_sky(attempt, round))
+    if fused and _needs_no_more_gains(imager, attempt, data):
+        name = f"residual-{major_cycle.label}"
+        return imager.make_residual(attempt, name, data, stage.series)
     tables = (each.name for each in attempt.steps if "gains" in each.operation.makes)
     is_first = all(each.startswith(SURVEY) for each in tables)
     has_reads = data.thin or imager.may_read(FULL_READS)
@@ -149,6 +152,12 @@ def _solve_and_subtract(imager: Imager, attempt: Attempt, major_cycle: MajorCycl
     return imager.make_residual(attempt, f"residual-{major_cycle.label}", data, stage.series)
 
 
+def _needs_no_more_gains(imager: Imager, attempt: Attempt, data: Dataset) -> bool:
+    """Return whether the gains of the next pass would be neither applied nor judged."""
+    is_last_read = attempt.verdict is Verdict.SETTLED and not (data.thin or imager.may_read(2))
+    return not attempt.stages and (is_last_read or imager.is_finishing(attempt))
+
+
 def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
     """Return whether the major cycle that the latest round begins is the last of its cycle."""
     stage, round, share = major_cycle.stage, imager.history.outcomes[-1], imager.settings.share
@@ -159,6 +168,8 @@ def _is_last(imager: Imager, attempt: Attempt, major_cycle: MajorCycle) -> bool:
         return False
     later = _reads_after_thinned_cycle(imager, attempt, data) if data.thin else 1
     if not imager.may_read(2 * share(data) + later):  # this pass and the next must leave those
+        return True
+    if not attempt.stages and imager.is_finishing(attempt):
         return True
     is_own = round is attempt.last and round.data.thin == data.thin
     if not is_own or round is imager.round_after_cleaning_alone:
@@ -211,6 +222,7 @@ def _has_little_to_gain(attempt: Attempt, rounds: list[StepOutcome], is_shallow:
     if _has_moved_sky(attempt.solves[-2:]) and not rounds[-1].data.thin:
         return False  # after thinned data, the cycle on all of them lets the model follow
     gaining = last["rms"] < (SHALLOW_GAIN if is_shallow else DEEP_GAIN) * before["rms"]
+    gaining &= not last.get("fitted_noise")
     # New gains may bare what the model had absorbed, which raises the rms until it is cleaned.
     bared = last["peak"] > 2 * before["peak"] and last["noise"] < SHALLOW_GAIN * before["noise"]
     return not (gaining or bared or 2 * last["peak"] < before["peak"])

@@ -6,7 +6,8 @@ from itertools import pairwise
 
 from skyfacet.operations import Density, InvertAndSurvey
 from skyfacet.operations.base import Dataset, Input, Operation
-from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, UNCALIBRATED
+from skyfacet.science.calibration.safeguards import AT_THE_NOISE, STILL_CHANGING
+from skyfacet.science.calibration.selfcal import FINAL, FLAGGED, LARGE_ARRAY, UNCALIBRATED
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.deconvolution.finishing import NoiseFloor
 from skyfacet.workflows.base import StepOutcome
@@ -70,6 +71,28 @@ class Imager(Cleaner[Attempt]):
         own_data = round.series == UNCALIBRATED or not round.data.thin
         return own_data and round is not self.round_after_cleaning_alone
 
+    def is_finishing(self, attempt: Attempt) -> bool:
+        """Return whether the last round has left a large array only its model to subtract.
+
+        It has found all the data at the noise, has cleaned every source, and the gains are still.
+        With so clean a PSF, further rounds only move the last of the residual into the model.
+        """
+        if not (self._is_large_array(attempt) and attempt.rounds):
+            return False
+        round, solve, thermal = attempt.rounds[-1], attempt.solves[-1], self.thermal_noise(attempt)
+        if round.data.thin or solve.data.thin or solve.statistics.get("moved_sky") or not thermal:
+            return False
+        found, sigmas = round.statistics, cleaning_of(round).auto_mask or 0
+        return (
+            found["rms"] <= AT_THE_NOISE * thermal
+            and found["threshold"] <= sigmas * found["noise"]
+            and solve.statistics.get("change_significance", math.inf) <= STILL_CHANGING
+        )
+
+    def _is_large_array(self, attempt: Attempt) -> bool:
+        antennas = max((each.statistics.get("antennas", 0) for each in attempt.solves), default=0)
+        return bool(self.settings.thinned) and antennas > LARGE_ARRAY
+
     def has_diverged(self, candidate: Attempt, round: StepOutcome) -> bool:
         """New gains may rightly raise the peak, which is no divergence if the noise has fallen.
 
@@ -111,7 +134,9 @@ class Imager(Cleaner[Attempt]):
             deep = False  # a limit ended that cycle, and not the noise
         # With few channels, the estimate is too high until the model is complete.
         thermal = self.thermal_noise(candidate) if self.settings.thinned else None
-        return NoiseFloor(found["noise"], found["peak"], deep, thermal or 0)
+        # A peak that is harmless if it will not fall is then harmless in any case.
+        peak = 0.0 if not solves and self.is_finishing(candidate) else found["peak"]
+        return NoiseFloor(found["noise"], peak, deep, thermal or 0)
 
     # Weights that leave out what the gains flag
 
@@ -119,12 +144,13 @@ class Imager(Cleaner[Attempt]):
         """Make the first PSF of these data. That of all of them waits until the gains are known.
 
         The final clean gets the density of the samples that its gains keep, and a PSF by that. So
-        does every pass over all the data under a limit on reads, since the run may end with any.
+        does every pass over all the data of a large array, or under a limit on reads, since the run
+        may end with any.
         """
         settings, psf = self.settings, attempt.psf(data)
         density = attempt.density_of(psf) if psf else attempt.first_density
-        may_be_last = not data.thin and (series == FINAL or settings.max_reads)
-        renews = may_be_last and not self._suits(attempt, density, attempt.gains)
+        may_be_last = series == FINAL or settings.max_reads or self._is_large_array(attempt)
+        renews = may_be_last and not data.thin and not self._suits(attempt, density, attempt.gains)
         if psf and not renews:
             return attempt
         density = attempt.first_density
@@ -155,7 +181,8 @@ class Imager(Cleaner[Attempt]):
         if series is not None:
             is_final = series == FINAL and gains_of(candidate.residual) == candidate.gains
             return self._with_psf_of_residual(candidate, is_final)
-        candidate = self._with_psf_of_residual(self.reweighed(candidate, reads=1), exactly=True)
+        candidate = self.reweighed(candidate, reads=1)
+        candidate = self._with_psf_of_residual(candidate, exactly=not candidate.residual.data.thin)
         models = [each for each in candidate.steps if each.result == candidate.model]
         is_stale = models and models[0].data.thin and not candidate.residual.data.thin
         if not (self.settings.band_edges and is_stale):
@@ -182,7 +209,11 @@ class Imager(Cleaner[Attempt]):
         if not (density and self._has_flags(attempt, gains)):
             return density == attempt.first_density
         made = next(each.operation for each in self.history.outcomes if each.result == density)
-        return isinstance(made, Density) and made.gains == gains
+        if not isinstance(made, Density):
+            return False
+        solves = (each for each in self.history.outcomes if each.result in (made.gains, gains))
+        digests = [each.statistics.get("flag_digest") for each in solves]
+        return made.gains == gains or (len(digests) == 2 and digests[0] == digests[1] is not None)
 
     def _has_flags(self, attempt: Attempt, gains: Input | None) -> bool:
         """Return whether gains take samples away, by their solve or by an image made with them.

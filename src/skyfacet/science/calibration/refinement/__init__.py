@@ -8,11 +8,13 @@ term is then shrunk by its significance. See docs/calibration.md.
 
 from skyfacet.science.calibration.refinement.bandpass import refine_bandpass
 from skyfacet.science.calibration.refinement.fast_terms import refine_fast_terms
+from skyfacet.science.calibration.refinement.flags import flag_digest
 from skyfacet.science.calibration.refinement.spectra import following_gains, refine_spectrum
 from skyfacet.science.calibration.refinement.statistics import RefinementStatistics
 
 __all__ = [
     "RefinementStatistics",
+    "flag_digest",
     "following_gains",
     "refine_bandpass",
     "refine_fast_terms",

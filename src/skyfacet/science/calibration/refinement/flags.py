@@ -1,6 +1,7 @@
 """Which solutions a refinement flags, and which of their earlier flags it takes back."""
 
 import math
+import zlib
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,3 +45,14 @@ def new_flags(
         always = excess.sum(axis=0) < -doubt * np.sqrt(present.sum(axis=0))
         flags[present & ((excess < -doubt) | (always & (excess < 2 * doubt)))] = Flag.WEAK
     return np.where(flagged & silent, earlier, flags)
+
+
+def flag_digest(spans: Floats, flags: NDArray[np.uint8]) -> int:
+    """Return a checksum of the samples that some gains take away, which adds across blocks.
+
+    Args:
+        spans: [interval, (start, end)], in seconds.
+        flags: [interval, antenna].
+    """
+    pairs = zip(spans, flags == Flag.GOOD, strict=True)
+    return sum(zlib.crc32(span.tobytes() + good.tobytes()) for span, good in pairs)

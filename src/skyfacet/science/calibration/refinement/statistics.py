@@ -46,6 +46,7 @@ class RefinementStatistics(NamedTuple):
     whole_scaled: float
     median_levels: Floats  # of this block's residuals, which do not add: see `loudness`
     varying: float  # parts of the image whose brightness varies as that of a line or a flare does
+    flag_digest: float = 0.0  # equal in two tables only if they take the same samples away
 
     @classmethod
     def total(cls, parts: Iterable["RefinementStatistics"]) -> "RefinementStatistics":

@@ -1,0 +1,42 @@
+# The schedule of a large array
+
+**The problem.** A recorded run of 2,000 antennas, under the true run's limit on reads, made three passes over all the data that also solved, four densities, and three PSFs of all the data.
+Without a limit, 600 antennas made five such passes, and then a sixth only to change the weights. Listing each step with its statistics showed why:
+
+- A density was made again for every new table of gains that had any flag, although it was always the same dead antenna.
+- The last pass solved for gains that nothing applied.
+- A residual at the noise was cleaned and imaged again, for a peak of 10 sigmas that the restored image holds in any case.
+
+**The roofline** is two reads. One shows what the thinned data missed, and the other gives the residual of the model that has it. They need one PSF, and a second density if the gains flag anything.
+
+## What was chosen
+
+1. A refinement gives a checksum of its flags, `flag_digest`. A density serves all gains that have the same one.
+2. A large array gets its final weights before its first pass over all the data, as a run under a limit already did.
+3. Once a round finds all the data within 10% of the thermal noise, has cleaned to its automatic mask's level, and the gains are still, the next pass only images. The run then ends, unless a peak is over three times the highest that noise has.
+4. The last read that a limit allows never solves, and an image of the thinned data gets no PSF of its own for a change of under 1% in weight.
+
+The second and third hold above 512 antennas. No array of 65 to 512 was tried, and [small ones go on finding diffuse flux](diffuse-flux.md) after their residual is at the noise.
+
+## Always two reads
+
+This was the plan, and it had met every aim on two seeds. It was tried on three new ones, of `dishes` with a bandwidth of 0.32, by forcing the count. Each cell has the error over the noise, and the errors of the faint and the diffuse flux.
+
+| seed | array | two reads | three | the rule above |
+|---|---|---|---|---|
+| 7002 | 600 antennas, Briggs 0 | 1.07, +5.8%, **-10.7%** | 1.04, -0.7%, +0.4% | four: 1.03, -3.0%, +0.8% |
+| 7003 | 600, natural | 1.02, -4.9%, 0.0% | 1.01, -4.7%, -0.1% | three: the same |
+| 7004 | 1,200, Briggs 0, 4.3 reads | 1.03, **+14.5%, -9.8%** | 1.02, -2.8%, -0.6% | three: the same |
+
+So two of the three missed an aim, and the data must decide. In those runs the first residual of all the data still had a peak of 70 to 280 sigmas, and one round could not reach the faint sources under it.
+Why the thinned model leaves so much was not traced. A sample of so small an observation has few groups of rows, and so holes in the uv plane, which may be the cause.
+
+## What each change gained
+
+The recorded run now has two passes over all the data, of which one solves, with one PSF and two densities. Its error is 1.01 times the noise, as before, and its diffuse flux is 0.1% too high where it was 1.9% too low.
+
+## What is left
+
+- Flags that differ in one gain still cost a density and a PSF. Real data with millions of gains will probably differ so, and then have two PSFs. Keeping the earlier flags would save one, but would ignore an antenna that only all the data show to be bad.
+- The thinned passes are as many as before: nine in the recorded run, and one PSF.
+- Without a limit, the dirty image of all the data and its PSF take a sixth of the run. They are a promised product.
