@@ -34,5 +34,11 @@ setup(
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),
+        Pybind11Extension(
+            "skyfacet.science.deconvolution._profiles",
+            [f"{NATIVE}/profiles.cpp"],
+            cxx_std=17,
+            extra_compile_args=[*FLAGS],
+        ),
     ]
 )

@@ -3,10 +3,11 @@
 import math
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from itertools import chain
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
@@ -26,6 +27,7 @@ from skyfacet.science.deconvolution import (
     Ending,
     MinorCycleLimits,
     choose_minor_cycle_limits,
+    has_fitted_noise,
 )
 from skyfacet.science.deconvolution.clark import JoinedPsf
 from skyfacet.science.deconvolution.finishing import NoiseFloor
@@ -50,6 +52,8 @@ from skyfacet.system.killable import (
     call_with_scratch,
 )
 
+T = TypeVar("T")
+
 MAX_BOX_SECONDS = 1800.0
 """How long one round of minor cycles may take on one box, before its facet is tried elsewhere."""
 
@@ -57,10 +61,11 @@ _RESIDUAL_STEP = 2**-6  # of the noise or the threshold: minor cycles see no fin
 _PSF_STEP = 2**-18
 
 MINOR_CYCLE_PROCESSES = ForkServer(
-    "skyfacet.science.deconvolution.minor_cycles",
+    "skyfacet.science.deconvolution.restoring",
     "radler",
     "astropy.io.fits",
     "scipy.fft",
+    "scipy.ndimage",
     "scipy.optimize",
 )
 """radler cannot be interrupted, so each box is cleaned in a process that can be killed."""
@@ -154,6 +159,7 @@ class MinorCycle(ResidualOperation):
             "sidelobe": gathered.materials.highest_sidelobe,
             "iterations": sum(each.iterations for each in parts),
             "converged": float(orders.last and ending is Ending.REACHED),
+            "fitted_noise": float(has_fitted_noise(box_statistics(reports))),
             "out_of_iterations": float(ran_out and self.iterations_done < MAX_ITERATIONS),
             "nothing_to_gain": float(self._nothing_to_gain(job, reports)),
         }
@@ -186,13 +192,10 @@ class MinorCycle(ResidualOperation):
         if not orders.iterations:
             return clean()
         try:
-            with tempfile.TemporaryDirectory() as scratch, MINOR_CYCLE_PROCESSES.fork() as child:
-                work = partial(call_with_scratch, scratch, clean)
-                return child.call(work, MAX_BOX_SECONDS, facet.wanted)
+            with tempfile.TemporaryDirectory() as scratch:
+                return in_child(facet, partial(call_with_scratch, scratch, clean), MAX_BOX_SECONDS)
         except DeadlineError:
             raise _too_slow() from None
-        except UnavailableError as error:  # of this node, so waiting for the store would not help
-            raise ChildDiedError(str(error)) from error
 
     def _clean_joined_box(
         self,
@@ -212,6 +215,15 @@ class MinorCycle(ResidualOperation):
                 raise _too_slow()
 
         return scene.clean_joined(psf, prepared, self.cleaning, orders, check)
+
+
+def in_child(facet: Facet, work: Callable[[], T], seconds: float) -> T:
+    """Do one box's work in a process that is killed if the facet is no longer wanted."""
+    try:
+        with MINOR_CYCLE_PROCESSES.fork() as child:
+            return child.call(work, seconds, facet.wanted)
+    except UnavailableError as error:  # of this node, so waiting for the store would not help
+        raise ChildDiedError(str(error)) from error
 
 
 def _too_slow() -> SkyfacetError:

@@ -1,5 +1,6 @@
 """Restore: the residual plus the model convolved with the beam, and a list of its sources."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from functools import partial
@@ -10,6 +11,7 @@ import numpy as np
 from skyfacet.data.spectra import weight_shares, weighted_bands
 from skyfacet.operations.base import Facet, Input, Job, PassResults, Result
 from skyfacet.operations.invert import fitted_beam
+from skyfacet.operations.minor_cycle import in_child
 from skyfacet.operations.survey import (
     CleaningInputs,
     FacetBoxes,
@@ -22,7 +24,7 @@ from skyfacet.science.calibration.chain import flux_of
 from skyfacet.science.calibration.safeguards import ModelPeak, SourceSums
 from skyfacet.science.deconvolution import median_noise
 from skyfacet.science.deconvolution.joined import JoinedBoxImages
-from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
+from skyfacet.science.deconvolution.minor_cycles import LARGEST_CORE, BoxImages, Pixels
 from skyfacet.science.deconvolution.restoring import find_sources, index_map, restore_sub_band
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.store import Ref, Store
@@ -90,6 +92,7 @@ class Restore(ResidualOperation):
         self, facet: Facet, state: FacetBoxes, orders: float
     ) -> tuple[list[Ref | None], Ref]:
         materials, pixel = state.materials, facet.job.layout.image.pixel
+        side_by_side = facet.job.slots > 1 and facet.job.layout.image.size > LARGEST_CORE
 
         def restore(scene: BoxImages) -> tuple[list[Pixels], bytes]:
             pixels, indices = state.restored(scene), None
@@ -98,7 +101,10 @@ class Restore(ResidualOperation):
             if isinstance(scene, JoinedBoxImages):
                 indices = index_map(scene, pixels, materials.beam, pixel, orders, add_wings)
             cores = [x[scene.box.inner].copy() for x in (pixels, indices) if x is not None]
-            return cores, find_sources(scene, pixels, orders, indices).tobytes()
+            flat = BoxImages(scene.box, scene.residual, scene.model, None, scene.beam)
+            find = partial(find_sources, flat, pixels, orders, indices)
+            # It is mostly Python, so threads would take turns.
+            return cores, (in_child(facet, find, math.inf) if side_by_side else find()).tobytes()
 
         planes, rows = np.empty((1 + bool(materials.joined), *state.model.shape), np.float32), []
         for place, (cores, found) in state.map_boxes(restore):

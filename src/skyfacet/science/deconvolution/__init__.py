@@ -33,6 +33,7 @@ BLIND_ITERATIONS_PER_PIXEL = 0.1
 _FEWEST_PIXELS = 10**6  # a smaller image has the default limit of this one
 _SHALLOWEST = 0.7  # of the peak, however high the sidelobes
 _SETTLED = 0.9  # the noise has stopped falling if a major cycle leaves this much of it
+_FITTED = 0.97  # of the noise beside the model: a whole residual with less has had noise fitted
 
 
 @dataclass(frozen=True)
@@ -139,6 +140,7 @@ class ResidualStatistics:
     brightest: float = 0.0  # in the image that the two would restore to
     faintest: float = 0.0  # likewise
     squares: float = 0.0  # the sum over the residual's pixels, in (Jy/beam)^2
+    empty_noise: float = 0.0  # of the pixels away from the model, if it is crowded
 
     def cleanable_peak(self, mask_level: float) -> float:
         """Return the highest peak that the automatic mask allows to be cleaned.
@@ -178,6 +180,15 @@ def median_noise(surveys: Sequence[ResidualStatistics]) -> float:
     return median(each.noise for each in surveys)
 
 
+def has_fitted_noise(surveys: Sequence[ResidualStatistics]) -> bool:
+    """Return whether the residual is quieter than the sky beside the model.
+
+    In a crowded field the automatic mask holds so many pixels that cleaning within it lowers the
+    estimate of the noise. A threshold that followed that down would never be reached.
+    """
+    return median_noise(surveys) < _FITTED * median(each.empty_noise for each in surveys)
+
+
 def choose_minor_cycle_limits(
     cleaning: Cleaning,
     surveys: Sequence[ResidualStatistics],
@@ -204,7 +215,7 @@ def choose_minor_cycle_limits(
     automatic = (cleaning.auto_threshold or 0) * noise
     threshold = max(depth * peak, cleaning.threshold, automatic)
     # Early on, the noise is mostly sidelobes, and an automatic threshold will fall with it.
-    settled = noise > _SETTLED * noise_before
+    settled = noise > _SETTLED * noise_before or has_fitted_noise(surveys)
     last = threshold == cleaning.threshold or (threshold == automatic and settled)
     left, boxes = max(iterations_left, 0), sum(each > threshold for each in peaks)
     if every_box := joined and bool(cleaning.multiscale) and left >= 3 * len(peaks):

@@ -14,6 +14,7 @@ import numpy as np
 import scipy
 from numpy.typing import NDArray
 
+from skyfacet.science.deconvolution import _profiles
 from skyfacet.science.deconvolution.minor_cycles import Region
 
 Floats = NDArray[np.float64]
@@ -21,7 +22,6 @@ Floats = NDArray[np.float64]
 _MAX_PEAKS = 100  # an island with more is diffuse emission or artefacts, which no fit explains
 _MAX_SAMPLES = 2000  # pixels that are fitted, besides those around each peak
 _MAX_PIXELS = 2**21  # in all windows: only the many wide lumps of diffuse emission have more
-_MAX_DENSE = 2**22  # slopes: so few are multiplied faster as a dense matrix
 _MAX_STEPS = 50
 _SETTLED = 1e-3  # a fit ends when a step lowers its squared misfits by less than this share
 _WINDOW = 12.0  # half widths from a peak, where an exponential disc has fallen to about 1e-4
@@ -31,6 +31,7 @@ _FLOOR = 2e-3  # of the highest peak: the same, for ripples and faint wings
 _ON_PEAK, _ON_ISLAND = 0.7, 0.25  # the least shares of a profile's height and of its sum
 _BETTER = 3.0  # times: a background is fitted too if it lowers the squared misfits by so much
 _DIFFUSE = 3.0  # times a source's width: anything wider about it is a source of its own
+_NEIGHBOURS = np.mgrid[-1:2, -1:2].reshape(2, -1)
 _PARAMETERS = 8  # log |A|, y, x, two logarithms of 1 / width, a shear, log p and log c
 
 
@@ -49,9 +50,14 @@ class _Profile(NamedTuple):
     sign: float
     window: Region
 
+    @property
+    def edges(self) -> tuple[int, int, int, int]:
+        y, x = self.window
+        return y.start, y.stop, x.start, x.stop
+
     def drawn(self) -> Floats:
         """Return its heights in its window, without their sign."""
-        return _heights(self.shape, np.mgrid[self.window])
+        return _profiles.draw(self.shape, *self.edges)
 
 
 def fit_group(
@@ -163,53 +169,39 @@ def _fit(
 
     It is Levenberg and Marquardt's method. SciPy's cannot use the sparseness of the slopes.
     """
-    seen = [_within(each.window, places) for each in start]
-    rows = np.concatenate([np.tile(each, _PARAMETERS) for each in seen])
-    ends = np.r_[0, np.repeat(list(map(len, seen)), _PARAMETERS).cumsum()]
-
-    def misfits(shapes: Floats) -> Floats:
-        found = -values
-        for profile, shape, own in zip(start, shapes, seen, strict=True):
-            found[own] += profile.sign * _heights(shape, places[:, own])
-        return np.nan_to_num(found / allowed, nan=1e9).clip(-1e9, 1e9)
-
-    def slopes(shapes: Floats) -> "scipy.sparse.csr_array":
-        parts = zip(start, shapes, seen, strict=True)
-        found = [p.sign * _slopes(s, places[:, own]) / allowed[own] for p, s, own in parts]
-        flat = np.nan_to_num(np.concatenate(found, axis=None), posinf=0, neginf=0)
-        return scipy.sparse.csr_array((flat, rows, ends), (shapes.size, len(values)))
-
     if len(values) < 2 * _PARAMETERS * len(start):
         return start, math.inf
-    shapes, damping, has_moved = np.array([each.shape for each in start]), 1.0, True
-    with np.errstate(all="ignore"):
-        left = misfits(shapes)
-        for _ in range(_MAX_STEPS):
-            if has_moved:
-                jacobian = slopes(shapes)
-                if math.prod(jacobian.shape) <= _MAX_DENSE:
-                    jacobian = jacobian.toarray()
-                curvature, gradient = jacobian @ jacobian.T, jacobian @ left
-            damped = curvature + damping * np.eye(shapes.size)
-            step = scipy.linalg.lapack.dposv(damped, gradient)[1].reshape(shapes.shape)
-            trial = misfits(shapes - step)
-            gained = 1 - (trial @ trial) / (left @ left)
-            has_moved = bool(gained > 0)
-            damping *= 0.2 if has_moved else 10
-            if has_moved:
-                shapes, left = shapes - step, trial
-            if abs(gained) < _SETTLED:
-                break
-    fitted = [each._replace(shape=shape) for each, shape in zip(start, shapes, strict=True)]
-    return fitted, float(left @ left)
+    signs, windows = (
+        np.array(each) for each in zip(*((p.sign, p.edges) for p in start), strict=True)
+    )
+    given = signs, windows, places, values, allowed
+    shapes, damping = np.array([each.shape for each in start]), 1.0
+    cost, curvature, gradient = _profiles.normal_equations(shapes, *given)
+    for _ in range(_MAX_STEPS):
+        damped = curvature.copy()
+        damped.flat[:: shapes.size + 1] += damping
+        step = scipy.linalg.lapack.dposv(damped.T, gradient, lower=True, overwrite_a=True)[1]
+        trial = shapes - step.reshape(shapes.shape)
+        found = _profiles.normal_equations(trial, *given)
+        gained = 1 - found[0] / (cost or math.nan)
+        damping *= 0.2 if gained > 0 else 10
+        if gained > 0:
+            shapes, (cost, curvature, gradient) = trial, found
+        if abs(gained) < _SETTLED:
+            break
+    return [each._replace(shape=shape) for each, shape in zip(start, shapes, strict=True)], cost
 
 
-def _within(window: Region, places: NDArray[np.intp]) -> NDArray[np.intp]:
-    """Return the numbers of those [(y, x), pixel], in the order of rows, that lie in a window."""
-    y, x = window
-    first, stop = np.searchsorted(places[0], [y.start, y.stop])
-    columns = places[1, first:stop]
-    return first + np.flatnonzero((x.start <= columns) & (columns < x.stop))
+def local_peaks(
+    heights: NDArray[np.floating], own: NDArray[np.bool_], least: float
+) -> NDArray[np.intp]:
+    """Return [peak, (y, x)] for an island's pixels above `least` that have no higher neighbour."""
+    places = np.argwhere(own & (heights > least))
+    y, x = (
+        np.minimum(np.maximum(each[:, None] + steps, 0), side - 1)
+        for each, steps, side in zip(places.T, _NEIGHBOURS, heights.shape, strict=True)
+    )
+    return places[heights[*places.T] == heights[y, x].max(axis=1)]
 
 
 def prominent_peaks(
@@ -231,9 +223,7 @@ def prominent_peaks(
         is_whole = near.shape == heights.shape or hill.sum() == hill[1:-1, 1:-1].sum()
         return is_whole or is_highest(peak, 4 * reach)
 
-    tops = np.argwhere(
-        (heights == scipy.ndimage.maximum_filter(heights, 3)) & own & (heights > least)
-    )
+    tops = local_peaks(heights, own, least)
     if len(tops) < 2:
         return tops
     return np.array([each for each in tops if is_highest(each, reach)])
@@ -262,19 +252,3 @@ def _gaussian(height: float, middle: NDArray, half_width: float) -> Floats:
     """Return the parameters of a round Gaussian."""
     scale = math.log(math.sqrt(math.log(2)) / half_width)
     return np.array([math.log(height), *middle, scale, scale, 0, 0, 0])
-
-
-def _heights(shape: Floats, places: NDArray[np.intp]) -> Floats:
-    """Return the heights at [(y, x), ...] of the profile with these parameters."""
-    height, y, x, y_scale, x_scale, shear = shape[:6]
-    power, core = np.exp(shape[6:].clip(-3, 3))
-    first = np.exp(y_scale) * (places[0] - y)
-    second = np.exp(x_scale) * (places[1] - x) + shear * first
-    return np.exp(height - ((1 + core * (first**2 + second**2)) ** power - 1) / (core * power))
-
-
-def _slopes(shape: Floats, places: NDArray[np.intp]) -> Floats:
-    """Return a profile's derivatives by its parameters, as [parameter, pixel]."""
-    steps = 1e-6 * np.eye(_PARAMETERS, _PARAMETERS + 1)
-    found = _heights((shape[:, None] + steps)[..., None], places)
-    return (found[:-1] - found[-1]) / 1e-6

@@ -9,7 +9,7 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.sky import HALF_POWER
-from skyfacet.science.deconvolution.blends import fit_group, prominent_peaks
+from skyfacet.science.deconvolution.blends import fit_group, local_peaks, prominent_peaks
 from skyfacet.science.deconvolution.minor_cycles import BoxImages, Pixels
 from skyfacet.science.deconvolution.subpixel import FAINTEST
 
@@ -25,6 +25,10 @@ _LEVELLED = 0.2  # of a source's height: the most that it may fall from its radi
 _RIDGE = 0.3  # of its height: a peak whose surroundings stay so high is a part of something else
 _TAPER = 3  # pixels, over which the ripples of a point between pixels cancel
 _ANGLES = np.linspace(0, math.pi, 16, endpoint=False)
+_CIRCLE = np.array([np.cos(_ANGLES), np.sin(_ANGLES)])[:, None] * [
+    [1],
+    [-1],
+]  # [(y, x), side, angle]
 
 
 class SourcePixels(NamedTuple):
@@ -113,8 +117,7 @@ class _Island:
         if not self._is_large(beam):
             return
         heights = np.abs(self._restored)
-        is_peak = heights == scipy.ndimage.maximum_filter(heights, 3)
-        peaks = np.argwhere(is_peak & self._own & (heights > FAINTEST_SOURCE * self._noise))
+        peaks = local_peaks(heights, self._own, FAINTEST_SOURCE * self._noise)
         for peak in peaks[np.argsort(-heights[*peaks.T], kind="stable")]:
             radii = (each * beam for each in _RADII)
             radius = next((each for each in radii if self._stands_out(peak, each)), None)
@@ -124,11 +127,11 @@ class _Island:
     def _stands_out(self, peak: NDArray[np.intp], radius: float) -> bool:
         top = self._restored[*peak]
         near, far = (np.sign(top) * _ring(self._restored, peak, radius * k) for k in (1, 2))
-        background = np.median(far)
+        background = _median(far)
         height = abs(top) - background
         return bool(
-            abs(top) - np.median(near) > FAINTEST_SOURCE * self._noise
-            and np.median(near) - background < _LEVELLED * height + self._noise
+            abs(top) - _median(near) > FAINTEST_SOURCE * self._noise
+            and _median(near) - background < _LEVELLED * height + self._noise
             and near.max() - background < _RIDGE * height + self._noise
         )
 
@@ -137,14 +140,14 @@ class _Island:
     ) -> Iterator[Floats]:
         """Yield the offset to the valley before each compact neighbour in a source's reach."""
         image = self._restored
-        background = np.median(_ring(image, peak, 2 * radius))
+        background = _median(_ring(image, peak, 2 * radius))
         least = FAINTEST_SOURCE * self._noise
         for other in others:
             way = np.linspace(peak, other, 2 * np.abs(other - peak).max() + 1)
             heights = abs(scipy.ndimage.map_coordinates(image, way.T, float, order=1) - background)
             within = heights[np.hypot(*(way - peak).T) <= 2 * radius + _TAPER / 2]
             floor = within.argmin()
-            prominence = abs(image[*other] - np.median(_ring(image, other, radius)))
+            prominence = abs(image[*other] - _median(_ring(image, other, radius)))
             if (
                 within[-1] - within[floor] > least
                 and heights[-1] - within[floor] > _CORE_LEVEL * heights[0]
@@ -188,31 +191,35 @@ class _Island:
         """
         heights = self._restored * self._own
         level = max(_CORE_LEVEL * heights.max(), FAINTEST * self._noise)
-        cores, _ = scipy.ndimage.label(heights > level)
         # Noise breaks the rim of a smooth core into pieces.
-        firm = np.unique(cores[heights > level + FAINTEST_SOURCE * self._noise])
+        is_firm = heights > level + FAINTEST_SOURCE * self._noise
         parts: Iterable[NDArray[np.bool_]] = [self._own]
-        if len(firm) > 1:
-            between = ~np.isin(cores, firm)
-            nearest = cores[*scipy.ndimage.distance_transform_edt(between, None, False, True)]
-            parts = (self._own & (nearest == core) for core in firm)
+        if is_firm.any():
+            cores, _ = scipy.ndimage.label(heights > level)
+            if len(firm := np.unique(cores[is_firm])) > 1:
+                between = ~np.isin(cores, firm)
+                nearest = cores[*scipy.ndimage.distance_transform_edt(between, None, False, True)]
+                parts = (self._own & (nearest == core) for core in firm)
         for own in parts:
             yield SourcePixels(np.argwhere(own), self._model[own], self._restored[own])
 
 
 def _ring(image: NDArray[np.floating], middle: NDArray[np.intp], radius: float) -> Floats:
     """Return the means of opposite points on a circle, in which a slope cancels."""
-    offsets = radius * np.array([np.cos(_ANGLES), np.sin(_ANGLES)])
-    one, other = (
-        scipy.ndimage.map_coordinates(image, middle[:, None] + each, float, order=1, mode="nearest")
-        for each in (offsets, -offsets)
-    )
+    places = middle[:, None, None] + radius * _CIRCLE
+    one, other = scipy.ndimage.map_coordinates(image, places, float, order=1, mode="nearest")
     return (one + other) / 2
+
+
+def _median(ring: Floats) -> np.float64:
+    """Return the median of a ring's even count of values, in a tenth of NumPy's time."""
+    values, half = np.sort(ring), len(ring) // 2
+    return (values[half - 1] + values[half]) / 2
 
 
 def _background(
     image: NDArray[np.floating], middle: NDArray[np.intp], radius: float, distances: Floats
 ) -> Floats:
     """Estimate what lies behind a source at these distances from it, from two rings around it."""
-    near, far = (np.median(_ring(image, middle, radius * each)) for each in (2, 3))
+    near, far = (_median(_ring(image, middle, radius * each)) for each in (2, 3))
     return near + (far - near) * ((distances / radius) ** 2 - 2**2) / (3**2 - 2**2)

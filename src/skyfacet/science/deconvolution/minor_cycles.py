@@ -31,6 +31,7 @@ MARGIN = 256
 _MASK_GROWTH = 2  # pixels around the model, so that a source between pixels can be fitted
 _DAMPING_PER_RADIAN = 0.25  # of the field's width
 _PADDING = 2.0  # with radler's 1.1, the wings of a smoothed PSF wrap round, and cleaning diverges
+_FEWEST_PIXELS = 2**14  # whose noise is known to about 2%, though neighbours share it
 _SIGMAS_PER_DEVIATION = 1.4826
 _SPARSE = 0.06  # a far sidelobe: with more, the wide masks of points between pixels can diverge
 
@@ -130,14 +131,15 @@ class BoxImages:
     def survey(self, negative: bool) -> ResidualStatistics:
         inner = self.box.inner
         heights = self._masked_heights(negative)[inner]
+        modelled = dilate(self.model_above_noise_mask)[inner]
+        is_crowded = _FEWEST_PIXELS < np.count_nonzero(modelled) < modelled.size - _FEWEST_PIXELS
         return ResidualStatistics(
             noise=self.noise,
             peak=float(heights.max(initial=0)),
-            modelled_peak=float(
-                heights.max(initial=0, where=dilate(self.model_above_noise_mask)[inner])
-            ),
+            modelled_peak=float(heights.max(initial=0, where=modelled)),
             model_flux=float(self.model[inner].sum(dtype=np.float64)),
             squares=float(np.square(self.residual[inner], dtype=np.float64).sum()),
+            empty_noise=robust_deviation(self.residual[inner][~modelled]) if is_crowded else 0.0,
         )
 
     def clean(

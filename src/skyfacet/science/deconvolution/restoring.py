@@ -267,8 +267,9 @@ def _middle_and_width(
     places, components, heights, has_background, fitted = source
     weights = _centroid_weights(components * np.sign(heights[top]), noise)
     weights[top] += 1e-30
-    middle = np.average(places, axis=0, weights=weights)
-    variance = np.average((places - middle) ** 2, axis=0, weights=weights).mean()
+    weights /= weights.sum()
+    middle = weights @ places
+    variance = (weights @ (places - middle) ** 2).sum() / 2
     width = math.sqrt(2 * HALF_POWER * max(variance, 0))
     # A bright point between pixels is spread widely, and its centroid is poor. So is that of a
     # source on a slope.

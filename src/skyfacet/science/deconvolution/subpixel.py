@@ -26,6 +26,7 @@ _PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
 _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
 
 Floats = NDArray[np.floating]
+Complex = NDArray[np.complex128]
 Patch = tuple[slice, slice]
 
 
@@ -103,16 +104,25 @@ class _PointFitter:
         def left(guess: Floats) -> Floats:
             return pixels / unit - guess[0] * (self._response @ self._draw(*guess[1:]))
 
-        fit = scipy.optimize.least_squares(left, [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS)
-        return fit.x * [unit, 1, 1]
+        def slopes(guess: Floats) -> Floats:
+            flux, y, x = guess
+            shapes = [
+                self._draw(y, x),
+                flux * self._draw(y, x, (1, 0)),
+                flux * self._draw(y, x, (0, 1)),
+            ]
+            return -self._response @ np.transpose(shapes)
 
-    def _draw(self, y: float, x: float) -> Floats:
-        """Draw a point of 1 Jy at the offset (y, x) from a patch's middle."""
-        (turns, along_y), (_, along_x) = self._kernels
-        return np.outer(
-            (along_y @ np.exp(-2j * np.pi * turns * y)).real,
-            (along_x @ np.exp(-2j * np.pi * turns * x)).real,
-        ).ravel()
+        fit = scipy.optimize.leastsq(left, [1, 0, 0], (), slopes, True, maxfev=_MAX_TRIALS)
+        return fit[0] * [unit, 1, 1]
+
+    def _draw(self, y: float, x: float, orders: tuple[int, int] = (0, 0)) -> Floats:
+        """Draw a point of 1 Jy at the offset (y, x) from a patch's middle, or its derivative."""
+        down, across = (
+            (kernels @ (rates**order * np.exp(rates * offset))).real
+            for (rates, kernels), offset, order in zip(self._kernels, (y, x), orders, strict=True)
+        )
+        return (down[:, None] * across).ravel()
 
     def _dirty(self, terms: Floats) -> Floats:
         return np.einsum("bij,bj->bi", self._responses, self._bands.in_bands @ terms)
@@ -133,21 +143,21 @@ class _PointFitter:
         return np.tensordot(self._bands.shares, self._responses, 1)
 
     @cached_property
-    def _kernels(self) -> list[tuple[Floats, NDArray[np.complex128]]]:
+    def _kernels(self) -> list[tuple[Complex, Complex]]:
         psfs, shares = self._bands.psfs, self._bands.shares
         middle = psfs.shape[-1] // 2
         return [_interpolator(shares @ cut) for cut in (psfs[:, :, middle], psfs[:, middle])]
 
 
-def _interpolator(cut: Floats) -> tuple[Floats, NDArray[np.complex128]]:
+def _interpolator(cut: Floats) -> tuple[Complex, Complex]:
     """Design the kernels that best imitate a point between pixels, along one axis.
 
     The spectrum of a cut through the PSF is the weight of the baselines along that axis. The
     kernels have the least squared error in their visibilities, by that weight.
 
     Returns:
-        Spatial frequencies k in turns a pixel, and a matrix M. The kernel for the offset d is the
-        real part of M exp(-2 pi i k d).
+        The rates r = -2 pi i k of spatial frequencies k in turns a pixel, and a matrix M. The
+        kernel for the offset d is the real part of M exp(r d).
     """
     middle = len(cut) // 2
     reach, turns = min(_PSF_REACH, len(cut) - middle - 1), np.linspace(0, 0.5, 65)
@@ -156,4 +166,5 @@ def _interpolator(cut: Floats) -> tuple[Floats, NDArray[np.complex128]]:
     weights = (np.cos(2 * np.pi * np.outer(turns, lags)) @ tapered).clip(0)
     weights = weights / weights.max() + _UNSEEN_WEIGHT
     waves = np.exp(2j * np.pi * np.outer(np.arange(-_REACH, _REACH + 1), turns))
-    return turns, np.linalg.solve((waves * weights @ waves.conj().T).real, waves * weights)
+    gram = (waves * weights @ waves.conj().T).real
+    return -2j * np.pi * turns, np.linalg.solve(gram, waves * weights)

@@ -45,8 +45,12 @@ class PeakFinder {
  private:
   // The squared heights of a tile's pixels in one row: 0 where nothing may be cleaned.
   void heights(int y, int x, float* __restrict out) const {
+    if (x + SIDE <= task.width) return heights(y, x, SIDE, out);  // which is then unrolled
+    heights(y, x, task.width - x, out);
+  }
+
+  __attribute__((always_inline)) void heights(int y, int x, int count, float* __restrict out) const {
     const size_t plane = size_t(task.height) * task.width, at = size_t(y) * task.width + x;
-    const int count = std::min(SIDE, task.width - x);
     const float* const mean = task.residual + at;
     const uint8_t* const allowed = task.allowed + at;
     for (int k = 0; k < count; ++k) out[k] = mean[k] * mean[k];
@@ -71,6 +75,29 @@ class PeakFinder {
   std::priority_queue<std::pair<float, int>> queue;  // with entries that are out of date
 };
 
+constexpr int TERMS_AT_ONCE = 3;
+
+// Takes the patches of several terms, each times its flux, from one plane, which is read only once.
+template <int TERMS>
+void subtract_patches(const CleanTask& task, float* __restrict out, const float* __restrict in, const float* fluxes,
+                      int rows, int columns) {
+  const size_t patch = size_t(task.side) * task.side, width = task.width, side = task.side;
+  float flux[TERMS];
+  std::copy_n(fluxes, TERMS, flux);
+  const auto take = [&](int k) {
+    float left = out[k];
+    for (int term = 0; term < TERMS; ++term) left -= flux[term] * in[term * patch + k];
+    out[k] = left;
+  };
+  for (int row = 0; row < rows; ++row, out += width, in += side) {
+    int k = 0;
+    for (; k + 16 <= columns; k += 16)
+#pragma omp simd
+      for (int lane = 0; lane < 16; ++lane) take(k + lane);
+    for (; k < columns; ++k) take(k);
+  }
+}
+
 int64_t clean_peaks(const CleanTask& task) {
   const size_t plane = size_t(task.height) * task.width, patch = size_t(task.side) * task.side;
   PeakFinder peaks(task);
@@ -85,14 +112,13 @@ int64_t clean_peaks(const CleanTask& task) {
     const int top = std::max(first_y, 0), bottom = std::min(first_y + task.side, task.height);
     const int left = std::max(first_x, 0), right = std::min(first_x + task.side, task.width);
     for (int term = 0; term < task.terms; ++term)
-      for (int other = 0; other < task.terms; ++other) {
-        const float* const psf = task.psf + (term * task.terms + other) * patch + (left - first_x);
-        const float flux = taken[other];
-        for (int row = top; row < bottom; ++row) {
-          float* __restrict const out = task.residual + term * plane + size_t(row) * task.width + left;
-          const float* __restrict const in = psf + (row - first_y) * task.side;
-          for (int k = 0; k < right - left; ++k) out[k] -= flux * in[k];
-        }
+      for (int other = 0; other < task.terms; other += TERMS_AT_ONCE) {
+        float* const out = task.residual + term * plane + size_t(top) * task.width + left;
+        const float* const in = task.psf + (term * task.terms + other) * patch + (top - first_y) * task.side + left - first_x;
+        const auto subtract = task.terms - other == 1   ? subtract_patches<1>
+                              : task.terms - other == 2 ? subtract_patches<2>
+                                                        : subtract_patches<TERMS_AT_ONCE>;
+        subtract(task, out, in, &taken[other], bottom - top, right - left);
       }
     peaks.update(top, bottom, left, right);
   }
