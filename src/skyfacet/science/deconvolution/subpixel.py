@@ -26,7 +26,7 @@ _PSF_REACH = 48  # pixels of the PSF from which its spectrum is found
 _UNSEEN_WEIGHT = 1e-6  # of the scales that no baseline sees, in designing a kernel
 
 Floats = NDArray[np.floating]
-Complex = NDArray[np.complex128]
+Complex = NDArray[np.complexfloating]
 Patch = tuple[slice, slice]
 
 
