@@ -42,7 +42,6 @@ from skyfacet.simulate import Simulation
 from skyfacet.simulate.presets import TRUE_DUMPS
 from skyfacet.state.records import SimulationSpec
 from skyfacet.transform import Unit, Workspace, _native, cut_contributions, join_contributions
-from skyfacet.transform.lattices import RayLattice
 from skyfacet.transform.layout import Layout
 from skyfacet.transform.points import PointRows
 from skyfacet.transform.towers import SortedBatch, scratch_bytes
@@ -52,10 +51,8 @@ STAGES = {
     "geometry": [(Unit, "__init__")],
     "rows and rays": [(_native.RowResampler, "to_rays"), (_native.RowResampler, "from_rays")],
     "copying points": [(PointRows, "load"), (PointRows, "copy_degridded_to_chunk")],
-    "merging": [(_native.LatticeValues, "add"), (_native.LatticeValues, "take")],
-    "lattice filter": [(_native.LatticeValues, "filter"), (RayLattice, "zero_values")],
     "sorting": [(SortedBatch, "__init__")],
-    "spreading and towers": [(SortedBatch, "grid"), (SortedBatch, "degrid")],
+    "lattices and towers": [(SortedBatch, "grid"), (SortedBatch, "degrid")],
 }
 NOISE_SAMPLES = 2**25
 TRUE_UNITS = 8
@@ -153,7 +150,7 @@ def warm_up() -> None:
 
 
 def work_of(unit: Unit, tally: Tally) -> Counter[str]:
-    methods, merged = unit._methods, unit._merged
+    methods, merged = unit._methods, sum(side.merged_steps for side in unit._towers)
     steps = methods.rays["stop"] - methods.rays["first"]
     boxes = [tower.box for side in unit._towers for tower in side.whole]
     bands = [side.bands(tower) for side in unit._towers for tower in side.whole]
@@ -161,9 +158,8 @@ def work_of(unit: Unit, tally: Tally) -> Counter[str]:
         {
             "visibilities": tally.visibilities,
             "points": sum(rows.size // 2 for own in methods.points for rows in own),
-            "steps gridded": int(steps[~merged].sum()),
-            "steps merged": int(steps[merged].sum()),
-            "lattice points": sum(each.lattice.size // 2 for each in unit._mergings),
+            "steps gridded": int(steps.sum()) - merged,
+            "steps merged": merged,
             "cells of layers": sum(len(u) * len(v) * 256 * (len(w) + 7) for u, v, w in boxes),
             "points of FFTs": sum(
                 (len(u) * 16 + layout.covered_quanta * along.order)
@@ -178,14 +174,15 @@ def work_of(unit: Unit, tally: Tally) -> Counter[str]:
 
 
 def multiply_adds(work: Counter[str]) -> dict[str, float]:
-    """Count the real multiply-adds that each stage cannot do without, in double precision."""
+    """Count the multiply-adds that each stage needs. One in single precision counts as half."""
     steps = work["steps gridded"] + work["steps merged"]
     sheet = 2 * layout.support * layout.w_support
-    spread = work["steps gridded"] + work["lattice points"] + layout.support * work["points"]
+    spread = work["steps gridded"] + layout.support * work["points"]
     return {
         "rows and rays": 44 * work["visibilities"] + 132 * steps,
-        "merging": 128 * work["steps merged"],
-        "spreading and towers": sheet * spread + 20 * work["points of FFTs"],
+        "lattices and towers": 64 * work["steps merged"]
+        + sheet * spread
+        + 20 * work["points of FFTs"],
     }
 
 

@@ -14,6 +14,7 @@ from tests.audit.push_judge import PushJudge
 from tests.audit.pushers import Pusher
 from tests.audit.test_judge import tampered
 from tests.audit.users import Line, Load, Record
+from tests.support.methods import methods_used
 
 
 def test_the_first_chunk_goes_through_a_lattice_and_the_second_along_rays() -> None:
@@ -22,9 +23,9 @@ def test_the_first_chunk_goes_through_a_lattice_and_the_second_along_rays() -> N
     image, resources = ImageGeometry(sky.SIZE, sky.PIXEL), WorkerResources(3, 3, 2**30, 2**31)
     layout = make_plan(image, boxes, resources, PlanOptions()).layout
     samplings = (Sampling(each.uvw, each.frequencies, each.rows) for each in chunks)
-    first, second = (Unit(layout, [each], "invert")._merged for each in samplings)
-    assert first.sum() > len(chunks[0].rows) / 2
-    assert (~second).sum() > len(chunks[1].rows) / 2
+    first, second = (methods_used(Unit(layout, [each], "predict")) for each in samplings)
+    assert "lattices" in first
+    assert "rays" in second
 
 
 def a_chunk_of_the_copy_twice(line: Line) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from skyfacet.planning import Plan, make_plan
@@ -17,7 +18,7 @@ def forced(method: str) -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(methods, "MIN_RAY_CHANNELS", 2**30 if method == "points" else 1)
         patch.setattr(methods, "MAX_STEPS_PER_CHANNEL", 1e9)
-        patch.setattr(lattices, "LATTICE_POINT", 1e-20 if method == "lattices" else 1e9)
+        patch.setattr(lattices, "STEP_SAVING", 1e20 if method == "lattices" else 0.0)
         # A plan has no room for lattices that would not pay.
         patch.setattr(
             "skyfacet.imaging.make_plan", lambda *given: _with_ample_memory(make_plan(*given))
@@ -26,7 +27,12 @@ def forced(method: str) -> Iterator[None]:
 
 
 def methods_used(unit: Unit) -> set[str]:
-    used = any(unit._methods.points), not unit._merged.all(), unit._merged.any()
+    """Run a unit's predict, since each tower chooses its own lattices, and say what it took."""
+    before, rays = sum(side.merged_steps for side in unit._towers), unit._methods.rays
+    shapes = map(unit._towers[0].layout.image_shape, unit.subgrids)
+    list(unit.predict(np.zeros(shape, complex) for shape in shapes))
+    merged = sum(side.merged_steps for side in unit._towers) - before
+    used = any(unit._methods.points), merged < (rays["stop"] - rays["first"]).sum(), merged > 0
     return {method for method, is_used in zip(METHODS, used, strict=True) if is_used}
 
 

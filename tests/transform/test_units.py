@@ -104,8 +104,9 @@ def test_the_native_loops_release_the_gil(step, monkeypatch):
 
     def marked(*arguments):
         inside.set()
-        native(*arguments)
+        merged = native(*arguments)
         inside.clear()
+        return merged
 
     monkeypatch.setattr(_native.Tracks, step, marked)
 

@@ -103,7 +103,7 @@ class Job:
     operation: "Operation"
     caches_tiles: bool = False  # a later step reads this one's tiles on the facet workers
     owner: str = ""  # of the run
-    sample_bytes: int = DEFAULT_MEMORY  # for the lattices and waiting samples of one unit
+    sample_bytes: int = DEFAULT_MEMORY  # for the waiting samples of one unit, and their cells
     terms: TaylorTerms | None = None  # of the operation's model, if that has a spectrum
     listed: tuple[ListedSource, ...] = ()  # the sources that that model has besides its pixels
     by_plane: bool = False  # the plan makes a shard of each sub-band and each term

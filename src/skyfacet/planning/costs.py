@@ -4,19 +4,16 @@ A unit's seconds are a sum of terms, whose factors `python -m benchmarks.unit_co
 units. Only their ratios shape a plan.
 """
 
-import math
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from skyfacet.planning import shapes
 from skyfacet.planning.boxes import Floats, UvBoundingBoxes
-from skyfacet.transform import lattices
 from skyfacet.transform._native import BLOCK, GROUP
 from skyfacet.transform.layout import PADDED_QUANTA, Layout
-from skyfacet.transform.units import LATTICE_SHARE
+from skyfacet.transform.units import VOLUME_SHARE
 
 
 class WorkAmounts(NamedTuple):
@@ -48,8 +45,8 @@ TRANSFORM_SECONDS = WorkAmounts(
     point_taps=0.58e-9,
     steps=14e-9,
     step_taps=1.1e-9,
-    merged_steps=17e-9,
-    lattice_points=22e-9,
+    merged_steps=7e-9,
+    lattice_points=6e-9,
     fft_points=0.9e-9,
     fft_traffic=0.3e-9,
     layer_points=0.24e-9,
@@ -76,12 +73,13 @@ CHAIN_VISIBILITY = 1.4e-7  # to apply and refine a chain of gains: see journal/r
 LINK_BYTE = 6.4e-9  # of the 8 cores that share a link of 10 Gbit/s
 FRESH_BYTE = 1.5e-9  # of scratch and samples, which each gridder faults in once in a pass
 
-STEP_BYTES = 16  # or a point of a lattice
+STEP_BYTES = 8 / (1 - VOLUME_SHARE)  # with its share of the room for the cells of lattices
 POINT_BYTES = 24
 
 # The cells of layers for which one sample accounts, in a tower that is nearly empty.
 _CELLS_REACHED = 20
 _CELLS_TRANSFORMED = 3000
+_LATTICE_LAYERS = 12  # that lattices add to a tower
 _BATCH_RAGGEDNESS = 0.3  # a run of chunks along a space-filling curve is not a box
 
 
@@ -91,21 +89,19 @@ class CostModel:
 
     Attributes:
         layout: The grid.
-        sample_bytes: What a unit may hold in lattices and waiting samples, or what each may.
-        lattice_copies: 2 if the pass goes in both directions at once, and otherwise 1.
+        sample_bytes: What a unit may hold in waiting samples and their cells, or what each may.
         hosts: The facet workers that pull each unit.
         gain_seconds: What gains add to each visibility, for each set of subgrids.
     """
 
     layout: Layout
     sample_bytes: Floats | float
-    lattice_copies: int = 1
     hosts: int = 1
     gain_seconds: float = 0.0
 
-    def seconds(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> Floats:
+    def seconds(self, units: UvBoundingBoxes) -> Floats:
         """Estimate each unit's core-seconds, those of the facets that it feeds included."""
-        work = self.work(units, any_lattice_fits)
+        work = self.work(units)
         terms = (amount * each for amount, each in zip(work, SECONDS_FOR_EACH, strict=True))
         return sum(terms, max(UNIT, self.hosts * PULL) + self.gain_seconds * units.visibilities)
 
@@ -114,19 +110,15 @@ class CostModel:
 
     def wanted_bytes(self, units: UvBoundingBoxes) -> Floats:
         """Estimate the memory with which each unit would need only one batch."""
-        points, merged = self._lattice_sizes(units, any_lattice_fits=False)
-        waiting = np.minimum(_ray_bytes(units), 4 * STEP_BYTES * points)
-        in_lattices = self.lattice_copies * STEP_BYTES * points + waiting
-        return np.where(merged, in_lattices, _ray_bytes(units)) + POINT_BYTES * units.points
+        return _ray_bytes(units) + POINT_BYTES * units.points
 
     def batches(self, units: UvBoundingBoxes) -> Floats:
         """Estimate how many batches each unit is gridded in, for want of memory."""
-        return self._batches(units, self._lattice_sizes(units, any_lattice_fits=False)[1])
+        return np.maximum(1, self.wanted_bytes(units) / self.sample_bytes)
 
-    def work(self, units: UvBoundingBoxes, any_lattice_fits: bool = False) -> WorkAmounts:
+    def work(self, units: UvBoundingBoxes) -> WorkAmounts:
         layout = self.layout
-        lattice_points, merged = self._lattice_sizes(units, any_lattice_fits)
-        towers = shapes.estimate_towers(layout, units, merged)
+        towers = shapes.estimate_towers(layout, units)
         orders = towers.orders + 0.5
         lengths, image_sides = orders * layout.period, orders * layout.covered_quanta
         cells, image = towers.cells.prod(axis=0), image_sides.prod(axis=0)
@@ -136,9 +128,12 @@ class CostModel:
         depth_share = np.minimum(1, 1.5 * GROUP / (towers.layers * towers.planes))
         least = np.cbrt(area_share * depth_share)
         least += _BATCH_RAGGEDNESS * (1 - least)
-        batches = self._batches(units, merged)
+        batches = self.batches(units)
         repeats = batches * (least + (1 - least) / np.cbrt(batches)) ** 3
-        layers = towers.count * towers.layers * repeats
+        lattice_points, each = shapes.lattice_points(layout, units) * repeats, TRANSFORM_SECONDS
+        saving = each.steps + each.step_taps * layout.support - each.merged_steps
+        merged = units.steps * saving > lattice_points * each.lattice_points
+        layers = towers.count * (towers.layers + _LATTICE_LAYERS * merged) * repeats
 
         density = (units.points + units.steps / 4) / np.maximum(layers * cells, 1)
         reached, transformed = (
@@ -161,24 +156,11 @@ class CostModel:
             fft_points=layers * transformed * fft_points,
             fft_traffic=layers * transformed * fft_points * image / 1e6,
             layer_points=layers * image,
-            reached_cells=layers * reached * cells,
+            reached_cells=layers * reached * cells * ~merged,
             image_points=towers.count * repeats * image,
             exchanged_bins=contributions * PADDED_QUANTA**2 * orders.prod(axis=0),
             contributions=contributions,
         )
-
-    def _lattice_sizes(
-        self, units: UvBoundingBoxes, any_lattice_fits: bool
-    ) -> tuple[Floats, NDArray[np.bool_]]:
-        """Return the size of each unit's lattices of rays, and whether gridding will use them."""
-        points = shapes.lattice_points(self.layout, units)
-        room = math.inf if any_lattice_fits else LATTICE_SHARE * self.sample_bytes
-        fits = self.lattice_copies * STEP_BYTES * points <= 0.9 * room
-        return points, fits & (lattices.estimated_saving(units.steps, points) > 0)
-
-    def _batches(self, units: UvBoundingBoxes, merged: NDArray[np.bool_]) -> Floats:
-        waiting = _ray_bytes(units) * ~merged + POINT_BYTES * units.points
-        return np.maximum(1, waiting / self.sample_bytes)
 
 
 def least_seconds(chunks: UvBoundingBoxes) -> float:

@@ -30,7 +30,7 @@ class Plan:
     exchange_bytes: int  # estimated
 
     # Bounds on memory, in bytes.
-    sample_bytes: int  # the lattices and waiting samples of a unit: see `unit_sample_bytes`
+    sample_bytes: int  # the waiting samples of a unit, and their cells: see `unit_sample_bytes`
     unit_image_bytes: int  # the subgrid images of any one unit, with its sums for gains
     outbox_bytes: int  # the subgrid images that one gridder holds
     credit_bytes: int  # contributions in flight at a gridder

@@ -181,11 +181,6 @@ class UnitPlanes(NamedTuple):
             return self.terms
         return self.subtracting * self.terms + SUB_BAND_STORES
 
-    @property
-    def lattice_copies(self) -> int:
-        """How many copies of the lattices of rays each of those stores has."""
-        return 1 + (self.subtracting and self.of_unit == 1)
-
 
 @dataclass(frozen=True)
 class PlanOptions:

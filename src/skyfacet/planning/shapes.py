@@ -23,14 +23,14 @@ from skyfacet.planning.boxes import (
     steps_per_cell,
 )
 from skyfacet.transform._native import GROUP, TILE
-from skyfacet.transform.lattices import MARGIN_NODES, MIN_OVERSAMPLING
-from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, Layout
+from skyfacet.transform.lattices import node_spacing
+from skyfacet.transform.layout import MARGIN_SLABS, Layout
 from skyfacet.transform.rays import END_STEPS
 
 # A unit whose rays pass a diagonal by more than this has a set of towers for each radial axis.
 _ONE_AXIS_OVERHANG = 0.58
 _ON_DIAGONAL = 1e-5
-_MIN_ROWS_TO_MERGE = MARGIN_NODES**2  # fewer are fewer than the rays of the smallest lattice
+_MARGIN_NODES = 24  # a lattice's margins and the taps from it to cells cost about as much as these
 
 
 @dataclass(frozen=True)
@@ -66,28 +66,18 @@ def plane_range(
 def lattice_points(layout: Layout, boxes: UvBoundingBoxes) -> Floats:
     """Estimate the points of the lattices that all of each unit's rays would need."""
     low, high, spans = boxes.low, boxes.high, boxes.spans
-    fineness = max(MIN_OVERSAMPLING, layout.w_oversampling)
-    # A unit of a wide range of radius has several lattices, of which the inner ones are coarser.
-    radius = np.minimum(high[RADIUS], 0.65 * (low[RADIUS] + high[RADIUS])) + END_STEPS
-    across = spans[DIRECTION] * radius * fineness / layout.kernel.oversampling
-    up = spans[SLOPE] * radius * fineness / layout.w_oversampling
+    radius = (low[RADIUS] + high[RADIUS]) / 2 + END_STEPS
+    across = spans[DIRECTION] * radius / node_spacing(layout.kernel)
+    up = spans[SLOPE] * radius / node_spacing(layout.w_kernel)
     kinds = 1 + 2 * spans[DIRECTION]  # rays of each axis and each number of steps have their own
     density = steps_per_cell(layout, boxes.middles(DIRECTION), boxes.middles(SLOPE))
     along = density * spans[RADIUS] + 2 * END_STEPS + GROUP
-    return (across + kinds * MARGIN_NODES) * (up + MARGIN_NODES) * along
+    return (across + kinds * _MARGIN_NODES) * (up + _MARGIN_NODES) * along
 
 
-def estimate_towers(
-    layout: Layout, boxes: UvBoundingBoxes, merged: NDArray[np.bool_] | bool = False
-) -> TowerEstimates:
-    """Estimate the number and size of each work unit's w-towers.
-
-    `merged` says whether its rays go through a lattice.
-    """
-    rays = boxes.steps > 0
-    return _estimate_towers(
-        layout, boxes, rays * np.where(merged, 12, 8), np.where(merged, MARGIN_NODES / 2, 0), 0
-    )
+def estimate_towers(layout: Layout, boxes: UvBoundingBoxes) -> TowerEstimates:
+    """Estimate the number and size of each work unit's w-towers."""
+    return _estimate_towers(layout, boxes, 8 * (boxes.steps > 0), np.zeros(len(boxes)), 0)
 
 
 def largest_towers(layout: Layout, boxes: UvBoundingBoxes) -> TowerEstimates:
@@ -95,12 +85,9 @@ def largest_towers(layout: Layout, boxes: UvBoundingBoxes) -> TowerEstimates:
     their images.
     """
     rays = boxes.may_have_rays
-    may_merge = rays & (boxes.rows >= _MIN_ROWS_TO_MERGE)
     steepest = np.maximum(-boxes.low[SLOPE], boxes.high[SLOPE])
-    slabs = np.where(may_merge, MARGIN_SLABS, np.minimum(END_STEPS * steepest + 1, MARGIN_SLABS))
-    return _estimate_towers(
-        layout, boxes, np.where(may_merge, MARGIN_CELLS, END_STEPS) * rays, slabs * rays, 1
-    )
+    slabs = np.minimum(END_STEPS * steepest + 1, MARGIN_SLABS)
+    return _estimate_towers(layout, boxes, END_STEPS * rays, slabs * rays, 1)
 
 
 def _estimate_towers(

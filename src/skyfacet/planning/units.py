@@ -155,9 +155,8 @@ class WorkUnitCutter:
             halves = self._best_halves(units.only(halve), _BALANCE)
             half_boxes = halves.boxes(self.chunks)
             half_seconds = self.costs.seconds(half_boxes)
-            # A lattice that is too large for both halves may still fit their halves.
-            hoped = np.minimum(half_seconds, 1.1 * self.costs.seconds(half_boxes, True))
-            worth = self._worth_halving(seconds[halve], hoped[0::2] + hoped[1::2], share)
+            both = half_seconds[0::2] + half_seconds[1::2]
+            worth = self._worth_halving(seconds[halve], both, share)
             halve[halve] = worth = worth | forced[halve]
             finished.append(units.only(~halve))
             finished_seconds += weight * seconds[~halve].sum()
@@ -251,7 +250,7 @@ class WorkUnitCutter:
         )
         # A half that is still too large will need more cuts, each with its price.
         excess = np.maximum(self.limits.overrun(halves), 1)
-        seconds = (self.costs.seconds(halves, any_lattice_fits=True) * excess**0.5).reshape(2, -1)
+        seconds = (self.costs.seconds(halves) * excess**0.5).reshape(2, -1)
         scores = np.full(shape, np.inf)
         scores.flat[cuts] = seconds.sum(axis=0) + balance * seconds.max(axis=0)
         axes, bins = np.divmod(scores.swapaxes(0, 1).reshape(count, -1).argmin(axis=1), _BINS)

@@ -16,7 +16,8 @@ BITS_BLOCK: int  # packed numbers that share a width
 MAX_WINDOW: int  # channels that are packed together; more would save little, and cost arithmetic
 PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
-LATTICE_REACH: int  # taps of the filter across a lattice, to either side
+MOST_TAPS: int  # from a node of a lattice to the cells of one axis
+LATTICE_LAYERS: int  # the most that a lattice adds to each end of a tower
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""
@@ -258,26 +259,16 @@ class RowResampler:
         (waves / reference - 1)^k. `reach` is the greatest |waves - reference| in the whole unit.
         """
 
-class LatticeValues:
-    """values[block, up, across, 16] of the rays at the slopes origin + (across, up) * spacing."""
+class LatticeKernel:
+    """The taps between rays and a tower's cells, by way of a lattice: see lattices.py."""
 
     def __init__(
         self,
         terms: NDArray[np.float64],
-        filter: NDArray[np.float64],
-        origin: tuple[float, ...],
-        spacing: tuple[float, ...],
-        first_block: int,
-        values: NDArray[np.float64],
+        axes: Sequence[tuple[NDArray[np.float64], float, float]],
+        is_single: bool,
+        step_saving: float,
     ) -> None: ...
-    def add(self, rays: NDArray[np.void], store: NDArray[np.float64]) -> None:
-        """Add each ray to its 8 x 8 nearest nodes."""
-
-    def take(self, rays: NDArray[np.void], store: NDArray[np.float64]) -> None:
-        """The adjoint of `add`: set each ray's values from its nodes."""
-
-    def filter(self) -> None:
-        """Undo the taper of `add` along both slopes, in place. This is its own adjoint."""
 
 class Survey:
     """Finds which towers some samples cross. Triples are (tiles of u, tiles of v, slabs).
@@ -353,13 +344,16 @@ class Tracks:
         height: float,
         image: NDArray[np.complex128],
         scratch: NDArray[np.uint8],
-    ) -> None:
+        lattice: LatticeKernel,
+        volume: NDArray[np.float64],
+    ) -> int:
         """image = sum over layers k of exp(2 pi i (height + k) z) * (the transform of layer k).
 
         runs[edges[strip, slab] : edges[strip, slab + 1]] lie in one strip of tiles and one slab,
         and those with equal keys in one tile. Each axis is (first tile, tiles, period of its
         transform), and the image is centred on the transform's point 0. The steps of `rays` that
         lie in the tower are gridded too; rays are best in order of density and then of `across`.
+        Dense ones go through lattices, whose cells wait in `volume`. Returns how many steps did.
         """
 
     def degrid(
@@ -376,5 +370,7 @@ class Tracks:
         height: float,
         image: NDArray[np.complex128],
         scratch: NDArray[np.uint8],
-    ) -> None:
+        lattice: LatticeKernel,
+        volume: NDArray[np.float64],
+    ) -> int:
         """The adjoint of `grid`: sets the values of those runs and steps from the image."""

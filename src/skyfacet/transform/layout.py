@@ -36,7 +36,7 @@ PADDED_QUANTA = FACET_QUANTA + 2 * MARGIN_QUANTA
 
 MARGIN_CELLS = 32
 MARGIN_SLABS = 24
-"""How far the steps of rays and lattices can lie beyond the samples that they stand for."""
+"""How far the steps of rays can lie beyond the samples that they stand for."""
 
 _FAST_SIZES = np.unique(
     [

@@ -1,8 +1,7 @@
 """Choose how each row of a unit is gridded: channel by channel, or along its ray.
 
 A row goes channel by channel if it has more than 3 steps for each channel, or points nearly along
-w. Any other goes through a lattice if it lies among enough rows and their lattice fits in memory,
-and otherwise along its own ray.
+w. Any other goes along its ray, and each tower then takes its dense rays through lattices.
 """
 
 import math

@@ -34,8 +34,8 @@ RAY = np.dtype(
         ("across", "f8"),  # cells along v for each step
         ("up", "f8"),  # slabs of w for each step
         ("steps_per_wave", "f8"),  # channel c lies at step steps_per_wave * waves[c]
-        ("offset", "i8"),  # where its first block of steps is in the unit's store, in doubles
-        ("stride", "i8"),  # doubles from one block to the next
+        ("offset", "i8"),  # of its first block in the unit's store, where a step is a complex64
+        ("scale_at", "i8"),  # where gridding keeps the power of two by which its steps are scaled
         ("first", "i4"),  # its first step; step 0 is at the origin
         ("stop", "i4"),  # one more than its last
         ("density", "i4"),  # steps in each tile along u
@@ -50,8 +50,6 @@ OVERSAMPLING = 1.5
 
 END_STEPS = PHASE_TAPS // 2 + 2
 """Steps by which a ray extends beyond its row's channels, at each end."""
-
-BLOCK_DOUBLES = 2 * BLOCK
 
 # These keep a ray's ends within the layout's margins.
 _MAX_ACROSS = 0.9
@@ -103,14 +101,13 @@ def trace_rays(
     ends = np.floor(rate * lowest), np.floor(rate * highest)
     rays["first"] = np.minimum(*ends) + 1 - END_STEPS
     rays["stop"] = np.maximum(*ends) + 1 + END_STEPS
-    rays["stride"] = BLOCK_DOUBLES
     return rays, usable
 
 
 def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
-    """Return how many float64 numbers each ray's values take, rounded up to whole blocks."""
+    """Return how many places in the store each ray's steps take, rounded up to whole blocks."""
     blocks = (rays["stop"] - 1) // BLOCK - rays["first"] // BLOCK + 1
-    return blocks.astype(np.int64) * BLOCK_DOUBLES
+    return blocks.astype(np.int64) * BLOCK
 
 
 def row_resampler(layout: Layout) -> _native.RowResampler:

@@ -34,7 +34,7 @@ class SubBandUnit:
         edges: Of the sub-bands, in Hz, ascending.
         predicts: Whether `model` will be used.
         workspace: Memory to reuse from earlier units.
-        memory: The most bytes to hold in lattices and waiting samples, as for a `Unit`.
+        memory: The most bytes to hold in waiting samples and their cells, as for a `Unit`.
         check: Called between long steps. It may raise, to give the unit up.
         terms: The form of the model's spectrum, if it has one.
 

@@ -21,8 +21,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import TILE
+from skyfacet.transform._native import GROUP, LATTICE_LAYERS, TILE
 from skyfacet.transform.kernel import Kernel
+from skyfacet.transform.lattices import lattice_kernel
 from skyfacet.transform.layout import MARGIN_CELLS, MARGIN_SLABS, FourierBinRange, Layout, Subgrid
 from skyfacet.transform.points import PointRows
 
@@ -127,12 +128,16 @@ class WTowers:
         contents: All that they will hold, in any of the unit's batches.
         planes: The w-planes to use. Margins that lie beyond them join the nearest.
         swapped: Whether u and v are exchanged in `contents`. In the images they never are.
+
+    Attributes:
+        merged_steps: How many steps they have taken through lattices so far.
     """
 
     def __init__(
         self, layout: Layout, contents: TowerSamples, planes: range, swapped: bool
     ) -> None:
         self.layout, self.swapped, self._planes = layout, swapped, planes
+        self.merged_steps = 0
         _, self.low, self.high = contents.survey(whole_survey())[0].tolist()
         tiles = [self.high[axis] - self.low[axis] + 1 for axis in range(2)]
         counts = [math.ceil(each / layout.subgrid_tiles) for each in tiles]
@@ -146,6 +151,15 @@ class WTowers:
         self.subgrids = [self._subgrid(tower) for tower in self.whole]
         self.scratch_bytes = max(
             _scratch_bytes(layout, self.bands(tower), tower.box) for tower in self.whole
+        )
+
+    @property
+    def volume_size(self) -> int:
+        """The most doubles that the cells of any of these towers' lattices could take."""
+        boxes = (tower.box for tower in self.whole)
+        depth = 2 * (GROUP + LATTICE_LAYERS)
+        return max(
+            2 * TILE**2 * (len(u) + 1) * (len(v) + 3) * (len(w) + depth) for u, v, w in boxes
         )
 
     def around(self, contents: TowerSamples) -> list[WTower]:
@@ -170,16 +184,22 @@ class WTowers:
 
 
 class SortedBatch:
-    """A batch of a work unit's samples, sorted by the w-tower that each falls in."""
+    """A batch of a work unit's samples, sorted by the w-tower that each falls in.
+
+    `volume` is room for the cells that a tower's lattices reach. With too little of it, a tower is
+    transformed several times, or more of its steps are spread one by one.
+    """
 
     def __init__(
         self,
         towers: WTowers,
         contents: TowerSamples,
         store: NDArray[np.float64],
+        volume: NDArray[np.float64],
         workspace: Workspace,
     ) -> None:
-        self._towers, self._store = towers, store
+        self._towers, self._store, self._volume = towers, store, volume
+        self._lattice = lattice_kernel(towers.layout)
         self._scratch = workspace.scratch(towers.scratch_bytes)
         layout, rays = towers.layout, contents.rays
         kernels = _kernel_terms(layout.kernel, layout.w_kernel)
@@ -204,14 +224,16 @@ class SortedBatch:
             self._tracks.degrid, tower, image.T if self._towers.swapped else image
         )
 
-    def _transform_tower(self, step: Callable[..., None], tower: WTower, image: Image) -> None:
+    def _transform_tower(self, step: Callable[..., int], tower: WTower, image: Image) -> None:
         layout, bands, slabs = self._towers.layout, self._towers.bands(tower), tower.box[2]
         along, across = (_image_points(layout, band) for band in bands)
         z = layout.w_screen(across, along).evaluate([1, 0])
         height = layout.first_layer_height(slabs[0], self._towers.subgrids[tower.index].plane)
         points = self._runs, self._bases[5], self._edges(tower)
         place = *_axes(layout, bands, tower.box), slabs[0]
-        step(*points, self._rays, self._store, *place, z, height, image, self._scratch)
+        means = self._scratch, self._lattice, self._volume
+        merged = step(*points, self._rays, self._store, *place, z, height, image, *means)
+        self._towers.merged_steps += merged
 
     def _sort_runs(self) -> None:
         """Cut the tracks into runs, and sort those by tower, strip, slab and tile.

@@ -4,8 +4,8 @@
         ^------------------ channels that are gridded one by one -----------------^
 
 All of a unit's coordinates are known before any visibility is read. They fix each row's method,
-the lattices and the towers. Chunks then stream past, and their samples wait in one array, the
-store, until a batch of them is merged into lattices or gridded by the towers.
+and the towers. Chunks then stream past, and their samples wait in one array, the store, until a
+batch of them is gridded by the towers.
 
 The plan sets the store's size, so a wrong estimate costs time, and never memory or accuracy.
 """
@@ -26,7 +26,6 @@ from skyfacet.data.spectra import TaylorTerms
 from skyfacet.errors import BadInputError
 from skyfacet.transform import _native
 from skyfacet.transform._native import BLOCK, TILE
-from skyfacet.transform.lattices import RayLattice, choose_lattices
 from skyfacet.transform.layout import Layout, Subgrid
 from skyfacet.transform.methods import choose_methods
 from skyfacet.transform.rays import row_resampler, stored_sizes
@@ -46,30 +45,15 @@ Allocator = Callable[[tuple[int, int]], NDArray[np.complex64]]
 
 DEFAULT_MEMORY = 2**30
 
-LATTICE_SHARE = 0.75
-"""The largest fraction of a unit's memory that its lattices of rays may take."""
-
-# Rays wait to be merged until they take this many times the size of the lattices, or this many
-# doubles. The more that share each node, the less often it is fetched.
-_WAITING_PER_LATTICE = 4
-_MIN_WAITING = 2**22
-
-
-@dataclass(frozen=True)
-class _LatticeMembers:
-    lattice: RayLattice
-    members: NDArray[np.intp]  # indices of the unit's rays, ascending
-    swapped: bool
-    offset: int  # of its values, within one copy of the unit's lattices
+VOLUME_SHARE = 0.3
+"""Of the memory for a unit's rays, what is kept for the cells that one tower's lattices reach."""
 
 
 @dataclass
 class _Inversion:
     """The state of a unit between `begin_invert` and `finish_invert`."""
 
-    lattices: list[_native.LatticeValues]
-    merge_ends: dict[int, range]  # each batch, by its last set of rows
-    tower_ends: dict[int, range]
+    batch_ends: dict[int, range]  # each batch, by its last set of rows
     sets_done: int = 0
     waiting: list[Chunk] = field(default_factory=list)  # for the rest of their set of rows
     images: dict[int, Image] = field(default_factory=dict)
@@ -93,7 +77,7 @@ class Unit:
         direction: Which of `invert` and `predict` will be called. Unless it is only `predict`,
             rows that are known to have no weight are skipped: `subtract` is `predict` without them.
         workspace: Memory to reuse from earlier units.
-        memory: The most bytes to hold in lattices and waiting samples. Less costs only time. One
+        memory: The most bytes to hold in waiting samples and their cells. Less costs only time. One
             chunk's samples, or those of a few small ones, are held even if they take more.
         check: Called between long steps. It may raise, to give the unit up.
         terms: The form of the model's spectrum, if it has one. Each term has a store of its own.
@@ -129,29 +113,18 @@ class Unit:
             off_grid=sum(rows.off_grid for rows in self._sets),
         )
         planes = _planes_reached(layout, self._sets)
-        self._methods = methods = choose_methods(layout, self._sets)
+        self._methods = choose_methods(layout, self._sets)
         self._resampler = row_resampler(layout)
 
-        copies = 2 if direction == "both" else 1
-        self._mergings: list[_LatticeMembers] = []
-        self._merged = np.zeros(len(methods.rays), bool)
-        lattice_size, room = 0, LATTICE_SHARE * memory / 8 / copies
-        for lattice, members in choose_lattices(layout, methods.rays, methods.swapped, room):
-            swapped = bool(methods.swapped[members[0]])
-            self._mergings.append(_LatticeMembers(lattice, members, swapped, lattice_size))
-            self._merged[members] = True
-            lattice_size += lattice.size
-        self._model_offset = (copies - 1) * lattice_size
-        self._lay_out_store(copies * lattice_size, memory // 8)
-
         everything = range(len(self._sets))
-        sides = {swapped: self._tower_samples(swapped, everything, 0) for swapped in (False, True)}
+        sides = {swapped: self._tower_samples(swapped, everything) for swapped in (False, True)}
         self._towers = [
             WTowers(layout, contents, planes, swapped)
             for swapped, contents in sides.items()
             if contents.points or len(contents.rays)
         ]
         self.subgrids: list[Subgrid] = [each for side in self._towers for each in side.subgrids]
+        self._lay_out_store(memory // 8)
         self._sorted: tuple[object, list[tuple[int, SortedBatch, WTower]]] = None, []
 
     def invert(self, chunks: Iterable[Chunk]) -> list[Image]:
@@ -167,9 +140,7 @@ class Unit:
 
     def begin_invert(self) -> None:
         """Begin to grid chunks that will be given to `add` one by one."""
-        merge_ends = {batch[-1]: batch for batch in self._merge_batches}
-        tower_ends = {batch[-1]: batch for batch in self._tower_batches}
-        self._inversion = _Inversion(self._cleared_lattices(0), merge_ends, tower_ends)
+        self._inversion = _Inversion({batch[-1]: batch for batch in self._tower_batches})
 
     def add(self, chunk: Chunk) -> None:
         """Grid the next chunk, or keep its samples until their batch is complete."""
@@ -182,14 +153,8 @@ class Unit:
         state.tally += self._load_samples(index, state.waiting)
         state.waiting.clear()
         state.sets_done += 1
-        if batch := state.merge_ends.get(index):
-            for values, merging in zip(state.lattices, self._mergings, strict=True):
-                values.add(self._members(merging, batch), self._stores[0])
-        if batch := state.tower_ends.get(index):
-            is_last = state.sets_done == len(self._sets)
-            for values in state.lattices if is_last else ():
-                values.filter()
-            for place, samples, tower in self._sort_into_towers(batch, 0 if is_last else None):
+        if batch := state.batch_ends.get(index):
+            for place, samples, tower in self._sort_into_towers(batch):
                 self._check()
                 if place in state.images:
                     state.images[place] += samples.grid(tower)
@@ -233,118 +198,78 @@ class Unit:
         kept = None
         if self.keeps_model:
             kept = [list(islice(arriving, len(self.subgrids))) for _ in terms]
-        lattices = [self._cleared_lattices(self._model_offset, term) for term in terms]
-        merge_starts = {batch[0]: batch for batch in self._merge_batches}
         tower_starts = {batch[0]: batch for batch in self._tower_batches}
         for index, rows in enumerate(self._sets):
             for term in terms if index in tower_starts else ():
-                offset = self._model_offset if index == 0 else None
-                for place, batch, tower in self._sort_into_towers(
-                    tower_starts[index], offset, term
-                ):
+                for place, batch, tower in self._sort_into_towers(tower_starts[index], term):
                     self._check()
                     batch.degrid(tower, kept[term][place] if kept else next(arriving))
-                for values in lattices[term] if index == 0 else ():
-                    values.filter()
-            if index in merge_starts:
-                for place, merging in enumerate(self._mergings):
-                    members = self._members(merging, merge_starts[index])
-                    for own, store in zip(lattices, self._stores, strict=True):
-                        own[place].take(members, store)
             for band in rows.sub_bands:
                 yield self._unload_samples(index, band, allocate((rows.shape[0], len(band.waves))))
 
-    def _lay_out_store(self, lattice_size: int, max_size: int) -> None:
-        """Cut the unit's rows into batches that fit in memory, and place every sample in its
-        buffer.
+    def _lay_out_store(self, max_size: int) -> None:
+        """Cut the unit's rows into batches that fit in memory, and place every sample.
 
-        The lattices come first, then the rays that wait to be merged, then what waits for towers.
+        Each term's store has a scale for every ray, and then one batch. After them all comes the
+        volume, for the cells of a tower's lattices.
         """
-        methods = self._methods
-        sizes = stored_sizes(methods.rays)
-        to_merge, to_grid = (
-            np.r_[0, (sizes * own).cumsum()] for own in (self._merged, ~self._merged)
-        )
+        methods, terms = self._methods, self._term_count
+        ends = np.r_[0, stored_sizes(methods.rays).cumsum()]
         point_sizes = [sum(_whole_blocks(rows.size) for rows in own) for own in methods.points]
         extras = [sum(rows.extra_size for rows in own) for own in methods.points]
-        merge_needs = np.diff(to_merge[methods.edges])
-        tower_needs = np.diff(to_grid[methods.edges]) + point_sizes + extras
+        needs = np.diff(ends[methods.edges]) + point_sizes + extras
+        size = start = _whole_blocks(len(methods.rays))
+        volume = max(each.volume_size for each in self._towers) if len(methods.rays) else 0
+        kept = min(volume / terms, VOLUME_SHARE * max_size * ends[-1] / max(needs.sum(), 1))
+        self._tower_batches = _batches(needs, max_size - start - kept)
 
-        room = max_size - lattice_size
-        wanted = max(_WAITING_PER_LATTICE * lattice_size, _MIN_WAITING)
-        self._merge_batches = _batches(
-            merge_needs, min(wanted, max(room / 2, room - tower_needs.sum()))
-        )
-        merge_size = max(
-            (int(merge_needs[batch].sum()) for batch in self._merge_batches), default=0
-        )
-        self._tower_batches = _batches(tower_needs, room - merge_size)
-
-        offsets = methods.rays["offset"]
-        for batch in self._merge_batches:
-            own = self._rays_of(batch)
-            offsets[own] = lattice_size + to_merge[own] - to_merge[own.start]
-        size = start = lattice_size + merge_size
+        methods.rays["scale_at"] = np.arange(len(methods.rays))
         for batch in self._tower_batches:
             own = self._rays_of(batch)
-            places = start + to_grid[own] - to_grid[own.start]
-            offsets[own] = np.where(self._merged[own], offsets[own], places)
-            end = start + int(to_grid[own.stop] - to_grid[own.start])
+            methods.rays["offset"][own] = start + ends[own] - ends[own.start]
+            end = start + int(ends[own.stop] - ends[own.start])
             for rows in (rows for index in batch for rows in methods.points[index]):
                 rows.offset, end = end, end + _whole_blocks(rows.size)
             size = max(size, end)
-        size = _whole_blocks(size)
-        self.store_bytes = total = 8 * size * self._term_count
+        fullest = start + max((int(needs[batch].sum()) for batch in self._tower_batches), default=0)
+        volume = min(volume, max(max_size - fullest, 0) * terms // BLOCK * BLOCK)
+        self.store_bytes = total = 8 * (size * terms + volume)
         buffer = self._workspace.store(total)[:total].view(np.float64)
-        self._stores = buffer.reshape(self._term_count, size)
+        self._stores, self._volume = (
+            buffer[: size * terms].reshape(terms, size),
+            buffer[size * terms :],
+        )
 
     def _rays_of(self, sets: range) -> slice:
         return slice(self._methods.edges[sets.start], self._methods.edges[sets.stop])
 
-    def _members(self, merging: _LatticeMembers, sets: range) -> NDArray[np.void]:
-        own = self._rays_of(sets)
-        first, stop = merging.members.searchsorted([own.start, own.stop])
-        return self._methods.rays.take(merging.members[first:stop])
-
-    def _cleared_lattices(self, offset: int, term: int = 0) -> list[_native.LatticeValues]:
-        store = self._stores[term]
-        return [each.lattice.zero_values(store, offset + each.offset) for each in self._mergings]
-
-    def _tower_samples(
-        self, swapped: bool, sets: range, lattice_offset: int | None
-    ) -> TowerSamples:
-        """Collect the samples that these sets of rows put into the w-towers along u, or along v.
-
-        The lattices are included if there is an offset to say which copy of them is meant.
-        """
+    def _tower_samples(self, swapped: bool, sets: range) -> TowerSamples:
+        """Collect the samples that these sets of rows put into the w-towers along u, or along v."""
         methods, own = self._methods, self._rays_of(sets)
         points = [
             rows for index in sets for rows in methods.points[index] if rows.swapped == swapped
         ]
-        rays = [methods.rays[own].compress((methods.swapped[own] == swapped) & ~self._merged[own])]
-        for each in self._mergings:
-            if lattice_offset is not None and each.swapped == swapped:
-                rays.append(each.lattice.rays(lattice_offset + each.offset))
-        return TowerSamples(points, np.concatenate(rays) if len(rays) > 1 else rays[0])
+        rays, chosen = methods.rays[own], methods.swapped[own] == swapped
+        return TowerSamples(points, rays if chosen.all() else rays.compress(chosen))
 
     def _sort_into_towers(
-        self, sets: range, lattice_offset: int | None, term: int = 0
+        self, sets: range, term: int = 0
     ) -> list[tuple[int, SortedBatch, WTower]]:
         """List a batch's towers, each with the index of its subgrid and the sorted samples.
 
         The last answer is kept, since gridding a residual asks for what degridding just did.
         """
-        key = sets, lattice_offset if self._mergings else None, term
-        if self._sorted[0] != key:
+        if self._sorted[0] != (sets, term):
             self._sorted = None, []  # so that two batches are never held at once
             found, first = [], 0
             for towers in self._towers:
-                contents = self._tower_samples(towers.swapped, sets, lattice_offset)
-                batch = SortedBatch(towers, contents, self._stores[term], self._workspace)
+                contents = self._tower_samples(towers.swapped, sets)
+                means = self._stores[term], self._volume, self._workspace
+                batch = SortedBatch(towers, contents, *means)
                 own = towers.whole if len(self._tower_batches) == 1 else towers.around(contents)
                 found += [(first + tower.index, batch, tower) for tower in own]
                 first += len(towers.subgrids)
-            self._sorted = key, found
+            self._sorted = (sets, term), found
         return self._sorted[1]
 
     def _load_samples(self, index: int, chunks: Sequence[Chunk]) -> Tally:

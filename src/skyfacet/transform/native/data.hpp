@@ -73,19 +73,23 @@ constexpr int BLOCK = 8;            // steps of a ray that are stored and spread
 constexpr int MAX_DENSITY = 64;     // steps of a ray in one tile
 constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
 constexpr int END_STEPS = PHASE_TAPS / 2 + 2;  // by which a ray extends beyond its channels
-constexpr int LATTICE_REACH = 10;   // of the filter across a lattice, to either side
+constexpr int MOST_TAPS = 24;       // from a node of a lattice to the cells of one axis
+constexpr int PANEL = 12;           // cells or nodes that a lattice's products take side by side
+constexpr int LATTICE_LAYERS = 12;  // the most that a lattice adds to each end of a tower
 
 inline int block_at(int step) { return step >> 3; }
+
+using Step = std::complex<float>;  // takes the room of one double in the store
 
 // A line through the origin, with a complex value at each of its steps from `first` to `stop`.
 // Step j lies at j * (TILE / density, across, up), in cells of u and v and layers of w.
 // rays.py has the same fields, and says more about each.
 struct Ray {
   double across, up, steps_per_wave;
-  int64_t offset, stride;  // in doubles: of its first block in the store, and from block to block
+  int64_t offset, scale_at;  // in the store: of its first block, and of the factor that gridding gives its steps
   int32_t first, stop, density, row, channels, sign;
 
-  double* block(double* store, int index) const { return store + offset + (index - block_at(first)) * stride; }
+  Step* steps(double* store) const { return (Step*)store + offset - BLOCK * block_at(first); }  // from step 0 on
   int tile_at(int step) const { return (step - (step < 0) * (density - 1)) / density; }
   Place place(int step) const { return {tile_at(step), cell_at(step * across) >> TILE_SHIFT, slab_at(step * up)}; }
 };
@@ -162,15 +166,18 @@ struct PackingErrors {
   double power, peak, missed_power, missed_peak;
 };
 
-// Rays at evenly spaced slopes, whose values are [block][up][across][step].
-struct RayLattice {
-  alignas(64) double terms[TERMS][GROUP];
-  double filter[LATTICE_REACH + 1];  // from the middle outwards
-  double origin[2], spacing[2];      // of the slopes across and up
-  int nodes[2], first_block, blocks;
-  double* values;
+// The taps from the nodes of a lattice to the cells of v, or to the layers of w.
+struct Resampling {
+  alignas(64) double terms[TERMS][TERMS][MOST_TAPS];  // by powers of the nodes' spacing, and of a node's offset
+  int taps;
+  double spacing, reach;  // in cells: the most between two nodes, and from a ray to the last cell that it needs
+};
 
-  size_t block_doubles() const { return size_t(2 * BLOCK) * nodes[0] * nodes[1]; }
+struct LatticeKernel {
+  alignas(64) double terms[TERMS][GROUP];  // of the taps from a ray to the nodes
+  Resampling axes[2];
+  bool is_single;      // the precision of the nodes
+  double step_saving;  // the nanoseconds by which merging a step beats spreading it
 };
 
 // A product that is rounded before it is added to, on every processor alike.
@@ -325,8 +332,12 @@ struct Tower {
   const double* z;  // [y][x]: turns of phase for each layer
   double height;    // of the first layer
   Complex* image;
+  const LatticeKernel& lattice;
+  double* volume;  // room for the cells that lattices reach
+  size_t volume_size;
+  int edge_slabs = slabs, slabs_under = 0;  // the slabs that `edges` has, and how many lie below those
 
-  int64_t edge(int strip, int slab) const { return edges[strip * (slabs + 1) + std::min(slab, slabs)]; }
+  int64_t edge(int strip, int slab) const { return edges[strip * (edge_slabs + 1) + std::clamp(slab - slabs_under, 0, edge_slabs)]; }
   Room room() const {
     return {u.cells, v.cells, u.points, v.points, std::max(u.fft.size, v.fft.size), slabs + above};
   }
@@ -336,8 +347,8 @@ struct Tower {
 // The entrances to one instruction set's loops.
 struct Loops {
   const char* name;
-  void (*grid)(const Kernel&, const Track*, const Tower&, char* scratch);
-  void (*degrid)(const Kernel&, const Track*, const Tower&, char* scratch);
+  int64_t (*grid)(const Kernel&, const Track*, const Tower&, char* scratch);
+  int64_t (*degrid)(const Kernel&, const Track*, const Tower&, char* scratch);
   size_t (*cut)(const Track*, size_t count, const uint64_t* const keys[3], const int low[3], Run*);
   void (*widen)(const float* samples, const float* weights, bool one_weight, int count, double* out);
   void (*narrow)(const double* values, int count, float* out);
@@ -346,9 +357,6 @@ struct Loops {
   void (*from_rays)(const RowKernel&, const Ray*, size_t count, const double* waves, double* store,
                     const SubBand&, const Terms&);
   int64_t (*clean_peaks)(const CleanTask&);
-  void (*to_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
-  void (*from_lattice)(const RayLattice&, const Ray*, size_t count, double* store);
-  void (*filter_lattice)(const RayLattice&);
   void (*places)(const PageLine&, const double* scales, int count, int* out);
   void (*scale)(const PageLine&, const double* scales, int count, const float* page, const float* weights,
                 bool by_channel, float* out);

@@ -16,6 +16,9 @@ inline Vector widened(const float* values) {
   return out;
 }
 
+inline Vector as_doubles(const float* values) { return widened(values); }
+inline Vector as_doubles(const double* values) { return *(const Unaligned*)values; }
+
 // Adding a number this large pushes the fraction out of a double.
 inline Vector nearest(const Vector& value) { return (value + 0x1.8p52) - 0x1.8p52; }
 

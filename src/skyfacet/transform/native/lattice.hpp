@@ -1,171 +1,505 @@
-// Merging many rays into a lattice of a few, and the adjoint. A ray has the same 8 x 8 taps at all
-// its steps, so this is a matrix product on whole blocks.
+// From the rays of a patch to the cells of a tower, and back, through a lattice that is never stored.
+//
+//   steps  <-(8 x 8 taps)->  nodes[plane][across][up]  <-(along v, then w)->  planes  <-(along u)->  volume
+//
+// A ray has the same taps at all its steps, so SWEEP planes are merged at once, in the lanes. Those
+// taps are gentle enough for single precision. The three products that follow are not.
 
-constexpr int BLOCK_VECTORS = 2 * BLOCK / WIDTH;
+constexpr int PANEL_VECTORS = 2 * PANEL / WIDTH;
 
-struct Member {
-  alignas(64) double across[GROUP], up[GROUP];  // its taps
-  double* values;                               // of the lattice's first block, if it had that
-  int first_block, stop_block, node;            // the last is where its first tap goes
-};
-
-// One block of a ray, and its weights for the nodes [up][across] that it reaches.
-struct Share {
-  Vector* values;
-  const double* weights;
-};
-
-// So many blocks of sums fill most of the registers. Each block that is loaded serves them all.
-constexpr int HELD_BLOCKS = std::max(1, REGISTERS / 2 / BLOCK_VECTORS);
-
-template <int Count>
-__attribute__((always_inline)) inline void add_scaled(const Vector* block, const double* const (&weights)[Count], int at,
-                                                      Vector (&sums)[Count][BLOCK_VECTORS]) {
+// Transposes a square of units, each of `Unit` lanes.
+template <int Unit, int Block = Unit>
+inline __attribute__((always_inline)) void transpose_units(Vector* rows) {
+  if constexpr (Block < WIDTH) {
 #pragma GCC unroll 8
-  for (int i = 0; i < BLOCK_VECTORS; ++i) {
-    const Vector value = in_register(block[i]);
-#pragma GCC unroll 8
-    for (int k = 0; k < Count; ++k) sums[k][i] += value * weights[k][at];
+    for (int r = 0; r < WIDTH / Unit; ++r)
+      if (!(r * Unit & Block)) trade<Block>(rows[r], rows[r + Block / Unit]);
+    transpose_units<Unit, 2 * Block>(rows);
   }
 }
 
-// Adds one block of each of these rays, which share their nodes, to the same block of the lattice.
-inline void add_blocks(const Share* shares, int count, Vector* corner, size_t row) {
-  for (int node = 0; node < GROUP * GROUP; node += HELD_BLOCKS) {
-    Vector *const nodes = corner + node / GROUP * row + node % GROUP * BLOCK_VECTORS, sums[HELD_BLOCKS][BLOCK_VECTORS] = {};
-    const Share* share = shares;
-    do {
-      const double* weights[HELD_BLOCKS];
-      for (int k = 0; k < HELD_BLOCKS; ++k) weights[k] = share->weights + k;
-      add_scaled(share->values, weights, node, sums);
-    } while (++share < shares + count);
+// A banded matrix between evenly spaced nodes, at most a cell apart, and the cells of one axis.
+template <bool ToCells>
+class Band {
+ public:
+  static constexpr int ROWS = 4, VECTORS = 3;  // of the sums that are held in registers
+  using Sums = Vector[ROWS][VECTORS];
+
+  // Node i has its first tap at floor(start + i apart). The terms are [power][tap], highest first.
+  template <int Taps>
+  __attribute__((noinline)) void make(const double (&terms)[TERMS][Taps], int taps, double start, double apart, int nodes, int cells) {
+    constexpr int STRIDE = Taps + GROUP;  // with zeros between one node's taps and the next's
+    const int padded = (nodes + ROWS - 1) / ROWS * ROWS;
+    double* const table = (double*)storage.at_least((padded + 1) * STRIDE / WIDTH) + GROUP;
+    firsts.resize(padded), rows.resize(padded);
+    for (int tap = -GROUP; tap < 0; tap += WIDTH) lanes(table, tap) = Vector{};
+    for (int i = 0; i < padded; ++i) {
+      const double position = start + i * apart, whole = std::floor(position), offset = 2 * (position - whole) - 1;
+      firsts[i] = whole, rows[i] = table + i * STRIDE - firsts[i];
 #pragma GCC unroll 16
-    for (int i = 0; i < HELD_BLOCKS * BLOCK_VECTORS; ++i) nodes[i] += sums[i / BLOCK_VECTORS][i % BLOCK_VECTORS];
+      for (int tap = 0; tap < STRIDE; tap += WIDTH) {
+        Vector sum = tap < taps && tap < Taps ? lanes(terms[0], tap) : Vector{};
+        if (tap < taps && tap < Taps)
+#pragma GCC unroll 10
+          for (int term = 1; term < TERMS; ++term) sum = sum * offset + lanes(terms[term], tap);
+        lanes(table, i * STRIDE + tap) = sum;
+      }
+    }
+    inputs.resize(((ToCells ? cells : nodes) + PANEL - 1) / PANEL * (PANEL / ROWS));
+    for (int tile = 0, low = 0, high = 0; tile < int(inputs.size()); ++tile) {
+      const int output = tile * ROWS;
+      while (ToCells && low < nodes && firsts[low] + taps <= output) ++low;
+      while (ToCells && high < nodes && firsts[high] < output + ROWS) ++high;
+      if (ToCells) inputs[tile] = {low, high};
+      else inputs[tile] = output < nodes ? Range{std::max(0, firsts[output]), std::min(cells, firsts[output + ROWS - 1] + taps)} : Range{};
+    }
   }
-}
 
-// The adjoint.
-template <int Count = std::min(4, 12 / BLOCK_VECTORS)>
-inline void take_blocks(const Share* shares, int count, const Vector* corner, size_t row) {
-  for (; count >= Count; count -= Count, shares += Count) {
-    Vector sums[Count][BLOCK_VECTORS] = {};
-    const double* weights[Count];
-    for (int k = 0; k < Count; ++k) weights[k] = shares[k].weights;
-#pragma GCC unroll 1
-    for (int q = 0; q < GROUP; ++q)
-#pragma GCC unroll 8
-      for (int p = 0; p < GROUP; ++p) add_scaled(corner + q * row + p * BLOCK_VECTORS, weights, q * GROUP + p, sums);
-#pragma GCC unroll 16
-    for (int i = 0; i < Count * BLOCK_VECTORS; ++i)
-      store_past_cache((double*)(shares[i / BLOCK_VECTORS].values + i % BLOCK_VECTORS), sums[i / BLOCK_VECTORS][i % BLOCK_VECTORS]);
-  }
-  if constexpr (Count > 1) take_blocks<Count - 1>(shares, count, corner, row);
-}
-
-// The rays' taps and nodes, in the order that nodes have in memory.
-std::vector<Member> members_of(const RayLattice& lattice, const Ray* rays, size_t count, double* store) {
-  const auto position = [&](const Ray& ray, int axis) {
-    return ((axis ? ray.up : ray.across) - lattice.origin[axis]) / lattice.spacing[axis] - (GROUP / 2 - 1);
-  };
-  std::vector<uint64_t> order(count);
-  for (size_t i = 0; i < count; ++i) {
-    const double p = position(rays[i], 0), q = position(rays[i], 1);
-    if (!(p >= 0 && p < lattice.nodes[0] - GROUP + 1 && q >= 0 && q < lattice.nodes[1] - GROUP + 1) ||
-        block_at(rays[i].first) < lattice.first_block ||
-        block_at(rays[i].stop - 1) >= lattice.first_block + lattice.blocks)
-      throw std::out_of_range("a ray lies outside its lattice");
-    order[i] = uint64_t(int(q) * lattice.nodes[0] + int(p)) << 32 | i;
-  }
-  std::sort(order.begin(), order.end());
-  std::vector<Member> members(count);
-  for (size_t i = 0; i < count; ++i) {
-    const Ray& ray = rays[uint32_t(order[i])];
-    Member& member = members[i];
-    member.node = order[i] >> 32;
-    taps_at(lattice.terms, 2 * (position(ray, 0) - member.node % lattice.nodes[0]) - 1, member.across);
-    taps_at(lattice.terms, 2 * (position(ray, 1) - member.node / lattice.nodes[0]) - 1, member.up);
-    member.values = ray.block(store, lattice.first_block);
-    member.first_block = block_at(ray.first) - lattice.first_block;
-    member.stop_block = block_at(ray.stop - 1) + 1 - lattice.first_block;
-  }
-  return members;
-}
-
-// A few blocks at a time, so that the nodes that neighbouring rays share stay in cache.
-template <bool Grid>
-void merge(const RayLattice& lattice, const Ray* rays, size_t count, double* store) {
-  constexpr int STRETCH = 4, TOGETHER = 24, AHEAD = 6;
-  const std::vector<Member> members = members_of(lattice, rays, count, store);
-  std::vector<std::array<int, 2>> spans;  // kept apart, to be scanned quickly
-  for (const Member& member : members) spans.push_back({member.first_block, member.stop_block});
-  std::vector<const Member*> present(count + AHEAD);
-  const size_t row = size_t(lattice.nodes[0]) * BLOCK_VECTORS;
-
-  for (int start = 0; start < lattice.blocks; start += STRETCH) {
-    const int end = std::min(start + STRETCH, lattice.blocks);
-    size_t found = 0;
-    for (size_t i = 0; i < count; ++i) present[found] = &members[i], found += (spans[i][0] < end) & (spans[i][1] > start);
-    std::fill_n(present.begin() + found, AHEAD, members.data());
-
-    for (size_t first = 0, stop; first < found; first = stop) {
-      const int node = present[first]->node;
-      for (stop = first; stop < std::min(found, first + TOGETHER) && present[stop]->node == node;) ++stop;
-      alignas(64) double weights[TOGETHER][GROUP * GROUP];
-      for (size_t i = first; i < stop; ++i)
-        for (int k = 0; k < GROUP * GROUP; k += WIDTH)
-          lanes(weights[i - first], k) = lanes(present[i]->across, k % GROUP) * present[i]->up[k / GROUP];
-      for (int block = start; block < end; ++block) {
-        const size_t at = size_t(2 * BLOCK) * block;
-        Vector* const corner = (Vector*)(lattice.values + block * lattice.block_doubles()) + node * BLOCK_VECTORS;
-        for (int q = 0; q < GROUP; ++q)
-          for (int line = 0; line < 2; ++line)
-            __builtin_prefetch((double*)(corner + q * row + (GROUP + 2) * BLOCK_VECTORS) + 8 * line, Grid);
-        Share reaching[TOGETHER];
-        int reached = 0;
-        for (size_t i = first; i < stop; ++i) {
-          const Member* const later = present[std::min(found, i + std::max<size_t>(AHEAD / 2, stop - first))];
-          if (Grid) __builtin_prefetch(later->values + at), __builtin_prefetch(later->values + at + 8);
-          __builtin_prefetch((const char*)present[std::min(found, i + 2 * TOGETHER)] + 64 * std::min(2, block - start));
-          reaching[reached] = {(Vector*)(present[i]->values + at), weights[i - first]};
-          reached += (present[i]->first_block <= block) & (block < present[i]->stop_block);
+  // Input i is a row of `vectors` at input(i). Calls `output` with the first row and vector of each
+  // tile of sums. The outputs are rounded up to whole tiles, and may go on to a whole panel.
+  template <typename Input, typename Output>
+  __attribute__((noinline)) void apply(int outputs, int vectors, Input input, Output output) const {
+    const double* const* const rows = this->rows.data();
+    for (int row = 0; row < outputs; row += ROWS) {
+      const auto [low, high] = inputs[row / ROWS];
+      const double* own[ROWS] = {};
+      if (!ToCells && low < high) std::copy_n(rows + row, ROWS, own);
+      for (int first = 0; first < vectors; first += VECTORS) {
+        Sums sums;
+#pragma GCC unroll 12
+        for (int i = 0; i < ROWS * VECTORS; ++i) sums[i / VECTORS][i % VECTORS] = Vector{};
+#pragma GCC unroll 2
+        for (ptrdiff_t i = low; i < high; ++i) {
+          Vector values[VECTORS];
+          const Vector* const in = input(i) + first;
+          const double* const taps = ToCells ? rows[i] + row : nullptr;
+#pragma GCC unroll 3
+          for (int k = 0; k < VECTORS; ++k) values[k] = in_register(in[k]);
+#pragma GCC unroll 4
+          for (int r = 0; r < ROWS; ++r) {
+            const Vector tap = in_register((ToCells ? taps[r] : own[r][i]) - Vector{});
+#pragma GCC unroll 3
+            for (int k = 0; k < VECTORS; ++k) sums[r][k] += values[k] * tap;
+          }
         }
-        if (reached) Grid ? add_blocks(reaching, reached, corner, row) : take_blocks(reaching, reached, corner, row);
+        output(row, first, sums);
       }
     }
   }
-  finish_streaming();
-}
 
-// Filters `count` vectors in place, which lie `stride` apart. `line` has zeros around their copy.
-inline void filter_nodes(const double* filter, Vector* values, int count, size_t stride, Vector* line) {
-  constexpr int HELD = 8;
-  for (int i = 0; i < count; ++i) line[LATTICE_REACH + i] = values[i * stride];
-  for (int first = 0; first < count; first += HELD) {
-    Vector sums[HELD] = {};
-#pragma GCC unroll 28
-    for (int i = 0; i < HELD + 2 * LATTICE_REACH; ++i) {
-      const Vector value = in_register(line[first + i]);
-#pragma GCC unroll 8
-      for (int k = 0; k < HELD; ++k)
-        if (const int apart = std::abs(i - k - LATTICE_REACH); apart <= LATTICE_REACH) sums[k] += value * filter[apart];
+  // Calls `visit` with the row, the vector and the value of each of a tile's sums.
+  template <typename Visit>
+  static inline __attribute__((always_inline)) void each(Sums& sums, Visit visit) {
+#pragma GCC unroll 12
+    for (int i = 0; i < ROWS * VECTORS; ++i) visit(i / VECTORS, i % VECTORS, sums[i / VECTORS][i % VECTORS]);
+  }
+
+  // Multiplies a panel, and stores the result transposed: outputs become panels, `stride` apart.
+  void apply_across(int outputs, const Vector* in, Vector* out, size_t stride) const {
+    constexpr int PAIRS = WIDTH / 2;
+    apply(outputs, PANEL_VECTORS, [=](ptrdiff_t i) { return in + i * PANEL_VECTORS; }, [=](unsigned row, int first, Sums& sums) INLINE_LAMBDA {
+      Vector* const corner = out + row / PANEL * stride + first * PAIRS * PANEL_VECTORS + row % PANEL / PAIRS;
+#pragma GCC unroll 12
+      for (int i = 0; i < VECTORS * ROWS / PAIRS; ++i) {
+        const int k = i % VECTORS, part = i / VECTORS;
+        Vector square[PAIRS];
+#pragma GCC unroll 4
+        for (int r = 0; r < PAIRS; ++r) square[r] = sums[part * PAIRS + r][k];
+        transpose_units<2>(square);
+#pragma GCC unroll 4
+        for (int r = 0; r < PAIRS; ++r) corner[(k * PAIRS + r) * PANEL_VECTORS + part] = square[r];
+      }
+    });
+  }
+
+ private:
+  using Range = std::array<int, 2>;
+  Vectors storage;
+  std::vector<int> firsts;
+  std::vector<const double*> rows;  // each node's taps, by cell
+  std::vector<Range> inputs;        // of each tile of outputs
+};
+
+// Between a patch's steps and its nodes, one sweep at a time.
+template <bool Grid, typename Real>
+class Merger {
+  typedef Real Values __attribute__((vector_size(8 * WIDTH)));
+  typedef float Stored __attribute__((vector_size(32 * WIDTH / sizeof(Real))));
+  typedef std::conditional_t<sizeof(Real) == 4, int32_t, int64_t> Index;
+  typedef Index Indices __attribute__((vector_size(8 * WIDTH)));
+  static constexpr int STEPS = 4 * WIDTH / sizeof(Real), VECTORS = SWEEP / STEPS;  // in a vector, and in a node
+  static constexpr int LONGEST_SUM = 32;  // in single precision
+
+ public:
+  // Sorts the rays by node, and finds their taps.
+  Merger(const LatticeKernel& kernel, const Patch& patch, double* store) : tall(patch.whole.nodes(1)), whole(patch.whole) {
+    const size_t count = patch.legs.size();
+    std::vector<unsigned> keys(count);
+    starts.assign(size_t(whole.nodes(0)) * tall + 1, 0);
+    for (size_t i = 0; i < count; ++i) {
+      const Ray& ray = *patch.legs[i]->ray;
+      const auto node = patch.node_of(ray);
+      ++starts[(keys[i] = (node[0] - whole.low[0]) * tall + node[1] - whole.low[1]) + 1];
+      if (Grid) scale = std::max(scale, store[ray.scale_at]);
     }
-#pragma GCC unroll 8
-    for (int k = 0; k < HELD; ++k)
-      if (first + k < count) values[(first + k) * stride] = sums[k];
+    std::partial_sum(starts.begin(), starts.end(), starts.begin());
+    members.resize(count), present.resize(count + 1);
+    taps = (Taps*)tap_storage.at_least(count * sizeof(Taps) / sizeof(Vector));
+    for (size_t i = 0; i < count; ++i) {
+      const Leg& leg = *patch.legs[i];
+      const unsigned place = starts[keys[i]]++, up = keys[i] % tall;
+      members[place] = {(float*)leg.ray->steps(store), leg.first, leg.stop, keys[i], up};
+      alignas(64) double found[2][GROUP];
+      for (int axis = 0; axis < 2; ++axis) {
+        const double position = patch.position(*leg.ray, axis);
+        taps_at(kernel.terms, 2 * (position - std::floor(position)) - 1, found[axis]);
+      }
+      // A ray that is lost in the others' rounding is left out, since denormal numbers are slow.
+      double share = Grid && scale ? store[leg.ray->scale_at] / scale : 1;
+      share = share < 0x1p-64 ? 0 : share;
+      for (int k = 0; k < GROUP; ++k) taps[place].across[k] = found[0][k];
+      for (int k = 0; k < GROUP; ++k) taps[place].up[Grid ? (up + k) % GROUP : k] = found[1][k] * share;
+    }
   }
-}
 
-// Undoes the taper of the kernel along both axes. It is its own adjoint.
-void filter_lattice(const RayLattice& lattice) {
-  const auto [across, up] = lattice.nodes;
-  const size_t row = size_t(across) * BLOCK_VECTORS, pad = 2 * LATTICE_REACH + 8;
-  Vectors scratch;
-  Vector* const lines = scratch.at_least(across + up + 2 * pad);
-  std::fill_n(lines, across + up + 2 * pad, Vector{});
-  for (int block = 0; block < lattice.blocks; ++block) {
-    Vector* const values = (Vector*)(lattice.values + block * lattice.block_doubles());
-    for (int q = 0; q < up; ++q)
-      for (int i = 0; i < BLOCK_VECTORS; ++i) filter_nodes(lattice.filter, values + q * row + i, across, BLOCK_VECTORS, lines);
-    for (size_t i = 0; i < row; ++i) filter_nodes(lattice.filter, values + i, up, row, lines + across + pad);
+  // Sets the nodes of a box, or in degridding uses them. They are [plane][across][up], with rows
+  // of `length` and planes of `area` complex numbers.
+  __attribute__((noinline)) void sweep(int first_step, const NodeBox& box, Real* nodes, int length, size_t area) {
+    start = first_step, list();
+    const int first = box.low[0] - whole.low[0], last = box.high[0] - whole.low[0];
+    const int bottom = box.low[1] - whole.low[1], top = box.high[1] - whole.low[1] + GROUP;
+    ring = (Node(*)[GROUP])ring_storage.at_least((tall + length) * GROUP * sizeof(Node) / sizeof(Vector));
+    if (Grid) std::fill_n((Vector*)ring[bottom], length * GROUP * VECTORS, Vector{});
+    for (int column = first; column < last + GROUP; ++column) {
+      if (Grid && column <= last) add_column(column, bottom, top);
+      trade_column(ring + bottom, column % GROUP, nodes + size_t(2) * (column - first) * length, length, area);
+      if (!Grid && column - first >= GROUP - 1) take_column(column - (GROUP - 1));
+    }
   }
+
+  double scale = 0;  // of the nodes, in gridding
+
+ private:
+  struct Member {
+    float* values;  // of step 0, if it had that
+    int first, stop;
+    unsigned node, up;  // the first that it reaches, within the patch
+  };
+  struct alignas(64) Taps {
+    Real across[GROUP], up[GROUP];  // in gridding, the latter by their node modulo GROUP
+  };
+  using Node = Values[VECTORS];
+  struct Gathered {
+    Node values;
+    Taps taps;
+  };
+
+  // Finds the members that have steps in this sweep, and where each node's begin among them.
+  void list() {
+    std::fill(starts.begin(), starts.end(), 0);
+    unsigned found = 0, *const out = present.data(), *const ends = starts.data() + 1;
+    const int from = start, count = members.size();
+    for (int i = 0; i < count; ++i) {
+      const Member& member = members[i];
+      out[found] = i, found += (member.first < from + SWEEP) & (member.stop > from);
+      ends[member.node] = found;
+    }
+    for (unsigned node = 0, end = 0; node + 1 < starts.size(); ++node) ends[node] = end = std::max(end, ends[node]);
+    fetched = 0, listed = found;
+  }
+
+  // Rays lie anywhere in memory, so they are fetched a few at a time, long before their turn.
+  __attribute__((always_inline)) void fetch(unsigned count) {
+    for (const unsigned stop = std::min(fetched + count, listed); fetched < stop; ++fetched) {
+      const unsigned i = present[fetched];
+      const float* const values = members[i].values + 2 * start;
+      __builtin_prefetch(values, !Grid, 2), __builtin_prefetch(values + 2 * BLOCK, !Grid, 2), __builtin_prefetch(taps + i, 0, 2);
+    }
+  }
+
+  // Whether a member has any steps in vector k of this sweep, and in which lanes.
+  bool has_any(const Member& member, int k) const { return start + k * STEPS < member.stop && start + (k + 1) * STEPS > member.first; }
+  __attribute__((always_inline)) Indices own_lanes(const Member& member, int k) const {
+    Indices steps;
+    for (int lane = 0; lane < 2 * STEPS; ++lane) steps[lane] = k * STEPS + lane / 2;
+    return (steps >= member.first - start) & (steps < member.stop - start);
+  }
+
+  bool is_whole(const Member& member) const { return member.first <= start && start + SWEEP <= member.stop; }
+
+  __attribute__((always_inline)) void gather(unsigned i, Gathered& out) const {
+    const Member& member = members[i];
+    const Stored* const in = (const Stored*)(member.values + 2 * start);
+    for (size_t k = 0; k < sizeof(Taps) / sizeof(Vector); ++k) ((Vector*)&out.taps)[k] = ((const Vector*)(taps + i))[k];
+    if (is_whole(member)) {
+      for (int k = 0; k < VECTORS; ++k) out.values[k] = __builtin_convertvector(in[k], Values);
+      return;
+    }
+    for (int k = 0; k < VECTORS; ++k)
+      out.values[k] = !has_any(member, k) ? Values{} : own_lanes(member, k) ? __builtin_convertvector(in[k], Values) : Values{};
+  }
+
+  // Eight nodes across stay in registers while all the rays that reach them pass.
+  template <typename Flush>
+  __attribute__((always_inline)) static void add_rays(const Gathered* first, const Gathered* stop, int up, Flush flush) {
+    constexpr int HELD = REGISTERS / 4;
+#pragma GCC unroll 8
+    for (int part = 0; part < GROUP / HELD * VECTORS / 2; ++part) {
+      const int across = part % (GROUP / HELD) * HELD, k = part / (GROUP / HELD) * 2;
+      Values sums[HELD][2];
+#pragma GCC unroll 16
+      for (int i = 0; i < 2 * HELD; ++i) sums[i / 2][i % 2] = Values{};
+      const Gathered* ray = first;
+      do {
+        const Values a = ray->values[k] * ray->taps.up[up], b = ray->values[k + 1] * ray->taps.up[up];
+#pragma GCC unroll 8
+        for (int i = 0; i < HELD; ++i) sums[i][0] += a * ray->taps.across[across + i], sums[i][1] += b * ray->taps.across[across + i];
+      } while (++ray < stop);
+#pragma GCC unroll 16
+      for (int i = 0; i < 2 * HELD; ++i) flush(across + i / 2, k + i % 2, sums[i / 2][i % 2]);
+    }
+  }
+
+  __attribute__((noinline)) void add_column(int column, int bottom, int top) {
+    const unsigned *const edges = starts.data() + column * tall, first = edges[0], count = edges[tall] - first;
+    if (!count) return;
+    Gathered* const rays = (Gathered*)gathered.at_least(count * sizeof(Gathered) / sizeof(Vector));
+    for (unsigned i = 0; i < count; ++i) gather(present[first + i], rays[i]);
+    fetched = std::max(fetched, first + count);
+    const unsigned pace = (std::max(first + 2 * count + 24, fetched) - fetched) / (top - bottom) + 1;
+    size_t slots[GROUP];
+    for (int i = 0; i < GROUP; ++i) slots[i] = (column + i) % GROUP * VECTORS;
+    for (int up = bottom; up < top; ++up) {
+      const Gathered *const from = rays + (edges[std::max(0, up + 1 - GROUP)] - first), *const to = rays + (edges[up + 1] - first);
+      Values* const nodes = ring[up][0];
+      if (to - from > LONGEST_SUM) {
+        add_crowd(from, to, up % GROUP, nodes, slots);
+        continue;
+      }
+      fetch(pace);
+      if (from < to) add_rays(from, to, up % GROUP, [&](int i, int k, Values sum) INLINE_LAMBDA { nodes[slots[i] + k] += sum; });
+    }
+  }
+
+  // Long sums are taken in two levels, of which the second is in double precision.
+  __attribute__((noinline)) void add_crowd(const Gathered* from, const Gathered* to, int up, Values* nodes, const size_t* slots) {
+    alignas(64) double totals[GROUP * 2 * SWEEP] = {};
+    const int runs = (to - from + 2 * LONGEST_SUM - 1) / (2 * LONGEST_SUM), each = (to - from + 2 * runs - 1) / (2 * runs);
+    while (from < to) {
+      Values sums[GROUP][VECTORS] = {};
+      for (int run = 0; run < 2 && from < to; ++run, from += each) {
+        fetch(each / GROUP + 1);
+        add_rays(from, std::min(from + each, to), up, [&](int i, int k, Values sum) INLINE_LAMBDA { sums[i][k] += sum; });
+      }
+      if (runs == 1) {
+        for (int i = 0; i < GROUP * VECTORS; ++i) nodes[slots[i / VECTORS] + i % VECTORS] += sums[i / VECTORS][i % VECTORS];
+        return;
+      }
+      for (int i = 0; i < GROUP * 2 * SWEEP; i += WIDTH) lanes(totals, i) += as_doubles((const Real*)sums + i);
+    }
+    for (int i = 0; i < GROUP; ++i)
+      for (int k = 0; k < 2 * SWEEP; ++k) ((Real*)(nodes + slots[i]))[k] += totals[i * 2 * SWEEP + k];
+  }
+
+  __attribute__((noinline)) void take_column(int column) {
+    constexpr int ORDER[GROUP] = {0, 7, 1, 6, 2, 5, 3, 4};  // small taps first, which rounds least
+    const unsigned first = starts[column * tall], stop = starts[(column + 1) * tall];
+    size_t slots[GROUP];
+    for (int i = 0; i < GROUP; ++i) slots[i] = (column + i) % GROUP * VECTORS;
+    for (unsigned at = first; at < stop; ++at) {
+      fetch(at + 16 - std::min(at + 16, fetched));
+      const Member& member = members[present[at]];
+      const Taps& own = taps[present[at]];
+      Values up[GROUP], totals[VECTORS];
+#pragma GCC unroll 8
+      for (int i = 0; i < GROUP; ++i) up[i] = own.up[i] - Values{};
+#pragma GCC unroll 16
+      for (int k = 0; k < VECTORS; ++k) totals[k] = -Values{};
+#pragma GCC unroll 8
+      for (const int across : ORDER) {
+        const Values* const nodes = opaque(ring[member.up][0] + slots[across]);
+#pragma GCC unroll 16
+        for (int k = 0; k < VECTORS; ++k) {
+          Values sum = -Values{};
+#pragma GCC unroll 8
+          for (const int i : ORDER) sum += nodes[i * GROUP * VECTORS + k] * up[i];
+          totals[k] += sum * own.across[across];
+        }
+      }
+      Stored* const out = (Stored*)(member.values + 2 * start);
+#pragma GCC unroll 16
+      for (int k = 0; k < VECTORS; ++k) {
+        if (is_whole(member)) out[k] = __builtin_convertvector(totals[k], Stored);
+        else if (has_any(member, k)) out[k] = __builtin_convertvector(own_lanes(member, k) ? totals[k] : __builtin_convertvector(out[k], Values), Stored);
+      }
+    }
+  }
+
+  // Gridding empties a column of the ring into the planes; degridding fills it from there.
+  static void trade_column(Node (*ring)[GROUP], int slot, Real* nodes, int length, size_t area) {
+    for (int up = 0; up < length; up += STEPS)
+      for (int k = 0; k < VECTORS; ++k) {
+        Vector square[STEPS];
+        const auto in_ring = [&](int i) -> Vector& { return (Vector&)ring[up + i][slot][k]; };
+        const auto in_plane = [&](int i) -> Vector& { return *(Vector*)(nodes + 2 * ((k * STEPS + i) * area + up)); };
+#pragma GCC unroll 8
+        for (int i = 0; i < STEPS; ++i) square[i] = Grid ? std::exchange(in_ring(i), Vector{}) : in_plane(i);
+        transpose_units<WIDTH / STEPS>(square);
+#pragma GCC unroll 8
+        for (int i = 0; i < STEPS; ++i) (Grid ? in_plane(i) : in_ring(i)) = square[i];
+      }
+  }
+
+  const int tall;
+  const NodeBox whole;
+  std::vector<Member> members;
+  Taps* taps;
+  Vectors tap_storage, ring_storage, gathered;
+
+  // Of the current sweep.
+  int start;
+  std::vector<unsigned> present, starts;
+  unsigned fetched, listed;
+  Node (*ring)[GROUP];  // [up][across modulo GROUP]
+};
+
+// Between the nodes of a volume's patches and its cells.
+template <bool Grid, typename Real>
+class Sweeper {
+  using Sums = typename Band<Grid>::Sums;
+  static constexpr int PLANES = 16;  // that are taken along u together
+
+ public:
+  Sweeper(const Kernel& kernel, const Tower& tower, const Volume& volume)
+      : lattice(tower.lattice), volume(volume), store(tower.store), support(kernel.support), is_clear(volume.tile_places()) {
+    for (int term = 0; term < TERMS; ++term) std::copy_n(kernel.across[term], support, terms_u[term]);
+  }
+
+  void run() {
+    for (const Patch* patch : volume.patches) {
+      Merger<Grid, Real> merger(lattice, *patch, store);
+      scale = Grid ? merger.scale : 1;
+      patch->each_sweep([&](int first, int stop, const NodeBox& box) {
+        const int start = SWEEP * sweep_at(first);
+        node_panels = (box.nodes(1) + PANEL - 1) / PANEL, length = padded(node_panels * PANEL);
+        const size_t area = size_t(box.nodes(0) + PANEL) * length + GROUP;
+        Real* const nodes = (Real*)node_storage.at_least(SWEEP * area * 2 * sizeof(Real) / sizeof(Vector));
+        if (Grid) merger.sweep(start, box, nodes, length, area);
+        for (int from = first; from < stop; from += PLANES) {
+          const int to = std::min(stop, from + PLANES);
+          begin(volume.ranges(*patch, box, from, to));
+          if (!Grid) cross_planes(patch->density, from, to);
+          for (int step = from; step < to; ++step) cross_nodes(*patch, box, step, nodes + 2 * (step - start) * area, planes + (step - from) * plane_size);
+          if (Grid) cross_planes(patch->density, from, to);
+        }
+        if (!Grid) merger.sweep(start, box, nodes, length, area);
+      });
+    }
+  }
+
+ private:
+  // Planes are [panel][layer][cell], for the panels and layers in these ranges.
+  void begin(const Volume::Ranges& given) {
+    ranges = given, first_panel = ranges.first[1] / PANEL, panels = (ranges.stop[1] + PANEL - 1) / PANEL - first_panel;
+    layers = ranges.stop[2] - ranges.first[2], panel_size = (layers + 3) / 4 * 4 * PANEL_VECTORS;
+    plane_size = panels * panel_size | GROUP;
+    planes = plane_storage.at_least(PLANES * plane_size);
+  }
+
+  // The taps depend on how far apart the nodes are in this plane, since they undo the lattice's taper.
+  void make_band(Band<Grid>& band, const Patch& patch, const NodeBox& box, int axis, int step, double origin, int cells) {
+    const Resampling& own = lattice.axes[axis];
+    const double apart = step * patch.spacing[axis], share = apart / own.spacing, x = 2 * share * share - 1;
+    alignas(64) double terms[TERMS][MOST_TAPS];
+    for (int at = 0; at < TERMS * MOST_TAPS; at += WIDTH) {
+      Vector sum = lanes(own.terms[0][0], at);
+#pragma GCC unroll 10
+      for (int power = 1; power < TERMS; ++power) sum = sum * x + lanes(own.terms[power][0], at);
+      lanes(terms[0], at) = axis ? sum * scale : sum;
+    }
+    band.make(terms, own.taps, (box.low[axis] - NODES_BEFORE) * apart - origin - (own.taps / 2 - 1), apart, box.nodes(axis), cells);
+  }
+
+  // Along v and along w, between the nodes and the cells of one plane.
+  void cross_nodes(const Patch& patch, const NodeBox& box, int step, Real* nodes, Vector* plane) {
+    const int across = box.nodes(0), cells = panels * PANEL, length = this->length;
+    make_band(along_v, patch, box, 0, step, volume.first_cell + first_panel * PANEL, cells);
+    make_band(along_w, patch, box, 1, step, volume.first_layer + ranges.first[2], layers);
+    constexpr size_t SQUARE = PANEL * PANEL_VECTORS;
+    Vector* const middle = middle_storage.at_least(node_panels * panels * SQUARE);
+    const auto rows_of = [](const Vector* panel) { return [=](ptrdiff_t i) { return panel + i * PANEL_VECTORS; }; };
+    if constexpr (Grid) {
+      Vector* const wide = wide_storage.at_least(across * PANEL_VECTORS);
+      for (int up = 0; up < node_panels; ++up) {
+        for (int i = 0; i < across; ++i)
+          for (int k = 0; k < PANEL_VECTORS; ++k) wide[i * PANEL_VECTORS + k] = as_doubles(nodes + 2 * (i * length + up * PANEL) + k * WIDTH);
+        along_v.apply_across(cells, wide, middle + up * SQUARE, node_panels * SQUARE);
+      }
+      for (int panel = 0; panel < panels; ++panel)
+        along_w.apply(layers, PANEL_VECTORS, rows_of(middle + panel * node_panels * SQUARE),
+                      [out = plane + panel * panel_size](int row, int first, Sums& sums) INLINE_LAMBDA {
+                        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { out[(row + r) * PANEL_VECTORS + first + k] = sum; });
+                      });
+    } else {
+      typedef Real Narrow __attribute__((vector_size(sizeof(Real) * WIDTH)));
+      for (int panel = 0; panel < panels; ++panel)
+        along_w.apply_across(node_panels * PANEL, plane + panel * panel_size, middle + panel * SQUARE, panels * SQUARE);
+      for (int up = 0; up < node_panels; ++up)
+        along_v.apply(across, PANEL_VECTORS, rows_of(middle + up * panels * SQUARE),
+                      [length, out = nodes + 2 * up * PANEL](int row, int first, Sums& sums) INLINE_LAMBDA {
+                        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA {
+                          ((Narrow*)(out + 2 * (row + r) * length))[first + k] = __builtin_convertvector(sum, Narrow);
+                        });
+                      });
+    }
+  }
+
+  // Along u, between the planes and the volume, a brick at a time.
+  void cross_planes(int density, int from, int to) {
+    const int columns = ranges.stop[0] - ranges.first[0];
+    along_u.make(terms_u, support, volume.column_of(from, density) - ranges.first[0], double(TILE) / density, to - from, columns);
+    if (Grid)
+      volume.each_tile(ranges, [&](size_t at) {
+        if (!std::exchange(is_clear[at], true)) std::memset(volume.tile(at), 0, sizeof(double) * Volume::TILE_DOUBLES);
+      });
+    for (int panel = 0; panel < panels; ++panel)
+      for (int layer = ranges.first[2], stop; layer < ranges.stop[2]; layer = stop) {
+        stop = std::min(ranges.stop[2], (layer / GROUP + 1) * GROUP);
+        Vector *const own = planes + panel * panel_size + (layer - ranges.first[2]) * PANEL_VECTORS, *bricks[PLANES + WIDEST + 4];
+        for (int c = 0; c < columns + 3; ++c)
+          bricks[c] = c < columns ? (Vector*)volume.brick(layer / GROUP, ranges.first[0] + c, first_panel + panel) + layer % GROUP * PANEL_VECTORS : spare;
+        const auto plane = [own, size = plane_size](ptrdiff_t i) { return own + i * size; };
+        const auto brick = [&bricks](ptrdiff_t c) { return bricks[c]; };
+        const auto output = [=](int row, int first, Sums& sums) INLINE_LAMBDA {
+          Vector* out[4];
+          for (int r = 0; r < 4; ++r) out[r] = (Grid ? brick(row + r) : plane(row + r)) + first;
+          Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { out[r][k] = Grid ? out[r][k] + sum : sum; });
+        };
+        if constexpr (Grid) along_u.apply(columns, (stop - layer) * PANEL_VECTORS, plane, output);
+        else along_u.apply(to - from, (stop - layer) * PANEL_VECTORS, brick, output);
+      }
+  }
+
+  const LatticeKernel& lattice;
+  const Volume& volume;
+  double* const store;
+  const int support;
+  alignas(64) double terms_u[TERMS][2 * GROUP] = {};
+  Vector spare[GROUP * PANEL_VECTORS] = {};  // for the sums beyond the last column
+  std::vector<char> is_clear;                // of each tile
+  Band<Grid> along_u, along_v, along_w;
+  Vectors node_storage, wide_storage, middle_storage, plane_storage;
+
+  double scale;
+  int node_panels, length;
+  Volume::Ranges ranges;
+  int first_panel, panels, layers;
+  size_t panel_size, plane_size;
+  Vector* planes;
+};
+
+template <bool Grid>
+void sweep_patches(const Kernel& kernel, const Tower& tower, const Volume& volume) {
+  if (tower.lattice.is_single) Sweeper<Grid, float>(kernel, tower, volume).run();
+  else Sweeper<Grid, double>(kernel, tower, volume).run();
 }

@@ -5,6 +5,7 @@
 #include "bits.hpp"
 #include "clean.hpp"
 #include "fft.hpp"
+#include "patches.hpp"
 #include "lattice.hpp"
 #include "lines.hpp"
 #include "packing.hpp"
@@ -13,10 +14,31 @@
 #include "steps.hpp"
 #include "tower.hpp"
 
+// Returns how many steps went through lattices.
 template <bool Grid>
-void build(const Kernel& kernel, const Track* tracks, const Tower& tower, char* scratch) {
-  if (kernel.support == WIDEST) Builder<Grid, WIDEST>(kernel, tracks, tower, scratch).run();
-  else Builder<Grid, GROUP>(kernel, tracks, tower, scratch).run();
+int64_t build(const Kernel& kernel, const Track* tracks, const Tower& given, char* scratch) {
+  std::vector<Leg> legs = legs_in(given);
+  const std::vector<Patch> patches = patches_of(given.lattice, legs);
+  Tower tower = deepened(given, patches);
+  const std::vector<Volume> volumes = volumes_for(kernel, tower, patches);
+  std::vector<bool> is_merged(legs.size());
+  int64_t merged = 0;
+  for (const Volume& volume : volumes)
+    for (const Patch* patch : volume.patches) {
+      merged += patch->steps;
+      for (const Leg* leg : patch->legs) is_merged[leg - legs.data()] = true;
+    }
+
+  Segments segments = segments_of(tower, legs, is_merged);
+  for (const Volume& volume : volumes) {
+    const bool is_first = &volume == volumes.data();  // which takes the other samples with it
+    if (Grid) sweep_patches<Grid>(kernel, tower, volume);
+    if (kernel.support == WIDEST) Builder<Grid, WIDEST>(kernel, tracks, tower, segments, volume, scratch).run(is_first);
+    else Builder<Grid, GROUP>(kernel, tracks, tower, segments, volume, scratch).run(is_first);
+    if (!Grid) sweep_patches<Grid>(kernel, tower, volume);
+    segments = Segments(tower.groups()), tower.edge_slabs = 0;
+  }
+  return merged;
 }
 
 // It has no branch that depends on the samples, since runs may be of any length.
@@ -114,7 +136,6 @@ bool all_finite(const float* values, size_t count) {
 }
 
 const Loops LOOPS{NAME,    build<true>, build<false>, cut,          widen,          narrow,
-                  to_rays, from_rays,   clean_peaks,
-                  merge<true>,  merge<false>, filter_lattice, places,
+                  to_rays, from_rays,   clean_peaks,  places,
                   scale,   sum_rows,    all_finite,   phasors,      to_image,       to_grid,
                   evaluate, pack,       unpack,       sum_of_squares, encode_bits,  decode_bits};

@@ -122,7 +122,7 @@ constexpr size_t ALIGNMENT = 64;
 
 size_t scratch_bytes(Span along_u, Span along_v, int points_u, int points_v, int slabs) {
   const int cells_u = along_u[1] * TILE + WIDEST - 1, cells_v = along_v[1] * TILE + WIDEST - 1;
-  const Room room{cells_u, cells_v, points_u, points_v, std::max(along_u[2], along_v[2]), slabs + GROUP};
+  const Room room{cells_u, cells_v, points_u, points_v, std::max(along_u[2], along_v[2]), slabs + GROUP + 2 * LATTICE_LAYERS};
   return room.all() + ALIGNMENT;
 }
 
@@ -136,15 +136,12 @@ struct Rays {
               "a ray is out of range");
   }
 
-  Rays(const py::array& table, const Packed<double>& store, bool packed) : Rays(table) {
-    require(!count || uintptr_t(store.data()) % ALIGNMENT == 0, "the store is not aligned");
-    for (const Ray& ray : *this) {
-      const int64_t more = block_at(ray.stop - 1) - block_at(ray.first);
-      require(0 <= ray.offset && ray.offset <= store.size() && 2 * BLOCK <= ray.stride && ray.stride < 1L << 36 &&
-                  (ray.offset | ray.stride) % BLOCK == 0 && (!packed || ray.stride == 2 * BLOCK) &&
-                  ray.offset + more * ray.stride + 2 * BLOCK <= store.size(),
+  Rays(const py::array& table, const double* store, int64_t size) : Rays(table) {
+    require(!count || uintptr_t(store) % ALIGNMENT == 0, "the store is not aligned");
+    for (const Ray& ray : *this)
+      require(0 <= ray.offset && ray.offset % BLOCK == 0 && 0 <= ray.scale_at && ray.scale_at < size &&
+                  ray.offset <= size - BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1),
               "a ray lies outside the store");
-    }
   }
 
   const Ray* begin() const { return first; }
@@ -218,9 +215,9 @@ class Tracks {
   }
 
   template <bool Grid>
-  void tower(Packed<uint64_t> runs, uint64_t keys_per_slab, Packed<int64_t> edges, const py::array& table,
+  int64_t tower(Packed<uint64_t> runs, uint64_t keys_per_slab, Packed<int64_t> edges, const py::array& table,
              Packed<double> store, Span along_u, Span along_v, int first_slab, Packed<double> z,
-             double height, Packed<Complex> image, Packed<uint8_t> scratch) {
+             double height, Packed<Complex> image, Packed<uint8_t> scratch, const LatticeKernel& lattice, Packed<double> volume) {
     require(image.ndim() == 2 && z.size() == image.size(), "z and image are [y, x]");
     const Axis u(along_u[0], along_u[1], along_u[2], image.shape(1), kernel.support);
     const Axis v(along_v[0], along_v[1], along_v[2], image.shape(0), kernel.support);
@@ -228,17 +225,21 @@ class Tracks {
     require(edges.ndim() == 2 && edges.shape(0) == u.tiles && edge < end, "edges are [strip, slab]");
     require(std::is_sorted(edge, end) && edge[0] >= 0 && end[-1] <= runs.size(),
             "edges must ascend within the runs");
-    const Rays rays(table, store, false);
+    const Rays rays(table, store.data(), store.size());
+    require(!volume.size() || uintptr_t(volume.data()) % ALIGNMENT == 0, "the volume is not aligned");
     const Tower tower{u, v, first_slab, int(edges.shape(1) - 1), kernel.layers - 1, edge,
                       reinterpret_cast<const Run*>(runs.data()), runs.size(), key_shift(), keys_per_slab,
                       rays.first, rays.count, store.mutable_data(), z.data(), height,
-                      Grid ? image.mutable_data() : const_cast<Complex*>(image.data())};
+                      Grid ? image.mutable_data() : const_cast<Complex*>(image.data()),
+                      lattice, volume.mutable_data(), size_t(volume.size())};
+    Room room = tower.room();
+    room.layers += 2 * LATTICE_LAYERS;
     void* cells = scratch.mutable_data();
     size_t bytes = scratch.size();
-    require(std::align(ALIGNMENT, tower.room().all(), cells, bytes),
+    require(std::align(ALIGNMENT, room.all(), cells, bytes),
             "the scratch array is too small");
     py::gil_scoped_release release;
-    (Grid ? loops->grid : loops->degrid)(kernel, tracks(), tower, (char*)cells);
+    return (Grid ? loops->grid : loops->degrid)(kernel, tracks(), tower, (char*)cells);
   }
 
   int key_shift() const { return Run::SAMPLE_BITS + 64 - __builtin_clzll(size | 1); }
@@ -331,7 +332,7 @@ class RowResampler {
       bands.push_back(band), channels += samples.channels;
     }
     require(channels && channels == waves.size(), "one wavenumber for each channel");
-    const Rays rays = checked(table, store, waves, bands[0].visibilities.rows);
+    const Rays rays = checked(table, store.data(), store.size(), waves, bands[0].visibilities.rows);
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
     loops->to_rays(kernel, rays.first, rays.count, waves.data(), bands, values);
@@ -343,18 +344,17 @@ class RowResampler {
     require(terms == 1 || (terms > 1 && reference > 0 && store.size() % (terms * BLOCK) == 0), "bad terms");
     const SubBand band{Rows(out).plain(), {}, first_channel, nullptr};
     require(0 <= first_channel && first_channel + band.visibilities.channels <= waves.size(), "no such channels");
-    const Rays rays = checked(table, store, waves, band.visibilities.rows);
     const size_t each = store.size() / terms;
-    for (const Ray& ray : rays) require(ray.offset + 2 * BLOCK * (block_at(ray.stop - 1) - block_at(ray.first) + 1) <= each, "a ray lies outside the store");
+    const Rays rays = checked(table, store.data(), each, waves, band.visibilities.rows);
     double* const values = store.mutable_data();
     py::gil_scoped_release release;
     loops->from_rays(kernel, rays.first, rays.count, waves.data(), values, band, {terms, each, reference, reach});
   }
 
  private:
-  static Rays checked(const py::array& table, const Packed<double>& store, const Packed<double>& waves,
+  static Rays checked(const py::array& table, const double* store, int64_t size, const Packed<double>& waves,
                       ptrdiff_t rows) {
-    const Rays rays(table, store, true);
+    const Rays rays(table, store, size);
     const double* const wave = waves.data();
     for (py::ssize_t k = 1; k < waves.size(); ++k) require(wave[k - 1] <= wave[k], "wavenumbers must ascend");
     for (const Ray& ray : rays) {
@@ -370,39 +370,21 @@ class RowResampler {
   RowKernel kernel;
 };
 
-class LatticeValues {
- public:
-  LatticeValues(Packed<double> terms, Packed<double> filter, std::array<double, 2> origin,
-                std::array<double, 2> spacing, int first_block, Packed<double> values)
-      : owner(values) {
-    require(terms.nbytes() == sizeof lattice.terms && filter.nbytes() == sizeof lattice.filter, "bad kernel");
-    require(values.ndim() == 4 && values.shape(3) == 2 * BLOCK && values.shape(1) * values.shape(2) < 1 << 26 &&
-                uintptr_t(values.data()) % ALIGNMENT == 0, "values are [block, up, across, 16], and aligned");
-    std::memcpy(lattice.terms, terms.data(), sizeof lattice.terms);
-    std::memcpy(lattice.filter, filter.data(), sizeof lattice.filter);
-    for (int axis = 0; axis < 2; ++axis)
-      lattice.origin[axis] = origin[axis], lattice.spacing[axis] = spacing[axis], lattice.nodes[axis] = values.shape(2 - axis);
-    lattice.first_block = first_block, lattice.blocks = values.shape(0), lattice.values = values.mutable_data();
+LatticeKernel make_lattice_kernel(Packed<double> terms, std::array<std::tuple<Packed<double>, double, double>, 2> axes,
+                                  bool is_single, double step_saving) {
+  LatticeKernel kernel{{}, {}, is_single, step_saving};
+  require(terms.nbytes() == sizeof kernel.terms, "bad kernel");
+  std::memcpy(kernel.terms, terms.data(), sizeof kernel.terms);
+  for (int axis = 0; axis < 2; ++axis) {
+    const auto& [given, spacing, reach] = axes[axis];
+    Resampling& own = kernel.axes[axis];
+    own.taps = given.size() / (TERMS * TERMS), own.spacing = spacing, own.reach = reach;
+    require(own.taps % 2 == 0 && GROUP <= own.taps && own.taps <= MOST_TAPS && 0.1 < spacing && spacing <= 1 &&
+                GROUP / 2 <= reach && reach <= LATTICE_LAYERS + GROUP / 2 - 1, "bad taps");
+    for (int row = 0; row < TERMS * TERMS; ++row) std::copy_n(given.data() + row * own.taps, own.taps, own.terms[row / TERMS][row % TERMS]);
   }
-
-  template <bool Grid>
-  void merge(const py::array& table, Packed<double> store) const {
-    const Rays rays(table, store, true);
-    require(rays.count <= UINT32_MAX, "too many rays");
-    double* const values = store.mutable_data();
-    py::gil_scoped_release release;
-    if (rays.count) (Grid ? loops->to_lattice : loops->from_lattice)(lattice, rays.first, rays.count, values);
-  }
-
-  void filter() const {
-    py::gil_scoped_release release;
-    loops->filter_lattice(lattice);
-  }
-
- private:
-  RayLattice lattice;
-  const py::object owner;
-};
+  return kernel;
+}
 
 // Bin j of a contribution is bin (first + j) % period of the spectrum, which may stop short of that.
 template <bool Add>
@@ -605,7 +587,8 @@ PYBIND11_MODULE(_native, module) {
   module.attr("MAX_WINDOW") = MAX_WINDOW;
   module.attr("PIECES") = PIECES;
   module.attr("PHASE_TAPS") = PHASE_TAPS;
-  module.attr("LATTICE_REACH") = LATTICE_REACH;
+  module.attr("LATTICE_LAYERS") = LATTICE_LAYERS;
+  module.attr("MOST_TAPS") = MOST_TAPS;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
@@ -646,12 +629,7 @@ PYBIND11_MODULE(_native, module) {
       .def("to_rays", &RowResampler::to_rays, "sub_bands"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
       .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "first_channel"_a,
            "out"_a.noconvert(), "terms"_a = 1, "reference"_a = 0.0, "reach"_a = 0.0);
-  py::class_<LatticeValues>(module, "LatticeValues")
-      .def(py::init<Packed<double>, Packed<double>, std::array<double, 2>, std::array<double, 2>, int, Packed<double>>(),
-           "terms"_a, "filter"_a, "origin"_a, "spacing"_a, "first_block"_a, "values"_a.noconvert())
-      .def("add", &LatticeValues::merge<true>)
-      .def("take", &LatticeValues::merge<false>, "rays"_a, "store"_a.noconvert())
-      .def("filter", &LatticeValues::filter);
+  py::class_<LatticeKernel>(module, "LatticeKernel").def(py::init(&make_lattice_kernel));
   py::class_<Survey>(module, "Survey")
       .def(py::init<Span, Span, Span>())
       .def("add_tracks", &Survey::add_tracks)
@@ -663,7 +641,9 @@ PYBIND11_MODULE(_native, module) {
       .def("add", &Tracks::add, "rates"_a, "signs"_a, "counts"_a, "nodes"_a, "values"_a.noconvert())
       .def("cut", &Tracks::cut)
       .def("grid", &Tracks::tower<true>, "runs"_a, "keys_per_slab"_a, "edges"_a, "rays"_a, "store"_a, "along_u"_a,
-           "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a)
+           "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a.noconvert(), "scratch"_a,
+           "lattice"_a, "volume"_a.noconvert())
       .def("degrid", &Tracks::tower<false>, "runs"_a, "keys_per_slab"_a, "edges"_a, "rays"_a, "store"_a.noconvert(),
-           "along_u"_a, "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a, "scratch"_a);
+           "along_u"_a, "along_v"_a, "first_slab"_a, "z"_a, "height"_a, "image"_a, "scratch"_a,
+           "lattice"_a, "volume"_a.noconvert());
 }

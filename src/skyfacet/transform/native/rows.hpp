@@ -79,15 +79,16 @@ class RowGridder {
     }
 
     Turning turning(kernel, ray, origin + PAD);
-    const Vector conjugation = alternating(1, ray.sign);
-    double* const out = store + ray.offset;
+    const double scale = store[ray.scale_at] = scale_of_halves();
+    const Vector conjugation = alternating(1, ray.sign) * (scale ? 1 / scale : 0);
+    float* const out = (float*)(store + ray.offset);
     for (int at = 0; at < doubles; at += COUNT * WIDTH) {
       const double* const from = halves + at + 2 * PAD - PHASE_TAPS;
       Vector sums[COUNT] = {};
       for (int phase = 0; phase < 2; ++phase) add_filtered(from + phase * length, kernel.filter[phase], sums);
 #pragma GCC unroll 8
       for (int k = 0; k < COUNT; ++k)
-        if (at + k * WIDTH < doubles) store_past_cache(out + at + k * WIDTH, turning.next(sums[k] * conjugation));
+        if (at + k * WIDTH < doubles) *(Floats*)(out + at + k * WIDTH) = __builtin_convertvector(turning.next(sums[k] * conjugation), Floats);
     }
   }
 
@@ -101,8 +102,8 @@ class RowGridder {
     const auto [first_step, stop_step] = steps_under(band, ray);
     const int term_count = Apart ? terms.count : 1;
     begin(first_step, stop_step, term_count);
-    const double* const in = ray.block(store, block_at(first_step));
-    const double* const later = channels_in(band, next) > 0 ? next.block(store, block_at(steps_under(band, next)[0])) : in;
+    const Step* const in = ray.steps(store) + (first_step & -BLOCK);
+    const Step* const later = channels_in(band, next) > 0 ? next.steps(store) + (steps_under(band, next)[0] & -BLOCK) : in;
     const Turning turning(kernel, ray, origin + PAD);
     for (int term = 0; term < term_count; ++term)
       to_halves(ray, turning, in + term * terms.stride, later + term * terms.stride, Apart ? Terms{1} : terms, first_step, stop_step,
@@ -132,20 +133,32 @@ class RowGridder {
   }
 
  private:
+  // A power of two near the largest half step, since weighted samples may be beyond single precision.
+  double scale_of_halves() const {
+    Lanes bits = {};
+    for (size_t i = 0; i < 2 * length; i += WIDTH) {
+      const Lanes own = (Lanes)lanes(halves, i) & 0x7FF0000000000000;
+      bits = own > bits ? own : bits;
+    }
+    double most = 0;
+    for (int lane = 0; lane < WIDTH; ++lane) most = std::max(most, ((Vector)bits)[lane]);
+    return most;
+  }
+
   // Filters a ray's steps into its half steps, `out`, by way of the scratch `steps`.
-  __attribute__((always_inline)) void to_halves(const Ray& ray, Turning turning, const double* in, const double* later,
+  __attribute__((always_inline)) void to_halves(const Ray& ray, Turning turning, const Step* in, const Step* later,
                                                 const Terms terms, int first_step, int stop_step, double* out, double* steps) const {
     const Vector conjugation = alternating(1, -ray.sign);
     const double scale = terms.count > 1 ? 1 / (ray.steps_per_wave * terms.reference) : 0;
     const size_t last = (terms.count - 1) * terms.stride;
     Vector numbers = doubled(lane_numbers()) + double(origin + PAD);
     for (int at = 0; at < doubles; at += WIDTH, numbers += PAIRS) {
-      Vector value = lanes(in + last, at);
-      __builtin_prefetch(later + last + at, 0, 2);
+      Vector value = widened((const float*)(in + last) + at);
+      __builtin_prefetch(later + last + at / 2, 0, 2);
       for (size_t term = last; term;) {
         term -= terms.stride;
-        value = value * (numbers * scale - 1) + lanes(in + term, at);
-        __builtin_prefetch(later + term + at, 0, 2);
+        value = value * (numbers * scale - 1) + widened((const float*)(in + term) + at);
+        __builtin_prefetch(later + term + at / 2, 0, 2);
       }
       lanes(steps, 2 * PAD + at) = turning.next(value) * conjugation;
     }

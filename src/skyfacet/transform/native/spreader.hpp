@@ -32,16 +32,15 @@ class Spreader {
       next[slab] = tower.edge(strip_index, group * GROUP + slab);
       stops[slab] = tower.edge(strip_index, group * GROUP + slab + 1);
     }
-    const auto tile_of = [&](int slab) {
-      return next[slab] < stops[slab] ? key_of(next[slab]) - slab * tower.keys_per_slab : UINT64_MAX;
-    };
+    const auto tile_at = [&](int64_t run, int slab) { return key_of(run) + (GROUP - slab) * tower.keys_per_slab; };
+    const auto tile_of = [&](int slab) { return next[slab] < stops[slab] ? tile_at(next[slab], slab) : UINT64_MAX; };
     while (true) {
       uint64_t tile = UINT64_MAX;
       for (int slab = 0; slab < GROUP; ++slab) tile = std::min(tile, tile_of(slab));
       if (tile == UINT64_MAX) break;
       for (int slab = 0; slab < GROUP; ++slab) {
         const int64_t far = next[slab] + CROWD;
-        if (tower.above < GROUP && slab % SHEET_LAYERS && far < stops[slab] && key_of(far) - slab * tower.keys_per_slab == tile)
+        if (tower.above < GROUP && slab % SHEET_LAYERS && far < stops[slab] && tile_at(far, slab) == tile)
           next[slab] = visit_crowd(next[slab], stops[slab], slab);
         while (tile_of(slab) == tile) take(next[slab]++, slab);
         if (slab % SHEET_LAYERS == 0 || (slab + 1) % SHEET_LAYERS == 0) flush();  // other sheets

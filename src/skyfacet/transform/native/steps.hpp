@@ -11,8 +11,8 @@ struct Reach {
 // The steps of a ray that lie in one tower and one group of its slabs.
 struct Segment {
   double across, up;
-  double* values;  // of block 0, if it had that
-  int64_t stride;
+  Step* values;  // of step 0, if it had that
+  const double* scale;
   int first, stop, density;
 
   // Of those of its steps that lie from `from` to `to`.
@@ -35,26 +35,22 @@ struct GroupSegments {
 
 using Segments = std::vector<GroupSegments>;
 
-Segments segments_in(const Tower& tower) {
+// Of the legs that go through no lattice. Those that only shells have parted are joined again.
+Segments segments_of(const Tower& tower, const std::vector<Leg>& legs, const std::vector<bool>& is_merged) {
   Segments groups(tower.groups());
-  for (const Ray* ray = tower.rays; ray < tower.rays + tower.ray_count; ++ray) {
-    const int steps = ray->density;
-    int first = std::max(ray->first, tower.u.first_tile * steps);
-    int stop = std::min(ray->stop, (tower.u.first_tile + tower.u.tiles) * steps);
-    // Keeps the steps at which `index`, which rises or falls steadily, is from 0 to `count`.
-    const auto keep = [&](bool rising, int count, auto index) {
-      first = end_of(first, std::max(first, stop), [&](int j) { return rising ? index(j) < 0 : index(j) >= count; });
-      stop = end_of(first, std::max(first, stop), [&](int j) { return rising ? index(j) < count : index(j) >= 0; });
-    };
+  for (size_t i = 0; i < legs.size(); ++i) {
+    if (is_merged[i]) continue;
+    const Ray* const ray = legs[i].ray;
+    int first = legs[i].first;
+    while (i + 1 < legs.size() && legs[i + 1].ray == ray && !is_merged[i + 1]) ++i;
+    const int stop = legs[i].stop;
     const auto slab = [&](int j) { return slab_at(j * ray->up) - tower.first_slab; };
-    keep(ray->across >= 0, tower.v.tiles * TILE, [&](int j) { return cell_at(j * ray->across) - tower.v.first_tile * TILE; });
-    keep(ray->up >= 0, tower.slabs, slab);
     for (int end; first < stop; first = end) {
       const int group = slab(first) / GROUP;
       end = end_of(first, stop, [&](int j) { return slab(j) / GROUP == group; });
       const auto strip = [&](int step) { return int16_t(ray->tile_at(step) - tower.u.first_tile); };
       groups[group].strips.push_back({strip(first), strip(end - 1)});
-      groups[group].segments.push_back({ray->across, ray->up, ray->block(tower.store, 0), ray->stride, first, end, ray->density});
+      groups[group].segments.push_back({ray->across, ray->up, ray->steps(tower.store), tower.store + ray->scale_at, first, end, ray->density});
     }
   }
   return groups;
@@ -104,7 +100,8 @@ class StepSpreader {
     alignas(64) double across[Support][BLOCK];
     alignas(64) double up[BLOCK][WIDTH + GROUP + WIDTH];  // between zeros
     alignas(32) int cells[BLOCK], slabs[BLOCK];
-    double* values;
+    Step* values;
+    double scale;
     int first, stop;  // of its steps
   };
 
@@ -153,8 +150,7 @@ class StepSpreader {
     for (size_t i = 0; i < count; ++i) {
       // Fetch this segment's next block, or after the last, the first of a segment of the next band.
       const Segment& later = *segments[is_last ? std::min(i + count, left - 1) : i];
-      const double* const values = later.values + (is_last ? blocks[0] : block + 1) * later.stride;
-      __builtin_prefetch(values, 0, 2), __builtin_prefetch(values + BLOCK, 0, 2);
+      __builtin_prefetch(later.values + (is_last ? blocks[0] : block + 1) * BLOCK, 0, 2);
       if (block == blocks[0]) __builtin_prefetch(segments[std::min(i + count, left - 1)], 0, 2);
       if (segments[i]->first >= stop_step || segments[i]->stop <= first_step) continue;
       weigh(*segments[i], block, pending[ready & 1]);
@@ -166,8 +162,8 @@ class StepSpreader {
 
   __attribute__((always_inline)) void weigh(const Segment& segment, int block, Taps& taps) const {
     const int start = block * BLOCK;
-    taps.values = segment.values + block * segment.stride;
-    __builtin_prefetch(taps.values, !Grid), __builtin_prefetch(taps.values + BLOCK, !Grid);
+    taps.values = segment.values + start, taps.scale = Grid ? *segment.scale : 1;
+    __builtin_prefetch(taps.values, !Grid);
     taps.first = std::max(segment.first, first_step) - start, taps.stop = std::min(segment.stop, stop_step) - start;
     for (int step = taps.first & -WIDTH; step < taps.stop; step += WIDTH) {
       // The products are rounded, as they were when the segment was found.
@@ -185,7 +181,8 @@ class StepSpreader {
     const int first_of_all = taps.first, stop = taps.stop;
     admit({{std::min(taps.cells[first_of_all], taps.cells[stop - 1]), std::max(taps.cells[first_of_all], taps.cells[stop - 1])},
            {std::min(taps.slabs[first_of_all], taps.slabs[stop - 1]), std::max(taps.slabs[first_of_all], taps.slabs[stop - 1])}});
-    double* const values = taps.values;
+    alignas(64) double values[2 * BLOCK];
+    for (int at = 0; Grid && at < 2 * BLOCK; at += WIDTH) lanes(values, at) = widened((const float*)taps.values + at) * taps.scale;
     const int above = tower.above;
     for (size_t step = first_of_all; step < size_t(stop); ++step) {
       const unsigned slab = taps.slabs[step];
@@ -207,7 +204,8 @@ class StepSpreader {
 #pragma GCC unroll 4
       for (int sheet = 0; sheet < GROUP_SHEETS; ++sheet) visit_sheet(sheet);
       if (slab % SHEET_LAYERS + above >= GROUP) visit_sheet(GROUP_SHEETS);
-      if (!Grid) *(Pair*)(values + 2 * step) = sum_pairs(total);
+      typedef float Single __attribute__((vector_size(8)));
+      if (!Grid) *(Single*)(taps.values + step) = __builtin_convertvector(sum_pairs(total), Single);
     }
   }
 

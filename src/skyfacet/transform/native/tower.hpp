@@ -4,7 +4,8 @@
 //
 // Gridding descends the tower a group of eight layers at a time, and crosses each group a strip at
 // a time. Degridding takes the same steps backwards. Layers are transformed WIDTH at a time, as one
-// part, and only where samples reach: most of a tower is empty.
+// part, and only where samples reach: most of a tower is empty. The cells that lattices reach come
+// in a volume of their own, and join the sheets at the FFT along v.
 
 constexpr int GROUP_PARTS = GROUP / WIDTH;
 
@@ -56,12 +57,6 @@ class Occupancy {
   }
 
   bool any(int part, int column) const { return marks[index(part, column)]; }
-
-  // A table of columns, with -1 in place of those that samples do not reach in this part.
-  std::vector<int> only_reached(int part, std::vector<int> columns) const {
-    for (int& column : columns) column = column >= 0 && any(part, column) ? column : -1;
-    return columns;
-  }
 
   // A sheets' column, as one end of a transform.
   SheetColumn column(int part, int column, Vector* lower, Vector* upper, const int* cells) const {
@@ -137,15 +132,19 @@ class Occupancy {
 template <bool Grid, int Support>
 class Builder {
  public:
-  Builder(const Kernel& kernel, const Track* tracks, const Tower& tower, char* scratch)
-      : spreader(kernel, tracks, tower), segments(segments_in(tower)), steps_spreader(kernel, tower),
+  Builder(const Kernel& kernel, const Track* tracks, const Tower& tower, const Segments& segments, const Volume& volume, char* scratch)
+      : spreader(kernel, tracks, tower), segments(segments), volume(volume), steps_spreader(kernel, tower),
         occupancy(tracks, segments, tower, Support), tower(tower), u(tower.u),
         v(tower.v), room(tower.room()), sheets((Vector*)scratch), half((Part*)(scratch + room.sheets())),
         sums(half + room.half() / sizeof(Part)), steps(sums + room.image() / sizeof(Part)),
         line(steps + room.image() / sizeof(Part)), row_parts(padded(u.points) / WIDTH),
-        wishes(2 * std::max(u.fft.size, v.fft.size) + 64) {}
+        wishes(2 * std::max(u.fft.size, v.fft.size) + 8 * volume.panels * PANEL + 64), places(volume.panels * PANEL) {
+    for (int cell = 0; cell < int(places.size()); ++cell)
+      places[cell] = Grid ? v.fft.wrap(volume.first_cell + cell) : v.fft.position(volume.first_cell + cell);
+  }
 
-  void run() {
+  // Gridding adds to the image, unless this is the first of the tower's volumes.
+  void run(bool is_first) {
     begin_image();
     const int groups = tower.groups();
     for (int step = 0; step <= groups; ++step) {
@@ -161,7 +160,7 @@ class Builder {
       finish_streaming();
       if (Grid && upper < groups) cross_rows(upper);
     }
-    if (Grid) end_image();
+    if (Grid) end_image(is_first);
   }
 
  private:
@@ -204,7 +203,7 @@ class Builder {
     int count = 0;
     for (int part = group * GROUP_PARTS; part < (group + 1) * GROUP_PARTS; ++part)
       for (int c = strip * TILE; c < (strip + 1 < u.tiles ? (strip + 1) * TILE : u.cells); ++c)
-        if (occupancy.any(part, c)) reached[count++] = {part, c};
+        if (is_reached(part, c)) reached[count++] = {part, c};
     for (int i = 0; i < count; ++i) {
       const auto [part, c] = reached[i];
       if (!Grid) wish_for_sheets(part, c);
@@ -213,9 +212,51 @@ class Builder {
         Grid ? wish_for_sheets(next_part, next) : wish_for(&in_half(next_part, next, 0), 2 * v.points);
       }
       Part* const own = &in_half(part, c, 0);
-      if constexpr (Grid) transform(v.fft, line, in_sheets(part, c, v.cell_in), HalfLine{own, v.point_out.data(), size_t(u.cells)}, wished(v.fft));
+      if (in_volume(part, c)) cross_with_volume(part, c, own);
+      else if constexpr (Grid) transform(v.fft, line, in_sheets(part, c, v.cell_in), HalfLine{own, v.point_out.data(), size_t(u.cells)}, wished(v.fft));
       else transform(v.fft, line, HalfLine{own, v.point_in.data(), 1}, in_sheets(part, c, v.cell_out), wished(v.fft));
     }
+  }
+
+  bool in_volume(int part, int c) const { return part * WIDTH < tower.slabs + tower.above && volume.reaches(part / GROUP_PARTS, c); }
+  bool is_reached(int part, int c) const { return occupancy.any(part, c) || in_volume(part, c); }
+
+  // Calls `visit` with each panel that the volume has of one column, and its layers of one part.
+  template <typename Visit>
+  void each_brick(int part, int c, Visit visit) const {
+    for (int panel = 0; panel < volume.panels; ++panel)
+      if (double* const brick = volume.brick(part / GROUP_PARTS, c, panel)) visit(panel, (Vector*)brick + part % GROUP_PARTS * WIDTH * PANEL_VECTORS);
+  }
+
+  // The transform of a column whose cells are in the volume, and perhaps in the sheets as well.
+  __attribute__((noinline)) void cross_with_volume(int part, int c, Part* own) {
+    Part* const line = this->line;
+    if constexpr (Grid) clear(line, v.fft.size);
+    else transform(v.fft, line, HalfLine{own, v.point_in.data(), 1}, InLine{line}, wished(v.fft));
+    Vector *const lower = column_at(2 * part, c), *const upper = column_at(2 * part + 1, c);
+    const int* const of_sheets = places.data() + Volume::MARGIN - (Support / 2 - 1);
+    occupancy.stretches(part, c, [&](int first, int stop) {
+      for (int r = first; r < stop; ++r) {
+        const Part both = (Grid ? Part{lower[r], upper[r]} : line[of_sheets[r]]).zipped();
+        if (Grid) line[of_sheets[r]] = both;
+        else lower[r] = both.real, upper[r] = both.imaginary;
+      }
+    });
+    each_brick(part, c, [&](int panel, Vector* layers) {
+      const int* cells = places.data() + panel * PANEL;
+      for (int k = 0; k < PANEL_VECTORS; ++k, cells += WIDTH / 2) {
+        Vector square[WIDTH];
+        const auto in_line = [&](int i) -> Vector& { return ((Vector*)(line + cells[i / 2]))[i % 2]; };
+#pragma GCC unroll 8
+        for (int i = 0; i < WIDTH; ++i) square[Grid ? lane_of(i) : i] = Grid ? layers[i * PANEL_VECTORS + k] : in_line(i);
+        transpose_units<1>(square);
+#pragma GCC unroll 8
+        for (int i = 0; i < WIDTH; ++i)
+          if (Grid) in_line(i) += square[i];
+          else layers[i * PANEL_VECTORS + k] = square[lane_of(i)];
+      }
+    });
+    if constexpr (Grid) transform(v.fft, line, InLine{line}, HalfLine{own, v.point_out.data(), size_t(u.cells)}, wished(v.fft));
   }
 
   // Asks the next transform to fetch these vectors into the cache.
@@ -228,6 +269,7 @@ class Builder {
   void wish_for_sheets(int part, int c) {
     const Vector *const lower = column_at(2 * part, c), *const upper = column_at(2 * part + 1, c);
     occupancy.stretches(part, c, [&](int first, int stop) { wish_for(lower + first, stop - first), wish_for(upper + first, stop - first); });
+    if (Grid && in_volume(part, c)) each_brick(part, c, [&](int, const Vector* layers) { wish_for(layers, WIDTH * PANEL_VECTORS); });
   }
 
   Ahead wished(const Fft& fft) {
@@ -250,10 +292,11 @@ class Builder {
     Reached reached[GROUP_PARTS];
     for (int i = 0; i < GROUP_PARTS; ++i) {
       const int part = group * GROUP_PARTS + i;
-      reached[i].columns = occupancy.only_reached(part, Grid ? u.cell_in : u.cell_out);
+      reached[i].columns = Grid ? u.cell_in : u.cell_out;
+      for (int& c : reached[i].columns) c = c >= 0 && is_reached(part, c) ? c : -1;
       for (int c = 0; c < u.cells; ++c) {
         const int first = c;
-        while (c < u.cells && occupancy.any(part, c)) ++c;
+        while (c < u.cells && is_reached(part, c)) ++c;
         if (c > first) reached[i].stretches.push_back({first, c});
       }
     }
@@ -333,15 +376,16 @@ class Builder {
     });
   }
 
-  __attribute__((noinline)) void end_image() {
+  __attribute__((noinline)) void end_image(bool is_first) {
     each_part([&](size_t at, const Vector& z, Complex* points, int count) {
       const Part value = sums[at] * phasor(z * tower.height);
-      for (int i = 0; i < count; ++i) points[i] = {value.real[i], value.imaginary[i]};
+      for (int i = 0; i < count; ++i) points[i] = Complex{value.real[i], value.imaginary[i]} + (is_first ? 0 : points[i]);
     });
   }
 
   Spreader<Grid, Support> spreader;
-  const Segments segments;
+  const Segments& segments;
+  const Volume& volume;
   StepSpreader<Grid, Support> steps_spreader;
   const Occupancy occupancy;
   const Tower& tower;
@@ -352,4 +396,5 @@ class Builder {
   const int row_parts;
   std::vector<const void*> wishes;
   int wish_count = 0;
+  std::vector<int> places;  // in the line, of each of the volume's cells along v
 };
