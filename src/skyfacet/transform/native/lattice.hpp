@@ -7,6 +7,9 @@
 
 constexpr int PANEL_VECTORS = 2 * PANEL / WIDTH;
 
+inline void put(float* to, const Vector& values) { *(Floats*)to = __builtin_convertvector(values, Floats); }
+inline void put(double* to, const Vector& values) { lanes(to, 0) = values; }
+
 // Transposes a square of units, each of `Unit` lanes.
 template <int Unit, int Block = Unit>
 inline __attribute__((always_inline)) void transpose_units(Vector* rows) {
@@ -58,7 +61,8 @@ class Band {
   // Input i is a row of `vectors` at input(i). Calls `output` with the first row and vector of each
   // tile of sums. The outputs are rounded up to whole tiles, and may go on to a whole panel.
   template <typename Input, typename Output>
-  __attribute__((noinline)) void apply(int outputs, int vectors, Input input, Output output) const {
+  __attribute__((noinline)) void apply(int outputs, int vectors, Input input, Output output, Ahead& wanted) const {
+    Ahead ahead = wanted;
     const double* const* const rows = this->rows.data();
     for (int row = 0; row < outputs; row += ROWS) {
       const auto [low, high] = inputs[row / ROWS];
@@ -83,8 +87,10 @@ class Band {
           }
         }
         output(row, first, sums);
+        ahead.fetch();
       }
     }
+    wanted = ahead;
   }
 
   // Calls `visit` with the row, the vector and the value of each of a tile's sums.
@@ -95,7 +101,7 @@ class Band {
   }
 
   // Multiplies a panel, and stores the result transposed: outputs become panels, `stride` apart.
-  void apply_across(int outputs, const Vector* in, Vector* out, size_t stride) const {
+  void apply_across(int outputs, const Vector* in, Vector* out, size_t stride, Ahead& ahead) const {
     constexpr int PAIRS = WIDTH / 2;
     apply(outputs, PANEL_VECTORS, [=](ptrdiff_t i) { return in + i * PANEL_VECTORS; }, [=](unsigned row, int first, Sums& sums) INLINE_LAMBDA {
       Vector* const corner = out + row / PANEL * stride + first * PAIRS * PANEL_VECTORS + row % PANEL / PAIRS;
@@ -109,7 +115,7 @@ class Band {
 #pragma GCC unroll 4
         for (int r = 0; r < PAIRS; ++r) corner[(k * PAIRS + r) * PANEL_VECTORS + part] = square[r];
       }
-    });
+    }, ahead);
   }
 
  private:
@@ -128,16 +134,20 @@ class Merger {
   typedef std::conditional_t<sizeof(Real) == 4, int32_t, int64_t> Index;
   typedef Index Indices __attribute__((vector_size(8 * WIDTH)));
   static constexpr int STEPS = 4 * WIDTH / sizeof(Real), VECTORS = SWEEP / STEPS;  // in a vector, and in a node
-  static constexpr int LONGEST_SUM = 32;  // in single precision
+  static constexpr int LONGEST_SUM = 32, CROWD = 3 * LONGEST_SUM;  // rays that are summed in a register, and in a node
 
  public:
   // Sorts the rays by node, and finds their taps.
   Merger(const LatticeKernel& kernel, const Patch& patch, double* store) : tall(patch.whole.nodes(1)), whole(patch.whole) {
     const size_t count = patch.legs.size();
+    const auto leg_at = [&](size_t i) -> const Leg& {
+      __builtin_prefetch(patch.legs[std::min(i + 32, count - 1)]), __builtin_prefetch(patch.legs[std::min(i + 16, count - 1)]->ray);
+      return *patch.legs[i];
+    };
     std::vector<unsigned> keys(count);
     starts.assign(size_t(whole.nodes(0)) * tall + 1, 0);
     for (size_t i = 0; i < count; ++i) {
-      const Ray& ray = *patch.legs[i]->ray;
+      const Ray& ray = *leg_at(i).ray;
       const auto node = patch.node_of(ray);
       ++starts[(keys[i] = (node[0] - whole.low[0]) * tall + node[1] - whole.low[1]) + 1];
       if (Grid) scale = std::max(scale, store[ray.scale_at]);
@@ -146,7 +156,7 @@ class Merger {
     members.resize(count), present.resize(count + 1);
     taps = (Taps*)tap_storage.at_least(count * sizeof(Taps) / sizeof(Vector));
     for (size_t i = 0; i < count; ++i) {
-      const Leg& leg = *patch.legs[i];
+      const Leg& leg = leg_at(i);
       const unsigned place = starts[keys[i]]++, up = keys[i] % tall;
       members[place] = {(float*)leg.ray->steps(store), leg.first, leg.stop, keys[i], up};
       alignas(64) double found[2][GROUP];
@@ -272,33 +282,28 @@ class Merger {
     for (int up = bottom; up < top; ++up) {
       const Gathered *const from = rays + (edges[std::max(0, up + 1 - GROUP)] - first), *const to = rays + (edges[up + 1] - first);
       Values* const nodes = ring[up][0];
-      if (to - from > LONGEST_SUM) {
+      if (to - from > CROWD) {
         add_crowd(from, to, up % GROUP, nodes, slots);
         continue;
       }
       fetch(pace);
-      if (from < to) add_rays(from, to, up % GROUP, [&](int i, int k, Values sum) INLINE_LAMBDA { nodes[slots[i] + k] += sum; });
+      for (const Gathered* ray = from; ray < to; ray += LONGEST_SUM)
+        add_rays(ray, std::min(ray + LONGEST_SUM, to), up % GROUP, [&](int i, int k, Values sum) INLINE_LAMBDA { nodes[slots[i] + k] += sum; });
     }
   }
 
   // Long sums are taken in two levels, of which the second is in double precision.
   __attribute__((noinline)) void add_crowd(const Gathered* from, const Gathered* to, int up, Values* nodes, const size_t* slots) {
-    alignas(64) double totals[GROUP * 2 * SWEEP] = {};
-    const int runs = (to - from + 2 * LONGEST_SUM - 1) / (2 * LONGEST_SUM), each = (to - from + 2 * runs - 1) / (2 * runs);
-    while (from < to) {
-      Values sums[GROUP][VECTORS] = {};
-      for (int run = 0; run < 2 && from < to; ++run, from += each) {
-        fetch(each / GROUP + 1);
-        add_rays(from, std::min(from + each, to), up, [&](int i, int k, Values sum) INLINE_LAMBDA { sums[i][k] += sum; });
-      }
-      if (runs == 1) {
-        for (int i = 0; i < GROUP * VECTORS; ++i) nodes[slots[i / VECTORS] + i % VECTORS] += sums[i / VECTORS][i % VECTORS];
-        return;
-      }
-      for (int i = 0; i < GROUP * 2 * SWEEP; i += WIDTH) lanes(totals, i) += as_doubles((const Real*)sums + i);
+    constexpr int PARTS = 2 * SWEEP / WIDTH;
+    Vector totals[GROUP][PARTS];
+    for (int i = 0; i < GROUP * PARTS; ++i) totals[i / PARTS][i % PARTS] = as_doubles((Real*)(nodes + slots[i / PARTS]) + i % PARTS * WIDTH);
+    for (; from < to; from += LONGEST_SUM) {
+      fetch(LONGEST_SUM / GROUP + 1);
+      add_rays(from, std::min(from + LONGEST_SUM, to), up, [&](int i, int k, Values sum) INLINE_LAMBDA {
+        for (int part = 0; part < PARTS / VECTORS; ++part) totals[i][k * PARTS / VECTORS + part] += as_doubles((Real*)&sum + part * WIDTH);
+      });
     }
-    for (int i = 0; i < GROUP; ++i)
-      for (int k = 0; k < 2 * SWEEP; ++k) ((Real*)(nodes + slots[i]))[k] += totals[i * 2 * SWEEP + k];
+    for (int i = 0; i < GROUP * PARTS; ++i) put((Real*)(nodes + slots[i / PARTS]) + i % PARTS * WIDTH, totals[i / PARTS][i % PARTS]);
   }
 
   __attribute__((noinline)) void take_column(int column) {
@@ -367,135 +372,174 @@ class Merger {
 template <bool Grid, typename Real>
 class Sweeper {
   using Sums = typename Band<Grid>::Sums;
-  static constexpr int PLANES = 16;  // that are taken along u together
+  static constexpr size_t SQUARE = PANEL * PANEL_VECTORS, BRICK = GROUP * PANEL_VECTORS;
 
  public:
   Sweeper(const Kernel& kernel, const Tower& tower, const Volume& volume)
-      : lattice(tower.lattice), volume(volume), store(tower.store), support(kernel.support), is_clear(volume.tile_places()) {
+      : lattice(tower.lattice), volume(volume), cells(tower.volume), store(tower.store), support(kernel.support), is_clear(volume.bricks()) {
     for (int term = 0; term < TERMS; ++term) std::copy_n(kernel.across[term], support, terms_u[term]);
   }
 
   void run() {
     for (const Patch* patch : volume.patches) {
       Merger<Grid, Real> merger(lattice, *patch, store);
-      scale = Grid ? merger.scale : 1;
       patch->each_sweep([&](int first, int stop, const NodeBox& box) {
+        begin(*patch, first, stop, box, Grid ? merger.scale : 1);
         const int start = SWEEP * sweep_at(first);
-        node_panels = (box.nodes(1) + PANEL - 1) / PANEL, length = padded(node_panels * PANEL);
-        const size_t area = size_t(box.nodes(0) + PANEL) * length + GROUP;
-        Real* const nodes = (Real*)node_storage.at_least(SWEEP * area * 2 * sizeof(Real) / sizeof(Vector));
         if (Grid) merger.sweep(start, box, nodes, length, area);
-        for (int from = first; from < stop; from += PLANES) {
-          const int to = std::min(stop, from + PLANES);
-          begin(volume.ranges(*patch, box, from, to));
-          if (!Grid) cross_planes(patch->density, from, to);
-          for (int step = from; step < to; ++step) cross_nodes(*patch, box, step, nodes + 2 * (step - start) * area, planes + (step - from) * plane_size);
-          if (Grid) cross_planes(patch->density, from, to);
+        for (int plane = 0; Grid && plane < plane_count; ++plane) cross_v(*patch, box, plane);
+        for (int panel = 0; panel < panels; ++panel) {
+          if (!Grid) cross_u(panel);
+          cross_w(panel);
+          if (Grid) cross_u(panel);
         }
+        for (int plane = 0; !Grid && plane < plane_count; ++plane) cross_v(*patch, box, plane);
         if (!Grid) merger.sweep(start, box, nodes, length, area);
       });
     }
+    for (size_t brick = 0; Grid && brick < is_clear.size(); ++brick) clear_once(cells + brick * Volume::BRICK);
   }
 
  private:
-  // Planes are [panel][layer][cell], for the panels and layers in these ranges.
-  void begin(const Volume::Ranges& given) {
-    ranges = given, first_panel = ranges.first[1] / PANEL, panels = (ranges.stop[1] + PANEL - 1) / PANEL - first_panel;
-    layers = ranges.stop[2] - ranges.first[2], panel_size = (layers + 3) / 4 * 4 * PANEL_VECTORS;
-    plane_size = panels * panel_size | GROUP;
-    planes = plane_storage.at_least(PLANES * plane_size);
+  void begin(const Patch& patch, int first, int stop, const NodeBox& box, double scale) {
+    ranges = volume.ranges(patch, box, first, stop), first_step = first, plane_count = stop - first;
+    first_panel = ranges.first[1] / PANEL, panels = (ranges.stop[1] + PANEL - 1) / PANEL - first_panel;
+    columns = ranges.stop[0] - ranges.first[0], layers = ranges.stop[2] - ranges.first[2];
+    node_panels = (box.nodes(1) + PANEL - 1) / PANEL, length = padded(node_panels * PANEL);
+    area = size_t(box.nodes(0) + Band<Grid>::ROWS) * length + GROUP, plane_size = (layers + Band<Grid>::ROWS) * PANEL_VECTORS;
+    nodes = (Real*)node_storage.at_least(SWEEP * area * 2 * sizeof(Real) / sizeof(Vector));
+    middle = middle_storage.at_least(SWEEP * node_panels * panels * SQUARE), planes = plane_storage.at_least(SWEEP * plane_size);
+    along_u.make(terms_u, support, volume.column_of(first, patch.density) - ranges.first[0], double(TILE) / patch.density, plane_count, columns);
+    for (int plane = 0; plane < plane_count; ++plane)
+      make_band(along_w[plane], patch, box, 1, first + plane, volume.first_layer + ranges.first[2], layers, scale);
   }
 
   // The taps depend on how far apart the nodes are in this plane, since they undo the lattice's taper.
-  void make_band(Band<Grid>& band, const Patch& patch, const NodeBox& box, int axis, int step, double origin, int cells) {
+  void make_band(Band<Grid>& band, const Patch& patch, const NodeBox& box, int axis, int step, double origin, int count, double scale) {
     const Resampling& own = lattice.axes[axis];
     const double apart = step * patch.spacing[axis], share = apart / own.spacing, x = 2 * share * share - 1;
     alignas(64) double terms[TERMS][MOST_TAPS];
-    for (int at = 0; at < TERMS * MOST_TAPS; at += WIDTH) {
-      Vector sum = lanes(own.terms[0][0], at);
+    for (int tap = 0; tap < own.taps; tap += WIDTH) {
+      Vector sums[TERMS] = {};
+      for (int power = 0; power < TERMS; ++power)
 #pragma GCC unroll 10
-      for (int power = 1; power < TERMS; ++power) sum = sum * x + lanes(own.terms[power][0], at);
-      lanes(terms[0], at) = axis ? sum * scale : sum;
+        for (int term = 0; term < TERMS; ++term) sums[term] = sums[term] * x + lanes(own.terms[power][term], tap);
+#pragma GCC unroll 10
+      for (int term = 0; term < TERMS; ++term) lanes(terms[term], tap) = sums[term] * scale;
     }
-    band.make(terms, own.taps, (box.low[axis] - NODES_BEFORE) * apart - origin - (own.taps / 2 - 1), apart, box.nodes(axis), cells);
+    band.make(terms, own.taps, (box.low[axis] - NODES_BEFORE) * apart - origin - (own.taps / 2 - 1), apart, box.nodes(axis), count);
   }
 
-  // Along v and along w, between the nodes and the cells of one plane.
-  void cross_nodes(const Patch& patch, const NodeBox& box, int step, Real* nodes, Vector* plane) {
-    const int across = box.nodes(0), cells = panels * PANEL, length = this->length;
-    make_band(along_v, patch, box, 0, step, volume.first_cell + first_panel * PANEL, cells);
-    make_band(along_w, patch, box, 1, step, volume.first_layer + ranges.first[2], layers);
-    constexpr size_t SQUARE = PANEL * PANEL_VECTORS;
-    Vector* const middle = middle_storage.at_least(node_panels * panels * SQUARE);
-    const auto rows_of = [](const Vector* panel) { return [=](ptrdiff_t i) { return panel + i * PANEL_VECTORS; }; };
-    if constexpr (Grid) {
-      Vector* const wide = wide_storage.at_least(across * PANEL_VECTORS);
-      for (int up = 0; up < node_panels; ++up) {
+  static auto rows_of(const Vector* panel) {
+    return [=](ptrdiff_t i) { return panel + i * PANEL_VECTORS; };
+  }
+
+  // A plane between the two products: gridding has [cells' panel][node up][cell], and degridding
+  // [nodes' panel][cell][node up]. Either way the first product stores what it finds transposed.
+  Vector* middle_of(int plane) const { return middle + plane * node_panels * panels * SQUARE; }
+
+  // Along v, for one plane. The next plane's nodes are fetched meanwhile.
+  void cross_v(const Patch& patch, const NodeBox& box, int plane) {
+    const int across = box.nodes(0), length = this->length;
+    make_band(along_v, patch, box, 0, first_step + plane, volume.first_cell + first_panel * PANEL, panels * PANEL, 1);
+    Real* const own = nodes + 2 * ((first_step + plane) & (SWEEP - 1)) * area;
+    wishes.clear();
+    if (plane + 1 < plane_count) wish_for(own + 2 * area, 2 * area * sizeof(Real) / sizeof(Vector));
+    if (!Grid) wish_for(middle_of(plane + 1), node_panels * panels * SQUARE);
+    Ahead ahead = wished(node_panels * (Grid ? panels * PANEL : across));
+    for (int up = 0; up < node_panels; ++up)
+      if constexpr (Grid) {
+        Vector* const wide = wide_storage.at_least(across * PANEL_VECTORS);
         for (int i = 0; i < across; ++i)
-          for (int k = 0; k < PANEL_VECTORS; ++k) wide[i * PANEL_VECTORS + k] = as_doubles(nodes + 2 * (i * length + up * PANEL) + k * WIDTH);
-        along_v.apply_across(cells, wide, middle + up * SQUARE, node_panels * SQUARE);
+          for (int k = 0; k < PANEL_VECTORS; ++k) wide[i * PANEL_VECTORS + k] = as_doubles(own + 2 * (i * length + up * PANEL) + k * WIDTH);
+        along_v.apply_across(panels * PANEL, wide, middle_of(plane) + up * SQUARE, node_panels * SQUARE, ahead);
+      } else {
+        const auto output = [length, out = own + 2 * up * PANEL](int row, int first, Sums& sums) INLINE_LAMBDA {
+          Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { put(out + 2 * (row + r) * length + (first + k) * WIDTH, sum); });
+        };
+        along_v.apply(across, PANEL_VECTORS, rows_of(middle_of(plane) + up * panels * SQUARE), output, ahead);
       }
-      for (int panel = 0; panel < panels; ++panel)
-        along_w.apply(layers, PANEL_VECTORS, rows_of(middle + panel * node_panels * SQUARE),
-                      [out = plane + panel * panel_size](int row, int first, Sums& sums) INLINE_LAMBDA {
-                        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { out[(row + r) * PANEL_VECTORS + first + k] = sum; });
-                      });
-    } else {
-      typedef Real Narrow __attribute__((vector_size(sizeof(Real) * WIDTH)));
-      for (int panel = 0; panel < panels; ++panel)
-        along_w.apply_across(node_panels * PANEL, plane + panel * panel_size, middle + panel * SQUARE, panels * SQUARE);
-      for (int up = 0; up < node_panels; ++up)
-        along_v.apply(across, PANEL_VECTORS, rows_of(middle + up * panels * SQUARE),
-                      [length, out = nodes + 2 * up * PANEL](int row, int first, Sums& sums) INLINE_LAMBDA {
-                        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA {
-                          ((Narrow*)(out + 2 * (row + r) * length))[first + k] = __builtin_convertvector(sum, Narrow);
-                        });
-                      });
+  }
+
+  // Along w, for one panel of all the planes. The bricks that are needed next are fetched meanwhile.
+  void cross_w(int panel) {
+    wishes.clear();
+    if (const int next = panel + !Grid; next < panels)
+      each_group([&](int layer, int stop) {
+        for (int c = 0; c < columns; ++c) wish_for(in_volume(c, next, layer), (stop - layer) * PANEL_VECTORS);
+      });
+    Ahead ahead = wished(plane_count * (Grid ? layers : node_panels * PANEL));
+    for (int plane = 0; plane < plane_count; ++plane) {
+      Vector* const own = planes + plane * plane_size;
+      const auto output = [own](int row, int first, Sums& sums) INLINE_LAMBDA {
+        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { own[(row + r) * PANEL_VECTORS + first + k] = sum; });
+      };
+      if constexpr (Grid) along_w[plane].apply(layers, PANEL_VECTORS, rows_of(middle_of(plane) + panel * node_panels * SQUARE), output, ahead);
+      else along_w[plane].apply_across(node_panels * PANEL, own, middle_of(plane) + panel * SQUARE, panels * SQUARE, ahead);
     }
   }
 
-  // Along u, between the planes and the volume, a brick at a time.
-  void cross_planes(int density, int from, int to) {
-    const int columns = ranges.stop[0] - ranges.first[0];
-    along_u.make(terms_u, support, volume.column_of(from, density) - ranges.first[0], double(TILE) / density, to - from, columns);
-    if (Grid)
-      volume.each_tile(ranges, [&](size_t at) {
-        if (!std::exchange(is_clear[at], true)) std::memset(volume.tile(at), 0, sizeof(double) * Volume::TILE_DOUBLES);
-      });
-    for (int panel = 0; panel < panels; ++panel)
-      for (int layer = ranges.first[2], stop; layer < ranges.stop[2]; layer = stop) {
-        stop = std::min(ranges.stop[2], (layer / GROUP + 1) * GROUP);
-        Vector *const own = planes + panel * panel_size + (layer - ranges.first[2]) * PANEL_VECTORS, *bricks[PLANES + WIDEST + 4];
-        for (int c = 0; c < columns + 3; ++c)
-          bricks[c] = c < columns ? (Vector*)volume.brick(layer / GROUP, ranges.first[0] + c, first_panel + panel) + layer % GROUP * PANEL_VECTORS : spare;
-        const auto plane = [own, size = plane_size](ptrdiff_t i) { return own + i * size; };
-        const auto brick = [&bricks](ptrdiff_t c) { return bricks[c]; };
-        const auto output = [=](int row, int first, Sums& sums) INLINE_LAMBDA {
-          Vector* out[4];
-          for (int r = 0; r < 4; ++r) out[r] = (Grid ? brick(row + r) : plane(row + r)) + first;
-          Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { out[r][k] = Grid ? out[r][k] + sum : sum; });
-        };
-        if constexpr (Grid) along_u.apply(columns, (stop - layer) * PANEL_VECTORS, plane, output);
-        else along_u.apply(to - from, (stop - layer) * PANEL_VECTORS, brick, output);
-      }
+  // Along u, between one panel of all the planes and the volume, a brick at a time.
+  void cross_u(int panel) {
+    Ahead nothing{};
+    each_group([&](int layer, int stop) {
+      Vector* bricks[SWEEP + WIDEST + Band<Grid>::ROWS];
+      for (int c = 0; c < columns + Band<Grid>::ROWS - 1; ++c) bricks[c] = c < columns ? in_volume(c, panel, layer) : spare;
+      for (int c = 0; Grid && c < columns; ++c) clear_once((double*)(bricks[c] - layer % GROUP * PANEL_VECTORS));
+      const auto plane = [own = planes + (layer - ranges.first[2]) * PANEL_VECTORS, size = plane_size](ptrdiff_t i) { return own + i * size; };
+      const auto brick = [&bricks](ptrdiff_t c) { return bricks[c]; };
+      const auto output = [=](int row, int first, Sums& sums) INLINE_LAMBDA {
+        Vector* out[Band<Grid>::ROWS];
+        for (int r = 0; r < Band<Grid>::ROWS; ++r) out[r] = (Grid ? brick(row + r) : plane(row + r)) + first;
+        Band<Grid>::each(sums, [&](int r, int k, Vector sum) INLINE_LAMBDA { out[r][k] = Grid ? out[r][k] + sum : sum; });
+      };
+      if constexpr (Grid) along_u.apply(columns, (stop - layer) * PANEL_VECTORS, plane, output, nothing);
+      else along_u.apply(plane_count, (stop - layer) * PANEL_VECTORS, brick, output, nothing);
+    });
+  }
+
+  // Calls `visit` with the first and the stop of this sweep's layers in each group.
+  template <typename Visit>
+  void each_group(Visit visit) const {
+    for (int layer = ranges.first[2], stop; layer < ranges.stop[2]; layer = stop)
+      visit(layer, stop = std::min(ranges.stop[2], (layer / GROUP + 1) * GROUP));
+  }
+
+  Vector* in_volume(int column, int panel, int layer) const {
+    return (Vector*)volume.brick(layer / GROUP, ranges.first[0] + column, first_panel + panel) + layer % GROUP * PANEL_VECTORS;
+  }
+
+  void clear_once(double* brick) {
+    if (!std::exchange(is_clear[(brick - cells) / Volume::BRICK], true)) clear((Part*)brick, BRICK / 2);
+  }
+
+  void wish_for(const void* start, size_t vectors) {
+    for (size_t at = 0; at < vectors; at += Ahead::PIECE) wishes.push_back((const Vector*)start + at);
+  }
+
+  // Spreads the wishes over products with so many rows of output.
+  Ahead wished(int rows) const {
+    const int tiles = rows * PANEL_VECTORS / (Band<Grid>::ROWS * Band<Grid>::VECTORS);
+    return {wishes.data(), wishes.data() + wishes.size(), 1 + int(wishes.size()) / (tiles + 1)};
   }
 
   const LatticeKernel& lattice;
   const Volume& volume;
-  double* const store;
+  double *const cells, *const store;
   const int support;
   alignas(64) double terms_u[TERMS][2 * GROUP] = {};
-  Vector spare[GROUP * PANEL_VECTORS] = {};  // for the sums beyond the last column
-  std::vector<char> is_clear;                // of each tile
-  Band<Grid> along_u, along_v, along_w;
+  Vector spare[BRICK] = {};    // for the sums beyond the last column
+  std::vector<char> is_clear;  // of each brick
+  std::vector<const void*> wishes;
   Vectors node_storage, wide_storage, middle_storage, plane_storage;
 
-  double scale;
-  int node_panels, length;
+  // Of the current sweep.
+  Band<Grid> along_u, along_v, along_w[SWEEP];
   Volume::Ranges ranges;
-  int first_panel, panels, layers;
-  size_t panel_size, plane_size;
-  Vector* planes;
+  int first_step, plane_count, first_panel, panels, columns, layers, node_panels, length;
+  size_t area, plane_size;
+  Real* nodes;
+  Vector *middle, *planes;  // the latter are one panel's [plane][layer][cell]
 };
 
 template <bool Grid>

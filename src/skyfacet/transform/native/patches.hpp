@@ -107,12 +107,11 @@ class Volume {
   }
 
   bool reaches(int group, int column) const { return reached[size_t(group) * strips + column / TILE]; }
-  double* tile(size_t at) const { return tiles[at] < 0 ? nullptr : tower.volume + tiles[at] * TILE_DOUBLES; }
   double* brick(int group, int column, int panel) const {
-    double* const start = tile(index(group, column / TILE, panel));
-    return start ? start + column % TILE * BRICK : nullptr;
+    const int tile = tiles[index(group, column / TILE, panel)];
+    return tile < 0 ? nullptr : tower.volume + tile * TILE_DOUBLES + column % TILE * BRICK;
   }
-  size_t tile_places() const { return tiles.size(); }
+  size_t bricks() const { return count * TILE; }
 
   static constexpr int MARGIN = 16;  // cells beyond the tower's tiles along v, which no patch passes
   const int first_cell;
@@ -158,8 +157,8 @@ std::vector<Leg> legs_in(const Tower& tower) {
 
 // Cuts the lattice of one shell's legs into patches, and keeps those that would save time.
 void add_patches(const LatticeKernel& kernel, const std::vector<Leg*>& legs, std::vector<Patch>& patches) {
-  constexpr int MOST_UP = 72, NODES = 3600;  // of a patch
-  constexpr double NODE = 2.2, CELL = 1.5, PLANE = 600;  // nanoseconds
+  constexpr int MOST_UP = 72, NODES = 3200;  // of a patch
+  constexpr double NODE = 2.2, CELL = 2.5, PLANE = 600;  // nanoseconds
   const auto [inner, outer] = shell_around(legs[0]->first);
   int farthest = 1;
   int64_t steps = 0;
