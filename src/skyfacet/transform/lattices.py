@@ -75,7 +75,8 @@ def _resampling(kernel: Kernel) -> tuple[NDArray[np.float64], float, float]:
     for count in range(GROUP + 2, MOST_TAPS + 1, 2):
         responses = np.exp(2j * np.pi * np.outer(x, np.arange(count) - (count - 1) / 2))
         responses *= (kernel.correction(x) * weights)[:, None]
-        taps, *_ = np.linalg.lstsq(*(np.vstack([e.real, e.imag]) for e in (responses, wanted)))
+        matrix, targets = (np.vstack([each.real, each.imag]) for each in (responses, wanted))
+        taps, *_ = np.linalg.lstsq(matrix, targets)
         if np.abs(responses @ taps / wanted - 1).max() <= allowed:
             break
     terms = taps.reshape(count, len(offsets), TERMS)
