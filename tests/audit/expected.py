@@ -10,7 +10,8 @@ from skyfacet.data.chunks import Sampling
 from skyfacet.data.levels import row_levels
 from skyfacet.data.neighbourhoods import neighbourhoods
 from skyfacet.data.sky import Beam, ImageGeometry
-from skyfacet.science.calibration.outliers import find_outliers
+from skyfacet.science.calibration.outliers import find_limits
+from skyfacet.science.calibration.sweep import Rows
 from skyfacet.science.deconvolution import restoring
 from tests.audit import long_nights, nights
 from tests.audit.chains import Chain
@@ -169,14 +170,18 @@ class Data:
             samples["weight"] * nights.on_grid(samples),
         )
         for own, levels in self._neighbourhoods(samples):
-            sky = None if model is None else model[own]
-            data = residuals[own], weights[own], sky, samples["metres"][own[:, 0]]
+            sky = 0 * residuals[own] if model is None else model[own]
+            rows = Rows(residuals[own] + sky, weights[own], sky)
+            data = rows, model is not None, samples["metres"][own[:, 0]]
             times = nights.DUMPS[samples["dump"][own[:, 0]]]
             pairs = np.column_stack([samples[each][own[:, 0]] for each in "pq"])
             expected = chain.expected(samples[own[:, 0]]) if chain else None
             labels = times, pairs, levels.copy, expected, levels_hold
-            shares = find_outliers(*data, self.outliers, *labels)
-            found[:, own] = shares.samples, shares.in_images
+            limits, _ = find_limits(*data, self.outliers, *labels)
+            excess = np.abs(residuals[own]) * np.sqrt(weights[own]) * limits.scales[:, None]
+            shares = np.minimum(np.interp(excess, [0.8, 1.2], [1, 0]), limits.caps[:, None])
+            shares *= limits.factors[:, None]
+            found[:, own] = shares, np.minimum(shares, limits.images[:, None])
         return Outliers(*found)
 
     def _neighbourhoods(self, samples: nights.Samples) -> Iterator[tuple[np.ndarray, np.ndarray]]:

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from skyfacet.science.calibration import outliers
-from skyfacet.science.calibration.outliers import find_outliers
+from skyfacet.science.calibration.outliers import find_limits
+from skyfacet.science.calibration.sweep import Rows
 
 
 def shares_of_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
@@ -22,8 +23,9 @@ def shares_of_rows(extra, dumps=100, misplaced=0.0, model=0.0, pauses=()):
     uvw, weights = np.column_stack([uv.real, uv.imag, 0 * dump]), np.ones(noise.shape, np.float32)
     times = 10.0 * dump + 600 * np.searchsorted(pauses, dump, side="right")
     labels = times, np.tile(np.column_stack([first, second]), (dumps, 1))
-    found = find_outliers(residuals, weights, 0 * residuals + model, uvw, 3.6, *labels)
-    return found.rows, dump
+    sky = 0 * residuals + model
+    limits, _ = find_limits(Rows(residuals + sky, weights, sky), True, uvw, 3.6, *labels)
+    return limits.images, dump
 
 
 def rejected_rows(*arguments, **options):

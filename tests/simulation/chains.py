@@ -5,6 +5,8 @@ product's own, so this judges how the work is shared, summed and recovered. The 
 judged against known errors in tests/operations/test_refine.py.
 """
 
+from functools import partial
+
 import numpy as np
 
 from skyfacet import reference
@@ -22,7 +24,7 @@ from skyfacet.science.calibration.refinement import (
     refine_spectrum,
 )
 from skyfacet.science.calibration.selfcal import USUAL_THRESHOLD
-from skyfacet.science.calibration.subtraction import ResidualRows, Subtraction
+from skyfacet.science.calibration.subtraction import Subtraction
 from tests.simulation.data import ANTENNAS, DUMPS, Observation
 
 
@@ -61,12 +63,8 @@ def errors_of_pass(
     The gains are solved against the model times `factor`, which the pass before has measured.
     `new_factor` is what this pass has measured in its turn.
     """
-
-    def add(rows: ResidualRows) -> None:
-        left = rows.residuals + (1 - factor) * rows.model
-        sums.add(rows._replace(residuals=left, model=factor * rows.model))
-
     sums = UnitAntennaSums(solving, old, old.bins, 0)
+    add = partial(sums.add, scale=factor)
     subtraction, blocks = Subtraction(data.image, old, USUAL_THRESHOLD), []
     models, count = [], len(old.directions)
     for number, unit in enumerate(_units(data, plan)):

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from fractions import Fraction
 
 import numpy as np
+from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.data.neighbourhoods import neighbourhoods
@@ -26,7 +27,7 @@ from skyfacet.operations.surveyed import surveyed_sky, with_whole_model
 from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
-from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Samples, draw_sample
+from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
 from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
@@ -62,9 +63,7 @@ class MeasureOutliers(Residual):
         for stored, model in with_whole_model(unit, self.model, self.survey):
             chunk = self._outliers(unit, stored, model)
             for region in neighbourhoods(chunk.sampling, image):
-                own = chunk.take(*region)
-                data = own.sampling, own.visibilities, own.weights
-                drawn.append(draw_sample(*data, image, _count_for(unit.job)))
+                drawn.append(_sample_of(chunk.take(*region), unit.job))
             tally += chunk.tally
         return with_sample(Gridding.empty(tally), drawn, unit.job)
 
@@ -99,6 +98,13 @@ class MeasureOutliers(Residual):
         limits = spared_limits(spared, samples["time"], samples["frequency"])
         rest = samples[even & (np.abs(samples["value"]) >= limits)]
         return spared, float(samples["weight"][even] @ fluxes[even] / rate), noise_of(rest, rate)
+
+
+def _sample_of(chunk: Chunk, job: Job) -> Samples:
+    def look_up(*places: Indices) -> tuple[Visibilities, NDArray[np.float32]]:
+        return chunk.visibilities[places], chunk.weights[places]
+
+    return draw_sample(chunk.sampling, look_up, job.layout.image, _count_for(job))
 
 
 def _count_for(job: Job) -> int:

@@ -44,6 +44,7 @@ from skyfacet.science.calibration.antenna_sums import (
     UnitAntennaSums,
     blocks_of_shard,
     columns_for,
+    weights_beside,
 )
 from skyfacet.science.calibration.chain import BandpassBins, Floats, flux_of
 from skyfacet.science.calibration.directions import Chain, Direction
@@ -69,8 +70,9 @@ from skyfacet.science.calibration.refinement import (
     refine_fast_terms,
     refine_spectrum,
 )
-from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples, draw_sample
-from skyfacet.science.calibration.subtraction import ResidualRows, Residuals, Subtraction
+from skyfacet.science.calibration.samples import SAMPLE, Indices, Reservoir, Samples, draw_sample
+from skyfacet.science.calibration.subtraction import Block, Residuals, Subtraction
+from skyfacet.science.calibration.sweep import Singles, Swept
 from skyfacet.state.artifacts import StoredGains, StoredImage
 from skyfacet.state.gains import TILE_BYTES, open_gains
 from skyfacet.store import Ref, Store
@@ -324,20 +326,14 @@ class _UnitSums:
         self._sums.begin_chunk(next(self._bundles, None))
         return self._subtraction.residuals(stored, model, partial(self._add, scale))
 
-    def _add(self, scale: float, rows: ResidualRows) -> None:
-        if scale != 1:
-            residuals = rows.residuals + (1 - scale) * rows.model
-            rows = rows._replace(residuals=residuals, model=scale * rows.model, medians=None)
-        if self._refinement.only_measures:  # what the directions add is on the data's scale already
-            rows = rows._replace(corrected=rows.corrected._replace(added=None))
-        for low, high in self._refinement.lines:
-            beside = rows.sampling.frequencies.clip(low, high) != rows.sampling.frequencies
-            rows = rows._replace(
-                weights=rows.weights * beside, heard=rows.heard * beside, medians=None
-            )
-        self._sums.add(rows)
-        if self._refinement.searches:
-            self._samples.append(sample_of(rows, self._refinement.solving, self._refinement.job))
+    def _add(self, scale: float, block: Block) -> Swept:
+        refinement, lines = self._refinement, self._refinement.lines
+        # When it only measures, what the directions add is on the data's scale already.
+        swept = self._sums.add(block, scale, lines, with_added=not refinement.only_measures)
+        if refinement.searches:
+            solving, job = refinement.solving, refinement.job
+            self._samples.append(sample_of(block, swept, solving, job, scale, lines))
+        return swept
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:
         fast, intervals = self._sums.fast_terms(), self._refinement.solving.intervals
@@ -355,12 +351,25 @@ class _UnitSums:
         return terms.__getitem__, sizes
 
 
-def sample_of(rows: ResidualRows, solving: GainSolveSetup, job: Job) -> Samples:
+def sample_of(
+    block: Block,
+    swept: Swept,
+    solving: GainSolveSetup,
+    job: Job,
+    scale: float = 1.0,
+    lines: Sequence[Span] = (),
+) -> Samples:
     """Draw a block's share of the sample, from what a solve would use."""
-    weights = weights_for_solving(solving, rows.weights, rows.sampling)
-    weights = weights * rows.corrected.good.all(axis=1, keepdims=True)
-    count = job.observation.accepted.visibilities
-    return draw_sample(rows.sampling, rows.residuals, weights, job.layout.image, count)
+    sampling, model, gains = block.sampling, block.rows.model, block.rows.gains
+    weights = weights_for_solving(solving, weights_beside(lines, block), sampling)
+
+    def look_up(rows: Indices, channels: Indices) -> tuple[Visibilities, Singles]:
+        assert gains
+        shares = swept.shares_at(rows * sampling.shape[1] + channels) * gains.good.all(axis=1)[rows]
+        residuals = swept.residuals[rows, channels] + (1 - scale) * model[rows, channels]
+        return residuals, weights[rows, channels] * shares
+
+    return draw_sample(sampling, look_up, job.layout.image, job.observation.accepted.visibilities)
 
 
 def _times_of(blocks: list[range]) -> range:

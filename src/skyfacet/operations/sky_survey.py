@@ -35,7 +35,8 @@ from skyfacet.science.calibration.gain_table import SOLUTION, chain_dtype
 from skyfacet.science.calibration.pursuit import FEWEST_SAMPLES, Pursuit
 from skyfacet.science.calibration.samples import SAMPLE, Reservoir, Samples
 from skyfacet.science.calibration.sky_survey import survey
-from skyfacet.science.calibration.subtraction import ResidualRows, Subtraction
+from skyfacet.science.calibration.subtraction import Block, Subtraction
+from skyfacet.science.calibration.sweep import Swept
 from skyfacet.state.artifacts import StoredGains
 from skyfacet.state.gains import TILE_BYTES
 from skyfacet.store import Ref, Store
@@ -132,8 +133,10 @@ class _UnitSample:
     def sent_with(self, gridding: Gridding) -> Gridding:
         return with_sample(gridding, self._drawn, self._job)
 
-    def _draw(self, rows: ResidualRows) -> None:
-        self._drawn.append(sample_of(rows, self._solving, self._job))
+    def _draw(self, block: Block) -> Swept:
+        swept = block.sweep()
+        self._drawn.append(sample_of(block, swept, self._solving, self._job))
+        return swept
 
 
 def with_sample(gridding: Gridding, drawn: Sequence[Samples], job: Job) -> Gridding:

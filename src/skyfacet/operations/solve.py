@@ -277,8 +277,8 @@ class _UnitSums:
         if not self.subtraction.outliers:
             self.sums.add(stored, model)
         found = self.subtraction.residuals(stored, model)
-        if found.shares is not None:
-            self.sums.add(replace(stored, weights=stored.weights * found.shares), model)
+        if (shares := found.shares) is not None:
+            self.sums.add(replace(stored, weights=stored.weights * shares), model)
         return found
 
     def terms(self) -> tuple[Callable[[int], Any], list[int]]:

@@ -1,53 +1,30 @@
-"""The loops over samples that a chain of gains needs, from transform/native/gain_loops.cpp.
-
-`basis` is always `chain.fast_basis`, as [term, channel]. `logarithms` are the coefficients of
-g_p conj(g_q) in it, as [row, term].
-"""
+"""The loops over samples that a chain of gains needs, from transform/native/gain_loops.cpp."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-def divide_by_gains(
-    data: NDArray,
-    logarithms: NDArray,
-    basis: NDArray,
-    antennas: NDArray,
-    bandpass: NDArray,
-    bins: NDArray,
-    offsets: NDArray,
-    /,
-) -> NDArray[np.complex64]:
-    """Divide [row, channel] data by the fast gains and the bandpass.
+from skyfacet.science.calibration.sweep import BinnedRows, Limits, RowGains, Rows, Summing
 
-    `antennas` is [row, 2]. `bandpass` is [antenna, bin, (logarithm, slope)], and may have no bins.
-    Each channel has one of `bins`, and one of `offsets` by which to multiply the slope.
-    """
+def use_instruction_set(name: str) -> None:
+    """Choose one of `transform._native.instruction_sets`. The default is the widest."""
 
-def predict_direction(
-    paths: NDArray,
-    waves: NDArray,
-    spectra: NDArray,
-    logarithms: NDArray,
-    basis: NDArray,
-    totals: NDArray[np.complex64],
-    inside: bool,
-) -> NDArray[np.complex64]:
-    """Return the [row, channel] visibilities of some points, times their gains.
+def sweep(
+    rows: Rows, gains: RowGains | None, limits: Limits | None, summing: Summing | None, /
+) -> tuple[
+    NDArray[np.complex64], NDArray[np.int64], NDArray[np.float32], list[NDArray[np.float32]]
+]:
+    """Return the fields of a `Swept`. Sums need gains."""
 
-    `paths` is [row, point] in metres, `waves` [channel] in turns for each metre, and `spectra`
-    [point, channel] in Jy. The result is added to `totals[0]`. If the points are `inside` the
-    image, their visibilities without the gains are added to `totals[1]`.
-    """
+def total_weights(weights: NDArray, /) -> NDArray[np.float64]:
+    """Return the sum of each row's weights, and the number that are not 0, as [2, row]."""
 
-def sum_along_rows(
-    residuals: NDArray, weights: NDArray, sky: NDArray, basis: NDArray, /
-) -> NDArray[np.float32]:
-    """Sum [row, channel] samples over the channels, as the first 12 columns of `antenna_sums`."""
+def add_to_bandpass(
+    rows: BinnedRows,
+    cross: NDArray[np.float64],
+    power: NDArray[np.float64],
+    misfits: NDArray[np.float64],
+) -> tuple[float, float]:
+    """Add some rows to those three of the `SlowSums`, and return what they add to its scatter.
 
-def sum_in_bins(
-    residuals: NDArray, weights: NDArray, sky: NDArray, starts: NDArray, /
-) -> NDArray[np.float32]:
-    """Sum W R conj(J) and W |J|^2 over runs of channels that begin at `starts`, which ascend.
-
-    The result is [row, (real, imaginary, power), run].
+    `cross` is given as [antenna, bin x (real, imaginary)].
     """

@@ -11,6 +11,7 @@ for each antenna and bin, over all times. Nothing here grows with the number of 
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -19,21 +20,27 @@ import scipy
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Sampling
-from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, _loops, loudness
+from skyfacet.science.calibration import GainSolveSetup, SolutionIntervals, Span, _loops, loudness
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     SPECTRUM_TERMS,
     BandpassBins,
     Floats,
-    Visibilities,
     band_position,
-    fast_basis,
-    flux_of,
 )
 from skyfacet.science.calibration.gain_sums import IntervalLocator, scaled_weights, tapered_weights
 from skyfacet.science.calibration.gain_table import ChainTable, same_rows
 from skyfacet.science.calibration.loudness import LENGTHS, LEVEL_SUMS
-from skyfacet.science.calibration.subtraction import ResidualRows
+from skyfacet.science.calibration.subtraction import Block
+from skyfacet.science.calibration.sweep import (
+    BinnedRows,
+    Edges,
+    RowGains,
+    Singles,
+    Summing,
+    Swept,
+    edges_of,
+)
 
 BLOCK_SOLUTIONS = 2**14
 """The most antennas times intervals that are fitted together, on one facet."""
@@ -64,7 +71,6 @@ BINNED_POWER, ROWS, PLACE, WEIGHT, LOG_POWER = -6, -5, slice(-4, -2), -2, -1
 _MAX_MISFIT = 12.0  # in medians: Gaussian noise passes this in one row of 4,000
 _MIN_ROWS_FOR_MEDIAN = 16
 _COLUMNS_AT_ONCE = 16
-_MAX_SPECTRUM_RUNS = 64  # of channels in one chunk, that are summed for the spectrum of a source
 _BALANCE = 2.0  # a row counts for no more than one with this many times the typical power
 
 
@@ -167,8 +173,37 @@ class _OpenRows:
     parts: NDArray[np.float32]  # [part, row, column], without the squares
     shared: Floats  # [row, (W, W |M|^2, W with the outliers)]
     binned: NDArray[np.float32]  # [row, (real, imaginary), delay bin]
-    heard: NDArray[np.float32]  # [row], the weight in its first chunk, with that of the outliers
+    heard: Floats  # [row], the weight in its first chunk, with that of the outliers
     levels: Floats  # [row, LEVEL_SUMS]
+
+
+class _Channels(NamedTuple):
+    """How the sums over some channels are gathered."""
+
+    bin_edges: Edges  # of their runs in one bin of the bandpass
+    bins: NDArray[np.intp]  # [run]
+    delay_edges: Edges  # likewise for the `DELAY_BINS`
+    delays: NDArray[np.intp]
+    powers: Floats  # [channel, power], of their `band_position`
+
+
+@lru_cache(4)
+def _channels(band: Span, bandpass: BandpassBins, packed_frequencies: bytes) -> _Channels:
+    frequencies = np.frombuffer(packed_frequencies)
+    bins = bandpass.of(frequencies) if len(bandpass) else np.zeros(0, np.intp)
+    x = band_position(band, frequencies)
+    delays = ((x.astype(np.float32) + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
+    edges, delay_edges = edges_of(bins), edges_of(delays)
+    powers = np.vander(x, 2 * SPECTRUM_TERMS - 1, True)
+    return _Channels(edges, bins[edges[:-1]], delay_edges, delays[delay_edges[:-1]], powers)
+
+
+def weights_beside(lines: Sequence[Span], block: Block) -> Singles:
+    """Return a block's [row, channel] weights, but with 0 at the frequencies of these lines."""
+    weights, frequencies = block.rows.weights, block.sampling.frequencies
+    for low, high in lines:
+        weights = weights * (frequencies.clip(low, high) != frequencies)
+    return weights
 
 
 class UnitAntennaSums:
@@ -205,47 +240,63 @@ class UnitAntennaSums:
             self._close_all_rows()
         self._bundle = bundle
 
-    def add(self, rows: ResidualRows) -> None:
-        """Add one block of a chunk. Rows that go on from the chunk before keep their sums.
+    def add(
+        self, block: Block, scale: float = 1.0, lines: Sequence[Span] = (), with_added: bool = True
+    ) -> Swept:
+        """Sweep one block of a chunk, and add it. Rows that go on from the last keep their sums.
 
         Those of a halved chunk do not, so that it makes no difference where a plan cuts that.
+
+        Args:
+            block: The rows, which must have their gains.
+            scale: As for `Summing`.
+            lines: Frequencies that have no say, in Hz.
+            with_added: As for `Summing`.
         """
-        number, sampling, residuals, _, model, corrected, heard, medians, shares = rows
-        medians = loudness.median_sizes(residuals, heard) if medians is None else medians
+        number, sampling, rows, limits, medians = block
+        assert rows.gains
+        heard = weights_beside(lines, block)
+        if medians is None or scale != 1 or lines:
+            left = rows.glimpse.residuals + (1 - scale) * rows.glimpse.model
+            medians = loudness.median_sizes(left, heard[:, :: loudness.median_step(heard.shape[1])])
         heard = scaled_weights(self._solving, heard)
         medians = medians * np.float32(math.sqrt(self._solving.weight_scale))
         levels = loudness.level_terms(loudness.levels_of(medians, heard))
-        block = -1 if number is None else number
-        earlier = self._open.get(block)
+
+        packed = np.asarray(sampling.frequencies, float).tobytes()
+        channels, used = _channels(self._table.band, self._bins, packed), rows.gains.good.all(1)
+        weights = tapered_weights(self._solving, heard, sampling)
+        edges = channels.bin_edges, channels.delay_edges
+        swept = rows.sweep(limits, Summing(weights, used, *edges, scale, with_added))
+        assert swept.sums
+        parts, totals, by_bin, by_delay, by_channel = swept.sums
+        shared = np.column_stack([totals[:, 0], parts[0, :, POWER.start], totals[:, 1]])
+
+        place = -1 if number is None else number
+        earlier = self._open.get(place)
         if earlier and (number is None or not same_rows(earlier.sampling, sampling)):
-            self._close_rows(self._open.pop(block))
-        tapered = tapered_weights(self._solving, heard, sampling)
-        weights = tapered if shares is None else tapered * shares
-        rest = model if corrected.patches is None else model - corrected.patches
-        whole = model if corrected.added is None else model + corrected.added
-        basis = fast_basis(self._table.band, sampling.frequencies).astype(np.float32)
-        skies = [rest, *corrected.seen, whole] if corrected.seen else [rest]
-        parts = np.array([_loops.sum_along_rows(residuals, weights, sky, basis) for sky in skies])
-        shared = np.column_stack([weights @ basis[0], parts[0, :, POWER.start], tapered @ basis[0]])
-        if block in self._open:
-            self._open[block].parts += parts
-            self._open[block].shared += shared
-            self._open[block].levels += levels
+            self._close_rows(self._open.pop(place))
+        if place in self._open:
+            self._open[place].parts += parts
+            self._open[place].shared += shared
+            self._open[place].levels += levels
         else:
             binned = np.zeros((len(shared), 2, DELAY_BINS), np.float32)
-            own = corrected.good, parts, shared.astype(float), binned
-            self._open[block] = _OpenRows(sampling, *own, heard @ basis[0], levels.copy())
-        bins = ((basis[1] + 1) * (DELAY_BINS / 2)).astype(int).clip(0, DELAY_BINS - 1)
-        starts = np.flatnonzero(np.diff(bins, prepend=-1))
-        runs = _loops.sum_in_bins(residuals, weights, whole, starts)
-        runs[:, 0] += runs[:, 2]
-        for run, place in enumerate(bins[starts]):
-            self._open[block].binned[..., place] += runs[:, :2, run]
-        used = np.asarray(corrected.good.all(axis=1), np.float32)
-        self.slow.levels += loudness.sums_by_length(sampling.uvw, levels * used[:, None])
+            own = rows.gains.good, parts, shared.astype(float), binned
+            self._open[place] = _OpenRows(sampling, *own, _loops.total_weights(heard)[0], levels)
+        by_delay[..., 0] += by_delay[..., 2]
+        for run, delay in enumerate(channels.delays):
+            self._open[place].binned[..., delay] += by_delay[:, run, :2]
+
+        slow = self.slow
+        slow.levels += loudness.sums_by_length(sampling.uvw, levels * used[:, None])
         if len(self._bins):
-            self._add_bandpass(sampling, residuals, weights, whole, used * self._balance(shared))
-        self._add_spectra(sampling, residuals, weights, corrected.seen, used)
+            factors = used * self._balance(shared)
+            in_bins = BinnedRows(by_bin, factors, rows.gains.antennas, channels.bins)
+            bandpass = slow.cross.view(float), slow.power, slow.misfits
+            slow.scatter += _loops.add_to_bandpass(in_bins, *bandpass)
+        self._add_spectra(rows.gains, by_channel, channels.powers)
+        return swept
 
     def fast_terms(self) -> FastTerms:
         """Return the sums of everything that has been added."""
@@ -266,61 +317,14 @@ class UnitAntennaSums:
         most = self._max_power * weight
         return np.divide(most, power, out=np.ones_like(most), where=(power > most) & (most > 0))
 
-    def _add_bandpass(
-        self,
-        sampling: Sampling,
-        residuals: Visibilities,
-        weights: NDArray[np.float32],
-        model: Visibilities,
-        factors: NDArray[np.float32],
-    ) -> None:
-        assert sampling.antennas is not None
-        bins = self._bins.of(sampling.frequencies)
-        starts = np.flatnonzero(np.diff(bins, prepend=-1))
-        sums = _loops.sum_in_bins(residuals, weights, model, starts)
-        roots = np.sqrt(sums[:, 2])
-        misfits = np.divide(np.hypot(sums[:, 0], sums[:, 1]), roots, out=roots, where=roots > 0)
-        by_bin = factors @ (sums[:, 2] > 0), factors @ np.square(misfits, dtype=float)
-        np.add.at(self.slow.misfits.T, bins[starts], np.transpose(by_bin))
-        sums *= factors[:, None, None]
-        power = float(sums[:, 2].sum())
-        cross = sums[:, :2] * np.float32(
-            1 / math.sqrt(power or 1)
-        )  # so that squares cannot overflow
-        self.slow.scatter += float(np.vdot(cross, cross)) * power, power
-        for sign, antennas in zip((1j, -1j), sampling.antennas.T, strict=True):
-            distinct, adding = _summing_matrix(antennas, np.ones_like(factors))
-            totals = (
-                (adding @ sums.reshape(len(sums), -1)).reshape(-1, 3, len(starts)).astype(float)
-            )
-            cells = (distinct.astype(np.intp)[:, None] * len(self._bins) + bins[starts]).ravel()
-            np.add.at(self.slow.cross.ravel(), cells, (totals[:, 0] + sign * totals[:, 1]).ravel())
-            np.add.at(self.slow.power.ravel(), cells, totals[:, 2].ravel())
-
-    def _add_spectra(
-        self,
-        sampling: Sampling,
-        residuals: Visibilities,
-        weights: NDArray[np.float32],
-        seen: Sequence[Visibilities],
-        used: NDArray[np.float32],
-    ) -> None:
-        band, frequencies = self._table.band, sampling.frequencies
-        starts = np.arange(0, len(frequencies), math.ceil(len(frequencies) / _MAX_SPECTRUM_RUNS))
-        middles = np.add.reduceat(frequencies, starts) / np.diff(starts, append=len(frequencies))
-        powers = np.vander(band_position(band, middles), 2 * SPECTRUM_TERMS - 1, True)
-        for sums, direction, sky in zip(
-            self.slow.spectra, self._table.directions, seen, strict=True
-        ):
-            if not direction.inside:
-                flux, runs = (
-                    flux_of(direction, band, middles),
-                    _loops.sum_in_bins(residuals, weights, sky, starts),
-                )
-                inverse = np.divide(1, flux, out=np.zeros_like(flux), where=flux != 0)
-                cross, _, power = np.tensordot(used, runs, 1)
-                sums[:SPECTRUM_TERMS] += (cross * inverse) @ powers[:, :SPECTRUM_TERMS]
-                sums[SPECTRUM_TERMS:] += (power * inverse**2) @ powers
+    def _add_spectra(self, gains: RowGains, by_channel: Singles, powers: Floats) -> None:
+        for direction in np.flatnonzero(~gains.inside):
+            points = slice(*gains.point_edges[direction : direction + 2])
+            flux = gains.spectra[points].sum(axis=0, dtype=float)
+            inverse = np.divide(1, flux, out=np.zeros_like(flux), where=flux != 0)
+            (cross, power), sums = by_channel[direction], self.slow.spectra[direction]
+            sums[:SPECTRUM_TERMS] += (cross * inverse) @ powers[:, :SPECTRUM_TERMS]
+            sums[SPECTRUM_TERMS:] += (power * inverse**2) @ powers
 
     def _close_rows(self, each: _OpenRows) -> None:
         """Add the sums along some rows to both of their antennas."""

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,13 +17,11 @@ from skyfacet.science.calibration import (
     SolutionIntervals,
     Span,
     WindowLimits,
-    _loops,
 )
 from skyfacet.science.calibration.chain import (
     FAST_TERMS,
     BandpassBins,
     Floats,
-    Visibilities,
     fast_basis,
     paths_of,
     spectra_of,
@@ -31,6 +29,7 @@ from skyfacet.science.calibration.chain import (
 from skyfacet.science.calibration.directions import Direction, UsualLevels
 from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans, find_times
 from skyfacet.science.calibration.loudness import Expected, expected
+from skyfacet.science.calibration.sweep import RowGains, Rows, blank_model
 
 SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 """The record of one antenna's gain, signal to noise and flag in one interval. A flagged gain
@@ -42,6 +41,7 @@ BLOCK_ROWS = 2**13
 _FREQUENCIES_WITHOUT_BANDPASS = 17
 _MAX_ROWS_IN_MEAN = 64  # the mean only starts a fit, and every gridder has to read them
 _MEANS_KEPT = 2**14  # solutions
+_BANDS_KEPT = 4  # sets of channels
 _EDGE_SECONDS = 1e-5  # ten times the rounding of a time
 _MAX_LOG_AMPLITUDE = 20.0  # a baseline has two gains, each of two terms, and exp(89) overflows
 
@@ -115,7 +115,7 @@ def _mean_solutions(rows: Iterable[NDArray[np.void]], directions: int) -> NDArra
 
 
 def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
-    """Cut a chunk's rows into even blocks whose temporary arrays stay in the cache."""
+    """Cut a chunk's rows into even blocks, which bound the memory of temporary arrays."""
     rows, channels = shape
     count = min(max(-(-rows * channels // BLOCK_SAMPLES), -(-rows // BLOCK_ROWS)), rows)
     return (slice(rows * index // count, rows * (index + 1) // count) for index in range(count))
@@ -124,16 +124,6 @@ def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
 def same_rows(one: Sampling, other: Sampling) -> bool:
     names = "times", "antennas", "uvw"
     return all(np.array_equal(getattr(one, name), getattr(other, name)) for name in names)
-
-
-class CorrectedRows(NamedTuple):
-    """Some rows after correction by a chain of gains, with what was subtracted from them."""
-
-    visibilities: Visibilities  # [row, channel]; a flagged gain is taken to be 1
-    good: NDArray[np.bool_]  # [row, 2], whether each antenna's gain is unflagged
-    seen: Sequence[Visibilities] = ()  # E_p conj(E_q) S, for each direction
-    patches: Visibilities | None = None  # the sum of S, for the directions inside the image
-    added: Visibilities | None = None  # to the model by all the directions, and so subtracted
 
 
 class GainTable:
@@ -283,7 +273,9 @@ class ChainTable(GainTable):
         [self.band] = intervals.bands
         self.bins, self.directions, self.levels = bins, directions, levels
         self.bandpass = bandpass if bandpass is not None and bandpass.any() else None
-        self._last_rows: tuple[Sampling, NDArray[np.bool_], NDArray[np.complex64]] | None = None
+        self._last_rows: tuple[Sampling, dict[str, Any]] | None = None
+        self._points = [point for each in directions for point in each.points]
+        self._at_channels = lru_cache(_BANDS_KEPT)(self._parts_for_channels)
         self._sloped = np.zeros((0, 0, 2), np.complex64)
         if self.bandpass is not None:
             self._sloped = bins.with_slopes(self.bandpass)
@@ -352,31 +344,16 @@ class ChainTable(GainTable):
         """Divide a chunk by the gains, and subtract what the directions add to the model."""
         visibilities, good = np.empty(chunk.sampling.shape, np.complex64), []
         for rows in row_blocks(chunk.sampling.shape):
-            corrected = self.correct_rows(chunk.take(rows))
-            visibilities[rows] = corrected.visibilities
-            good.append(corrected.good)
+            data, gains = chunk.visibilities[rows], self.of_rows(chunk.sampling.take(rows))
+            ones = np.broadcast_to(np.float32(1), data.shape)  # flagged samples are corrected too
+            visibilities[rows] = Rows(data, ones, blank_model(data.shape), gains).residuals
+            good.append(gains.good)
         return replace(without_flagged_rows(chunk, np.concatenate(good)), visibilities=visibilities)
 
-    def correct_rows(self, block: Chunk) -> CorrectedRows:
-        """Correct one of a chunk's `row_blocks`."""
-        sampling, frequencies = block.sampling, block.sampling.frequencies
-        assert sampling.antennas is not None
-        good, products = self._gains_of_rows(sampling)
-        basis = fast_basis(self.band, frequencies).astype(np.float32)
-        bandpass = sampling.antennas, self._sloped, *self._places_in_bandpass(frequencies)
-        values = _loops.divide_by_gains(block.visibilities, products[0], basis, *bandpass)
-        if not self.directions:
-            return CorrectedRows(values, good)
-        totals, waves = np.zeros((2, *sampling.shape), np.complex64), frequencies / SPEED_OF_LIGHT
-        seen = []
-        for each, own in zip(self.directions, products[1:], strict=True):
-            spectra = spectra_of(each.points, self.band, frequencies)
-            points = paths_of(each.points, sampling.uvw), waves, spectra
-            seen.append(_loops.predict_direction(*points, own, basis, totals, each.inside))
-        added, patches = totals
-        added -= patches
-        values -= added
-        return CorrectedRows(values, good, seen, patches, added)
+    def of_rows(self, sampling: Sampling) -> RowGains:
+        """Look up the gains of one of a chunk's `row_blocks`."""
+        channels = self._at_channels(np.asarray(sampling.frequencies, float).tobytes())
+        return RowGains(**self._parts_for_rows(sampling), **channels)
 
     def expected(self, sampling: Sampling) -> Expected | None:
         """Return how large the residuals of data like these rows were, if that is known."""
@@ -384,16 +361,35 @@ class ChainTable(GainTable):
             return None
         return expected(self.levels, sampling.uvw, self._solutions(sampling)["levels"])
 
-    def _gains_of_rows(self, sampling: Sampling) -> tuple[NDArray[np.bool_], NDArray[np.complex64]]:
-        """Return which antennas are good, as [row, 2], and the fast coefficients of g_p conj(g_q),
-        as [1 + direction, row, term]. Successive chunks often have the same rows."""
+    def _parts_for_rows(self, sampling: Sampling) -> dict[str, Any]:
+        """Return some fields of `RowGains`. Successive chunks often have the same rows."""
         last = self._last_rows
         if not (last and same_rows(last[0], sampling)):
             solutions = self._solutions(sampling)
             logarithms = logarithms_of(solutions, len(self.directions))
-            products = (logarithms[:, 0] + logarithms[:, 1].conj()).swapaxes(0, 1).copy()
-            last = self._last_rows = sampling, solutions["flag"] == Flag.GOOD, products
-        return last[1], last[2]
+            fields = {
+                "good": solutions["flag"] == Flag.GOOD,
+                "antennas": sampling.antennas,
+                "logarithms": (logarithms[:, 0] + logarithms[:, 1].conj()).swapaxes(0, 1).copy(),
+                "paths": paths_of(self._points, sampling.uvw),
+            }
+            last = self._last_rows = sampling, fields
+        return last[1]
+
+    def _parts_for_channels(self, packed_frequencies: bytes) -> dict[str, Any]:
+        """Return the other fields of `RowGains`."""
+        frequencies = np.frombuffer(packed_frequencies)
+        bins, offsets = self._places_in_bandpass(frequencies)
+        return {
+            "basis": fast_basis(self.band, frequencies).astype(np.float32),
+            "waves": frequencies / SPEED_OF_LIGHT,
+            "spectra": spectra_of(self._points, self.band, frequencies).astype(np.float32),
+            "offsets": offsets.astype(np.float32),
+            "channel_bins": bins,
+            "bandpass": self._sloped,
+            "point_edges": np.cumsum([0, *(len(each.points) for each in self.directions)]),
+            "inside": np.array([each.inside for each in self.directions], bool),
+        }
 
     def _solutions(self, sampling: Sampling) -> NDArray[np.void]:
         """Look up the solutions of each row's two antennas, as [row, 2]."""

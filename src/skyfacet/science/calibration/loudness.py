@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.levels import row_medians
+from skyfacet.science.calibration import _loops
 from skyfacet.science.calibration.chain import Floats, Visibilities
 from skyfacet.science.calibration.directions import UsualLevels
 
@@ -33,15 +34,21 @@ class Expected(NamedTuple):
     inflation: float  # as in `UsualLevels`
 
 
+def median_step(channels: int) -> int:
+    """Return how many channels apart those are that give the median of a row of this many."""
+    return -(-channels // _CHANNELS_FOR_MEDIAN)
+
+
 def median_sizes(residuals: Visibilities, weights: NDArray[np.float32]) -> NDArray[np.float32]:
     """Return each row's median of |R| sqrt(W), or 0 if it has no weight."""
-    some = np.s_[:, :: -(-residuals.shape[1] // _CHANNELS_FOR_MEDIAN)]
+    some = np.s_[:, :: median_step(residuals.shape[1])]
     return row_medians(np.abs(residuals[some]) * np.sqrt(weights[some]), weights[some] > 0)
 
 
 def levels_of(medians: NDArray[np.float32], weights: NDArray[np.float32]) -> Floats:
     """Return the [row, 2] levels of rows that have these `median_sizes` and weights."""
-    mean = weights.sum(axis=1, dtype=float) / np.count_nonzero(weights, axis=1).clip(1)
+    totals, counts = _loops.total_weights(weights)
+    mean = totals / counts.clip(1)
     return np.column_stack([medians, medians / np.sqrt(mean.clip(1e-300))])
 
 

@@ -11,7 +11,6 @@ nor the plan changes it. See docs/calibration.md.
 """
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
 import numpy as np
 import scipy
@@ -21,8 +20,11 @@ from numpy.typing import NDArray
 from skyfacet.data.levels import NEAREST, NEIGHBOURS, row_medians
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.loudness import Expected, levels_of, median_sizes
+from skyfacet.science.calibration.sweep import Limits, Rows
 
 _KEPT, _GONE = 0.8, 1.2  # the excesses at which a share leaves 1, and reaches 0
+
+_LARGEST = float(np.finfo(np.float32).max)
 
 _LONG_BURST = 4  # dumps, which are most of the nearest rows
 _NO_GAP = 1.5  # dumps: the sky may change freely during a longer pause
@@ -35,22 +37,9 @@ _TOO_LARGE_FOR_GAINS = 2.5
 although an image is better without it."""
 
 
-class Outliers(NamedTuple):
-    """The shares that are kept of a block of rows. One under a half counts as rejected."""
-
-    samples: NDArray[np.float32]  # [row, channel], in both gains and images
-    rows: NDArray[np.float32]  # [row], the most that images keep
-    medians: NDArray[np.float32]  # [row], the `median_sizes` by which they were judged
-
-    @property
-    def in_images(self) -> NDArray[np.float32]:
-        return np.minimum(self.samples, self.rows[:, None])
-
-
-def find_outliers(
-    residuals: NDArray[np.complex64],
-    weights: NDArray[np.float32],
-    model: NDArray[np.complex64] | None,
+def find_limits(
+    block: Rows,
+    has_model: bool,
     uvw: NDArray[np.float64],
     threshold: float,
     times: NDArray[np.float64] | None = None,
@@ -58,13 +47,14 @@ def find_outliers(
     levels: Callable[[], NDArray[np.float32]] | None = None,
     expected: Expected | None = None,
     levels_hold: bool = False,
-) -> Outliers:
-    """Find samples that stand out from their row, and rows that stand out from their neighbours.
+) -> tuple[Limits, NDArray[np.float32]]:
+    """Find how far a sample may stand out from its row, and the rows that stand out from others.
+
+    Returns the rule that a sweep applies to each sample, and the `median_sizes` of the rows.
 
     Args:
-        residuals: [row, channel], Jy, all finite.
-        weights: [row, channel]. A sample of weight 0 is never an outlier.
-        model: [row, channel], Jy. Without one, whole rows are not judged.
+        block: The rows. A sample of weight 0 is never an outlier.
+        has_model: Without one, whole rows are not judged.
         uvw: [row, 3], metres.
         threshold: In medians of |residual| sqrt(weight).
         times: [row], by which the redundant baselines of one dump are recognised.
@@ -74,7 +64,8 @@ def find_outliers(
         levels_hold: Whether the model is no worse than that pass's, so that few rows can be judged
             by its levels alone.
     """
-    medians = median_sizes(residuals, weights)
+    weights, model = block.weights, block.model
+    medians = median_sizes(block.glimpse.residuals, block.glimpse.weights)
     typical, high = np.full((2, len(medians)), np.inf, np.float32)
     weighted = np.flatnonzero(medians > 0)
     places = uvw[:, :2] * np.where(uvw[:, 1:2] < 0, -1, 1)
@@ -86,10 +77,10 @@ def find_outliers(
         voters, votes, ranks = voters[order], votes[order], np.argsort(order)[groups]
         for level, percentile in ((typical, 50), (high, 75)):
             level[weighted] = scipy.ndimage.percentile_filter(votes, percentile, NEIGHBOURS)[ranks]
-    sizes = np.abs(residuals) * np.sqrt(weights)
-    samples = _share(sizes / (threshold * np.maximum(medians, typical)[:, None]))
-    if model is None or not len(weighted):
-        return Outliers(samples, np.ones_like(medians), medians)
+    scales = _ratio(np.ones(1), threshold * np.maximum(medians, typical)).clip(max=_LARGEST)
+    limits = Limits((_KEPT, _GONE), scales.astype(np.float32), *np.ones((3, len(scales)), "f4"))
+    if not (has_model and len(weighted)):
+        return limits, medians
 
     rows, lasting = _ratio(medians, threshold * high), np.zeros(len(medians))
     if len(suspects := np.flatnonzero(rows > _KEPT)):
@@ -99,7 +90,7 @@ def find_outliers(
         rows[suspects] = np.minimum(rows[suspects], near)
     are_few = len(weighted) < NEIGHBOURS
     if levels and are_few:
-        data = np.abs(np.where(weights > 0, residuals + model, 0)) * np.sqrt(weights)
+        data = np.abs(np.where(weights > 0, block.residuals + model, 0)) * np.sqrt(weights)
         loud = _loud_in_chunk(medians, row_medians(data, weights > 0), levels(), threshold)
         rows = np.maximum(rows, loud)
     if times is not None and antennas is not None:
@@ -110,7 +101,7 @@ def find_outliers(
     too_large = _above_model(medians[suspects], model[suspects], weights[suspects])
     # A lesser burst may be a jump in a gain, which images must show until it has been solved for.
     everywhere = np.minimum(either[suspects], too_large)
-    samples[suspects] = np.minimum(samples[suspects], _share(everywhere)[:, None])
+    limits.caps[suspects] = _share(everywhere)
     rows[suspects] = np.maximum(rows[suspects], everywhere)
     if expected:
         raised = (levels_of(medians, weights) / expected.levels).min(axis=1) / threshold
@@ -119,13 +110,14 @@ def find_outliers(
             # A jet makes every antenna loud while a fan beam lies along it, but smoothly.
             fan = np.flatnonzero((still > _KEPT) & _have_fan_beam(places, times))
             too_large = _above_model(medians[fan], model[fan], weights[fan])
-            rough = still[fan] * _ratio(_roughness(residuals[fan], weights[fan]), medians[fan])
+            roughness = _roughness(block.residuals[fan], weights[fan]) if len(fan) else medians[:0]
+            rough = still[fan] * _ratio(roughness, medians[fan])
             still[fan] = np.minimum(still[fan], np.max([lasting[fan], too_large, rough], axis=0))
         rows = np.maximum(rows, np.maximum(still, raised * (levels_hold and are_few)))
         # In a solve such rows count by the inverse of their variance, so they still get gains.
         suspects = np.flatnonzero(still > _KEPT)
-        samples[suspects] *= (_KEPT / still[suspects, None]) ** 2
-    return Outliers(samples, _share(rows), medians)
+        limits.factors[suspects] = (_KEPT / still[suspects]) ** 2
+    return limits._replace(images=_share(rows)), medians
 
 
 def spared_limits(

@@ -4,6 +4,7 @@ Sources that no model image can hold are looked for in it: see `pursuit`.
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -34,6 +35,7 @@ SHORT = 0.3
 _WIDEST = 1.0  # radians, beyond which the corners come too near the horizon
 
 Samples = NDArray[np.void]
+Indices = NDArray[np.int64]
 
 
 def search_geometry(
@@ -46,8 +48,7 @@ def search_geometry(
 
 def draw_sample(
     sampling: Sampling,
-    residuals: Visibilities,
-    weights: NDArray[np.float32],
+    look_up: Callable[[Indices, Indices], tuple[Visibilities, NDArray[np.float32]]],
     image: ImageGeometry,
     visibilities: int,
 ) -> Samples:
@@ -55,25 +56,24 @@ def draw_sample(
 
     Args:
         sampling: The block's coordinates.
-        residuals: [row, channel], Jy.
-        weights: [row, channel].
+        look_up: Gives the residuals in Jy, and the weights, at some rows and channels.
         image: The image of the pass.
         visibilities: How many there are in the whole pass.
     """
     rate = SAMPLES / visibilities
     oversampled = max((search_geometry(image).pixel / image.pixel / 4) ** 2, 2) * rate
     seed = sampling.window, sampling.first_channel, *sampling.uvw[0].copy().view(np.uint64).tolist()
-    random = np.random.default_rng(seed)
-    count = random.binomial(residuals.size, min(oversampled, 1))
-    places = random.choice(residuals.size, count, replace=False, shuffle=False)
-    rows, channels = np.divmod(places, residuals.shape[1])
+    random, size = np.random.default_rng(seed), math.prod(sampling.shape)
+    count = random.binomial(size, min(oversampled, 1))
+    places = random.choice(size, count, replace=False, shuffle=False)
+    rows, channels = np.divmod(places, sampling.shape[1])
     samples = np.empty(count, SAMPLE)
     samples["rank"] = random.random(count) * min(oversampled, 1)
     samples["time"] = 0 if sampling.times is None else sampling.times[rows]
     samples["antennas"] = 0 if sampling.antennas is None else sampling.antennas[rows]
     samples["frequency"] = sampling.frequencies[channels]
     samples["uvw"] = sampling.uvw[rows] * (samples["frequency"] / SPEED_OF_LIGHT)[:, None]
-    samples["value"], samples["weight"] = residuals[rows, channels], weights[rows, channels]
+    samples["value"], samples["weight"] = look_up(rows, channels)
     wanted = (samples["rank"] < rate) | _is_short(samples, image)
     return samples.compress(wanted & (samples["weight"] > 0))
 

@@ -1,6 +1,6 @@
 """From a stored chunk to its residual: correct it, subtract the sky, and reject outliers."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import NamedTuple
@@ -15,40 +15,60 @@ from skyfacet.science.calibration.chain import Visibilities
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.gain_table import (
     ChainTable,
-    CorrectedRows,
     GainTable,
     row_blocks,
     without_flagged_rows,
 )
-from skyfacet.science.calibration.outliers import (
-    Outliers,
-    find_outliers,
-    spared_limits,
-    spared_shares,
-)
+from skyfacet.science.calibration.outliers import find_limits, spared_limits, spared_shares
+from skyfacet.science.calibration.sweep import Limits, Rows, Singles, Swept, blank_model
 
 
-class ResidualRows(NamedTuple):
-    """One block of a chunk's residuals, as a solver wants them. Arrays are [row, channel]."""
+class Block(NamedTuple):
+    """One block of a chunk's rows, whose outliers have their limits."""
 
     number: int | None  # among the chunk's blocks, or None if it is of a chunk that is halved
     sampling: Sampling
-    residuals: Visibilities  # all finite
-    weights: NDArray[np.float32]  # 0 off the grid and for outliers, but not for flagged gains
-    model: Visibilities
-    corrected: CorrectedRows
-    heard: NDArray[np.float32]  # the weights with those of the outliers
-    medians: NDArray[np.float32] | None = None  # [row], their `median_sizes`, if those are at hand
-    shares: NDArray[np.float32] | None = None  # of `heard`, that make the `weights`
+    rows: Rows  # whose weights are 0 off the grid, but not for flagged gains
+    limits: Limits | None = None
+    medians: Singles | None = None  # [row], the `median_sizes`, if they were needed for the limits
+
+    def sweep(self) -> Swept:
+        return self.rows.sweep(self.limits)
+
+
+class Losses(NamedTuple):
+    """The samples of a chunk that lose something as outliers."""
+
+    rows: NDArray[np.int64]
+    channels: NDArray[np.int64]
+    shares: Singles  # that they keep of their weights in a solve
+    are_outliers: NDArray[np.bool_]  # whether they lost `least_lost` of their residuals
 
 
 class Residuals(NamedTuple):
     """A chunk's residuals, with its stored weights except where a gain is flagged."""
 
     chunk: Chunk
-    shares: NDArray[np.float32] | None = None  # [row, channel], of their weights in a solve
+    losses: Sequence[Losses] | None = None  # of each block, if outliers were looked for
     rejected: float = 0.0  # samples, each by the share of its residual that was taken away
-    outliers: NDArray[np.bool_] | None = None  # [row, channel], those that lost `least_lost`
+
+    @property
+    def shares(self) -> Singles | None:
+        """The share of each sample's weight that counts in a solve, as [row, channel]."""
+        return self._in_full("shares", np.float32(1))
+
+    @property
+    def outliers(self) -> NDArray[np.bool_] | None:
+        """Which samples lost `least_lost` of their residuals, as [row, channel]."""
+        return self._in_full("are_outliers", np.False_)
+
+    def _in_full(self, name: str, usual: np.generic) -> NDArray | None:
+        if self.losses is None:
+            return None
+        out = np.full(self.chunk.sampling.shape, usual)
+        for each in self.losses:
+            out[each.rows, each.channels] = getattr(each, name)
+        return out
 
 
 @dataclass(frozen=True)
@@ -57,13 +77,13 @@ class Subtraction:
 
     image: ImageGeometry
     gains: GainTable | None = None
-    outliers: float = 0.0  # the threshold of `find_outliers`, or 0 to keep every sample
+    outliers: float = 0.0  # the threshold of `find_limits`, or 0 to keep every sample
     spared: tuple[Spared, ...] = ()  # where outliers are sky, which only solves leave out
     only_outliers: bool = False  # what would be taken away is kept, and nothing else
     least_lost: float = 0.5  # of its residual, for a sample to be listed. It changes no value
     min_uv: float = 0.0
     """Wavelengths. A shorter sample keeps its residual, which may be sky that the model lacks."""
-    levels_hold: bool = False  # as for `find_outliers`
+    levels_hold: bool = False  # as for `find_limits`
     by_parts: bool = False
     """Whether to use the rule of earlier versions, so as to find again what their runs rejected.
 
@@ -76,14 +96,14 @@ class Subtraction:
         self,
         stored: Chunk,
         model: Visibilities | None,
-        observe: Callable[[ResidualRows], None] | None = None,
+        sweep: Callable[[Block], Swept] = Block.sweep,
     ) -> Residuals:
         """Return the corrected data minus the model.
 
         Args:
             stored: The chunk, whose tally the result keeps.
             model: [row, channel], Jy. It is overwritten, unless there are outliers to look for.
-            observe: Is given each block of rows, if the gains are a chain.
+            sweep: Sweeps each block of rows, if the gains are a chain or there are outliers.
         """
         chain = self.gains if isinstance(self.gains, ChainTable) else None
         chunk = self.gains.correct(stored) if self.gains and not chain else stored
@@ -95,62 +115,60 @@ class Subtraction:
             return Residuals(replace(chunk, visibilities=difference))
 
         chunk, shape, rejected = chunk.with_gain_factors_applied(), chunk.sampling.shape, 0.0
-        out, good = np.empty(shape, np.complex64), np.ones((shape[0], 2), bool)
-        shares, outliers = (np.empty(shape if self.outliers else 0, t) for t in (np.float32, bool))
-        for number, rows, channels in self._blocks(stored):
-            block = chunk.take(rows, channels)
-            block = replace(block, visibilities=np.ascontiguousarray(block.visibilities))
-            sky = None if model is None else np.ascontiguousarray(model[rows, channels])
-            corrected = CorrectedRows(block.visibilities, good[rows])
-            corrected = chain.correct_rows(block) if chain else corrected
-            good[rows], weights = corrected.good, self.weights_on_grid(block)
-            residuals = np.empty(block.sampling.shape, np.complex64)
-            np.subtract(corrected.visibilities, 0 if sky is None else sky, out=residuals)
-            if not np.isfinite(residuals.view(np.float32)).all():
-                residuals[weights == 0] = 0
-            heard, medians, kept = weights, None, None
+        sky = blank_model(shape) if model is None else model
+        blocks, good, losses = list(self._blocks(stored)), np.ones((shape[0], 2), bool), []
+        out = np.empty(shape if len(blocks) > 1 else 0, np.complex64)
+        for number, rows, channels in blocks:
+            own = chunk.take(rows, channels)
+            gains = chain.of_rows(own.sampling) if chain else None
+            good[rows] = gains.good if gains else True
+            ready = Rows(own.visibilities, self.weights_on_grid(own), sky[rows, channels], gains)
+            block = Block(number, own.sampling, ready)
             if self.outliers:
-                found = self._find_outliers(stored, rows, block, residuals, weights, sky)
-                kept, medians = found.samples, found.medians
-                shares[rows, channels], weights = kept, weights * kept
-            if observe and sky is not None:
-                own = residuals, weights, sky, corrected, heard, medians, kept
-                observe(ResidualRows(number, block.sampling, *own))
-            if self.outliers:
-                lost = (1 - found.in_images) * self._may_be_lost(block.sampling, heard)
-                if self.spared and (times := block.sampling.times) is not None:
-                    limits = spared_limits(self.spared, times[:, None], block.sampling.frequencies)
-                    lost *= 1 - spared_shares(residuals, limits)
-                residuals *= lost if self.only_outliers else 1 - lost
-                outliers[rows, channels] = lost >= self.least_lost
-                rejected += float(lost.sum(axis=1, dtype=float) @ corrected.good.all(axis=1))
-            out[rows, channels] = residuals
+                block = self._with_limits(block, model is not None, stored, rows)
+            swept = sweep(block)
+            if block.limits:
+                down, along, lost = self._reject(block.sampling, block.limits, swept)
+                place = np.arange(shape[0])[rows][down], channels.start + along
+                losses.append(Losses(*place, swept.shares, lost >= self.least_lost))
+                rejected += float(lost.sum(dtype=float, where=good.all(axis=1)[place[0]]))
+            if len(blocks) > 1:
+                out[rows, channels] = swept.residuals
+            else:
+                out = swept.residuals
         chunk = replace(without_flagged_rows(chunk, good), visibilities=out)
-        return Residuals(chunk, shares, rejected, outliers) if self.outliers else Residuals(chunk)
+        return Residuals(chunk, losses if self.outliers else None, rejected)
 
-    def _find_outliers(
-        self,
-        stored: Chunk,
-        rows: NDArray[np.int64] | slice,
-        block: Chunk,
-        residuals: Visibilities,
-        weights: NDArray[np.float32],
-        model: Visibilities | None,
-    ) -> Outliers:
+    def _with_limits(
+        self, block: Block, has_model: bool, stored: Chunk, rows: NDArray[np.int64] | slice
+    ) -> Block:
         sampling = block.sampling
-        return find_outliers(
-            *(residuals, weights, model, sampling.uvw, self.outliers, sampling.times),
+        limits, medians = find_limits(
+            *(block.rows, has_model, sampling.uvw, self.outliers, sampling.times),
             None if self.by_parts else sampling.antennas,
-            None if self.by_parts else partial(self._levels, stored, rows, block),
+            None if self.by_parts else partial(self._levels, stored, rows, sampling),
             self.gains.expected(sampling) if isinstance(self.gains, ChainTable) else None,
             self.levels_hold,
         )
+        return block._replace(limits=limits, medians=medians)
 
-    def _may_be_lost(self, sampling: Sampling, weights: NDArray[np.float32]) -> NDArray[np.bool_]:
-        if not self.min_uv:
-            return weights > 0
-        lengths = np.outer(np.hypot(*sampling.uvw[:, :2].T), sampling.frequencies / SPEED_OF_LIGHT)
-        return (weights > 0) & (lengths >= self.min_uv)
+    def _reject(
+        self, sampling: Sampling, limits: Limits, swept: Swept
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64], Singles]:
+        """Take from the residuals what images lose. Return its rows, channels and shares."""
+        rows, channels = np.divmod(swept.places, sampling.shape[1])
+        lost = 1 - np.minimum(swept.shares, limits.images[rows])
+        values = swept.residuals.take(swept.places)
+        if self.min_uv:
+            waves = sampling.frequencies / SPEED_OF_LIGHT
+            lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= self.min_uv
+        if self.spared and sampling.times is not None:
+            where = sampling.times[rows], sampling.frequencies[channels]
+            lost *= 1 - spared_shares(values, spared_limits(self.spared, *where))
+        if self.only_outliers:
+            swept.residuals.fill(0)
+        swept.residuals.put(swept.places, values * (lost if self.only_outliers else 1 - lost))
+        return rows, channels, lost
 
     def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""
@@ -169,16 +187,16 @@ class Subtraction:
         reach = np.abs(sampling.uvw[:, :2]).max(axis=1) * (self.image.pixel / SPEED_OF_LIGHT)
         if reach.max() * sampling.frequencies.max() >= 0.5:
             return block.weights * (np.outer(reach, sampling.frequencies) < 0.5)
-        return np.ascontiguousarray(np.broadcast_to(block.weights, sampling.shape))
+        return np.broadcast_to(block.weights, sampling.shape)
 
     def _levels(
-        self, stored: Chunk, rows: NDArray[np.int64] | slice, block: Chunk
+        self, stored: Chunk, rows: NDArray[np.int64] | slice, sampling: Sampling
     ) -> NDArray[np.float32]:
         """Return the levels of a block's rows, as the median antenna's gain would correct them.
 
         That is rounded to a power of two, so that the gains' last digits decide nothing.
         """
-        levels, sampling = stored.levels[rows].copy(), block.sampling
+        levels = stored.levels[rows].copy()
         if self.by_sizes:
             levels[:, 2:] = 0
         elif self.gains and sampling.times is not None:

@@ -1,0 +1,348 @@
+// One sweep along each row of a block: it applies the gains, subtracts the sky, weighs the outliers and
+// makes a refinement's sums, all while the row is in the cache. gain_loops.cpp includes this once for
+// each instruction set, in a namespace that defines WIDTH and `any`.
+
+typedef float Vector __attribute__((vector_size(4 * WIDTH), aligned(4)));
+typedef int32_t Integers __attribute__((vector_size(4 * WIDTH)));
+typedef double Doubles __attribute__((vector_size(8 * WIDTH), aligned(8)));
+
+INLINE Vector& at(float* values, Index first) { return *(Vector*)(values + first); }
+INLINE Vector at(const float* values, Index first) { return *(const Vector*)(values + first); }
+
+INLINE float total(Vector values) {
+  typedef float Four __attribute__((vector_size(16)));
+  Four parts[WIDTH / 4];
+  std::memcpy(parts, &values, sizeof values);
+  for (int i = 1; i < WIDTH / 4; ++i) parts[0] += parts[i];
+  return (parts[0][0] + parts[0][2]) + (parts[0][1] + parts[0][3]);
+}
+
+INLINE Vector lane_numbers() {
+  Vector numbers;
+  for (int lane = 0; lane < WIDTH; ++lane) numbers[lane] = lane;
+  return numbers;
+}
+
+// WIDTH complex numbers.
+struct Complex {
+  Vector real, imag;
+
+  INLINE Complex operator+(const Complex& b) const { return {real + b.real, imag + b.imag}; }
+  INLINE Complex operator-(const Complex& b) const { return {real - b.real, imag - b.imag}; }
+  INLINE Complex operator*(const Complex& b) const { return {real * b.real - imag * b.imag, real * b.imag + imag * b.real}; }
+  INLINE Complex operator*(Vector factor) const { return {real * factor, imag * factor}; }
+  INLINE Complex operator*(float factor) const { return {real * factor, imag * factor}; }
+};
+
+// A complex number for each channel.
+struct Line {
+  float *real, *imag;
+
+  INLINE Complex operator[](Index c) const { return {at(real, c), at(imag, c)}; }
+  INLINE void set(Index c, const Complex& values) const { at(real, c) = values.real, at(imag, c) = values.imag; }
+};
+
+// Adding a number this large pushes the fraction out of a float, and leaves the whole part in its last bits.
+constexpr float ROUNDING = 0x1.8p23f;
+
+// size exp(2 pi i turns), to 2e-7, by the series of half the angle.
+INLINE Complex phasor(Vector turns, Vector size = 1 - Vector{}) {
+  const Vector x = (turns - ((turns + ROUNDING) - ROUNDING)) * 3.14159265358979f, y = x * x;
+  const Vector sine =
+      x + x * y * (-1.f / 6 + y * (1.f / 120 + y * (-1.f / 5040 + y * (1.f / 362880 - y * (1.f / 40560000)))));
+  const Vector cosine =
+      1 + y * (-.5f + y * (1.f / 24 + y * (-1.f / 720 + y * (1.f / 40320 + y * (-1.f / 3628800 + y * (1.f / 479001600))))));
+  const Vector twice = (size + size) * sine;
+  return {size - twice * sine, twice * cosine};
+}
+
+// exp(2 pi i path waves), whose whole turns are removed in double precision.
+INLINE Complex fringe(double path, const double* waves) {
+  const Doubles turns = path * *(const Doubles*)waves;
+  return phasor(__builtin_convertvector(turns - ((turns + 0x1.8p52) - 0x1.8p52), Vector));
+}
+
+// exp(logarithm), for a real part within 80 of 0.
+INLINE Complex exponential(const Complex& logarithm) {
+  Vector real = logarithm.real < -80 ? -80 - Vector{} : logarithm.real;
+  real = real > 80 ? 80 - Vector{} : real;
+  const Vector octaves = real * 1.44269504f + (ROUNDING + 127), x = real - (octaves - (ROUNDING + 127)) * 0.69314718f;
+  const Vector rest =
+      1 + x * (1 + x * (.5f + x * (1.f / 6 + x * (1.f / 24 + x * (1.f / 120 + x * (1.f / 720 + x * (1.f / 5040)))))));
+  return phasor(logarithm.imag * 0.15915494309189535f, rest * (Vector)((Integers)octaves << 23));
+}
+
+class Sweep {
+ public:
+  Sweep(const Job& job) : job(job), n(job.channels), padded((n + TILE - 1) / TILE * TILE) {
+    const Gains& gains = job.gains;
+    for (Line* each : {&residuals, &model, &added, &patches, &plain, &weighted, &cross}) *each = {blank(), blank()};
+    weights = blank(), kept = blank(), power = blank();
+    if (!gains.logarithms) return;
+    slope = copy(gains.basis + n), curve = copy(gains.basis + 2 * n), offsets = copy(gains.offsets);
+    for (Index d = 0; d < gains.directions; ++d)
+      seen.push_back({blank(), blank()}), spectrum_sums.push_back({blank(), blank()});
+    for (Index point = 0; point < gains.points; ++point) spectra.push_back(copy(gains.spectra + point * n));
+    waves.assign(gains.waves, gains.waves + n), waves.resize(padded, waves.back());
+    for (Index c = 0; c < TILE; ++c) within_tile.push_back(waves[c] - waves[0]);
+    for (Index c = 0; c < n; c += TILE) of_tiles.push_back(waves[c]);
+    for (Index c = 0; c < n; ++c)
+      unevenness = std::max(unevenness, std::abs(waves[c] - of_tiles[c / TILE] - within_tile[c % TILE]));
+    of_tiles.resize(of_tiles.size() + WIDTH);
+  }
+
+  void run() {
+    for (row = 0; row < job.rows; ++row) {
+      load(job.data, residuals), load(job.model, model), load(job.weights, weights);
+      if (job.gains.logarithms) divide_by_gains(), predict_directions();
+      subtract();
+      if (job.sums.parts) load(job.sums.weights, kept), job.sums.totals[2 * row + 1] = sum(kept);
+      if (job.limits.scales) weigh_outliers();
+      if (job.sums.parts) make_sums();
+    }
+    for (Index d = 0; job.sums.parts && d < job.gains.directions; ++d) {
+      std::copy_n(spectrum_sums[d].real, n, job.sums.by_channel + 2 * d * n);
+      std::copy_n(spectrum_sums[d].imag, n, job.sums.by_channel + (2 * d + 1) * n);
+    }
+  }
+
+ private:
+  // With even channels, a point's fringe is that of its tile's first channel times one from a short table.
+  static constexpr Index TILE = 64;
+  static constexpr double NEGLIGIBLE_TURNS = 1e-8;
+
+  float* blank() {
+    void* start = storage.emplace_back(new float[padded + 2 * WIDTH]()).get();
+    size_t room = 2 * sizeof(Vector);
+    return (float*)std::align(sizeof(Vector), sizeof(Vector), start, room);
+  }
+
+  float* copy(const float* values) { return std::copy_n(values, n, blank()) - n; }
+
+  void load(const Samples& samples, float* __restrict out) const {
+    const float* __restrict from = samples.start + row * samples.row_step;
+    const Index step = samples.step, count = n;
+    if (step == 1) std::copy_n(from, count, out);
+    else for (Index c = 0; c < count; ++c) out[c] = from[step * c];
+  }
+
+  void load(const Samples& samples, Line out) const {
+    const float* __restrict from = samples.start + row * samples.row_step;
+    const Index count = n;
+    const auto with_step = [&](auto step) {
+#pragma omp simd
+      for (Index c = 0; c < count; ++c) out.real[c] = from[step * c], out.imag[c] = from[step * c + 1];
+    };
+    samples.step == 2 ? with_step(std::integral_constant<Index, 2>()) : with_step(samples.step);
+  }
+
+  float sum(const float* values) const {
+    Vector sums = {};
+    for (Index c = 0; c < n; c += WIDTH) sums += at(values, c);
+    return total(sums);
+  }
+
+  // A function that gives the logarithm of this row's G, or of one direction's E, at some channels.
+  INLINE auto fast_term(Index term) const {
+    const float* k = job.gains.logarithms + 2 * TERMS * (term * job.rows + row);
+    return [k0 = k[0], k1 = k[1], k2 = k[2], k3 = k[3], k4 = k[4], k5 = k[5], x = slope, y = curve](Index c) {
+      return Complex{k0 + k2 * at(x, c) + k4 * at(y, c), k1 + k3 * at(x, c) + k5 * at(y, c)};
+    };
+  }
+
+  void divide_by_gains() {
+    const Gains& gains = job.gains;
+    const Line bandpass = plain, values = residuals;
+    if (gains.bin_count) {
+      const float* first = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row];
+      const float* second = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row + 1];
+      for (Index run = 0; run < gains.runs.count; ++run) {  // each one writes over the end of the last
+        const float *p = first + 4 * gains.bins[run], *q = second + 4 * gains.bins[run];
+        const float a = p[0] + q[0], b = p[1] - q[1], da = p[2] + q[2], db = p[3] - q[3];
+        for (Index c = gains.runs.edges[run], stop = gains.runs.edges[run + 1]; c < stop; c += WIDTH)
+          bandpass.set(c, {a + da * at(offsets, c), b + db * at(offsets, c)});
+      }
+    }
+    const auto fast = fast_term(0);
+    const bool has_bandpass = gains.bin_count;
+    for (Index c = 0, stop = n; c < stop; c += WIDTH)
+      values.set(c, values[c] * exponential((has_bandpass ? fast(c) + bandpass[c] : fast(c)) * -1.f));
+  }
+
+  // Adds one point's visibilities to `plain`, or starts that afresh.
+  template <bool Starts>
+  INLINE void add_point(Index point) {
+    const double path = job.gains.paths[row * job.gains.points + point];
+    const float* fluxes = spectra[point];
+    const Line out = plain;
+    const auto add = [=](Index c, const Complex& turned) {
+      out.set(c, Starts ? turned * at(fluxes, c) : out[c] + turned * at(fluxes, c));
+    };
+    const Index count = n;
+    if (count < 2 * TILE || std::abs(path) * unevenness > NEGLIGIBLE_TURNS) {
+      for (Index c = 0; c < count; c += WIDTH) add(c, fringe(path, &waves[c]));
+      return;
+    }
+    Complex table[TILE / WIDTH];
+    for (Index k = 0; k < TILE / WIDTH; ++k) table[k] = fringe(path, &within_tile[k * WIDTH]);
+    const Line firsts = cross;
+    for (Index tile = 0; tile * TILE < count; tile += WIDTH) firsts.set(tile, fringe(path, &of_tiles[tile]));
+    for (Index tile = 0; tile * TILE < count; ++tile) {
+      const Complex first{firsts.real[tile] - Vector{}, firsts.imag[tile] - Vector{}};
+#pragma GCC unroll 16
+      for (Index k = 0; k < TILE / WIDTH; ++k) add(tile * TILE + k * WIDTH, first * table[k]);
+    }
+  }
+
+  void predict_directions() {
+    const Gains& gains = job.gains;
+    const Line sky = plain, all_added = added, all_patches = patches;
+    const Index count = n;
+    for (Index c = 0; gains.directions && c < count; c += WIDTH) all_added.set(c, Complex{}), all_patches.set(c, Complex{});
+    for (Index d = 0; d < gains.directions; ++d) {
+      const Index first = gains.points_of.edges[d], stop = gains.points_of.edges[d + 1];
+      if (first == stop) continue;
+      add_point<true>(first);
+      for (Index point = first + 1; point < stop; ++point) add_point<false>(point);
+      const auto fast = fast_term(1 + d);
+      const Line own = seen[d];
+      const float inside = gains.inside[d];
+      for (Index c = 0; c < count; c += WIDTH) {
+        const Complex alone = sky[c], through_gains = alone * exponential(fast(c));
+        own.set(c, through_gains);
+        all_added.set(c, all_added[c] + (through_gains - alone * inside));
+        all_patches.set(c, all_patches[c] + alone * inside);
+      }
+    }
+  }
+
+  // A flagged sample need not be finite. What stays in `residuals` for it is 0.
+  void subtract() {
+    const Line values = residuals, stored = plain;
+    const Index count = n;
+    for (Index c = 0; c < count; c += WIDTH) {
+      const Complex left = (values[c] - added[c]) - model[c];
+      const Integers has_weight = at(weights, c) > 0;
+      const Integers stays = has_weight | (left.real * 0 + left.imag * 0 == 0);
+      values.set(c, {has_weight ? left.real : 0, has_weight ? left.imag : 0});
+      stored.set(c, {stays ? left.real : 0, stays ? left.imag : 0});
+    }
+    float* __restrict out = job.residuals + 2 * n * row;
+#pragma omp simd
+    for (Index c = 0; c < count; ++c) out[2 * c] = stored.real[c], out[2 * c + 1] = stored.imag[c];
+  }
+
+  // Lists the samples that lose anything, which are few, and lowers their weights in the sums.
+  void weigh_outliers() {
+    const Limits& limits = job.limits;
+    const float scale = limits.scales[row], cap = limits.caps[row], factor = limits.factors[row];
+    const float least = limits.whole_rows[row] ? -1 : limits.kept * limits.kept;
+    for (Index c = 0; c < n; c += WIDTH) {
+      // In this order nothing overflows, however large or small the weights are.
+      const Complex left = residuals[c], scaled = left * scale, heavy = left * (at(weights, c) * scale);
+      const Vector squares = scaled.real * heavy.real + scaled.imag * heavy.imag;
+      if (!any(squares > least)) continue;
+      for (Index lane = 0; lane < WIDTH; ++lane) {
+        if (!(squares[lane] > least && weights[c + lane] > 0)) continue;
+        const float ramp = (limits.gone - std::sqrt(squares[lane])) / (limits.gone - limits.kept);
+        const float share = std::clamp(ramp, 0.f, cap) * factor;
+        job.places->push_back(row * n + c + lane), job.shares->push_back(share);
+        kept[c + lane] *= share;
+      }
+    }
+  }
+
+  // Sums W R conj(J) and W |J|^2 for one part J of the sky, times the fast basis, and shows each to `also`.
+  template <typename Sky, typename Also>
+  INLINE void sum_part(Index part, Sky sky, Also also) const {
+    const Line left = weighted;
+    const float *w = kept, *xs = slope, *ys = curve;
+    Vector s[COLUMNS] = {};
+    for (Index c = 0, stop = n; c < stop; c += WIDTH) {
+      const Complex own = sky(c), product = left[c] * Complex{own.real, -own.imag}, heavy = own * at(w, c);
+      const Vector x = at(xs, c), y = at(ys, c), p = heavy.real * own.real + heavy.imag * own.imag, px = p * x, py = p * y;
+      s[0] += product.real, s[1] += product.real * x, s[2] += product.real * y;
+      s[3] += product.imag, s[4] += product.imag * x, s[5] += product.imag * y;
+      s[6] += p, s[7] += px, s[8] += py, s[9] += px * x, s[10] += px * y, s[11] += py * y;
+      also(c, product, p);
+    }
+    float* out = job.sums.parts + (part * job.rows + row) * COLUMNS;
+#pragma GCC unroll 12
+    for (int column = 0; column < COLUMNS; ++column) out[column] = total(s[column]);
+  }
+
+  void sum_runs(const Runs& runs, float* out) const {
+    out += 3 * runs.count * row;
+    for (Index run = 0; run < runs.count; ++run, out += 3) {
+      const Index first = runs.edges[run], stop = runs.edges[run + 1];
+      if (stop - first <= 4) {
+        float a = 0, b = 0, p = 0;
+        for (Index c = first; c < stop; ++c) a += cross.real[c], b += cross.imag[c], p += power[c];
+        out[0] = a, out[1] = b, out[2] = p;
+        continue;
+      }
+      Vector a = {}, b = {}, p = {};
+      for (Index c = first; c < stop; c += WIDTH) {
+        const Integers in = lane_numbers() < float(stop - c);
+        a += in ? at(cross.real, c) : 0, b += in ? at(cross.imag, c) : 0, p += in ? at(power, c) : 0;
+      }
+      out[0] = total(a), out[1] = total(b), out[2] = total(p);
+    }
+  }
+
+  void make_sums() {
+    const Sums& sums = job.sums;
+    const Index directions = job.gains.directions;
+    const float scale = sums.scale, adds = sums.with_added, used = sums.used[row];
+    for (Index c = 0; c < n; c += WIDTH) weighted.set(c, (residuals[c] + model[c] * (1 - scale)) * at(kept, c));
+    sums.totals[2 * row] = sum(kept);
+
+    const auto nothing = [](Index, const Complex&, Vector) {};
+    if (directions) sum_part(0, [=, m = model, p = patches](Index c) { return m[c] * scale - p[c]; }, nothing);
+    for (Index d = 0; d < directions; ++d) {
+      const auto sky = [own = seen[d]](Index c) { return own[c]; };
+      const auto over_rows = [used, out = spectrum_sums[d]](Index c, const Complex& product, Vector p) {
+        out.set(c, out[c] + Complex{product.real, p} * used);
+      };
+      job.gains.inside[d] ? sum_part(1 + d, sky, nothing) : sum_part(1 + d, sky, over_rows);
+    }
+    sum_part(
+        directions ? 1 + directions : 0, [=, m = model, a = added](Index c) { return m[c] * scale + a[c] * adds; },
+        [x = cross, y = power](Index c, const Complex& product, Vector p) { x.set(c, product), at(y, c) = p; });
+    sum_runs(sums.bins, sums.by_bin), sum_runs(sums.delays, sums.by_delay);
+  }
+
+  const Job job;
+  const Index n, padded;
+  Index row = 0;
+  std::vector<std::unique_ptr<float[]>> storage;  // of the lines, which have room for a vector beyond their end
+
+  // Of the channels.
+  float *slope = nullptr, *curve = nullptr, *offsets = nullptr;
+  std::vector<float*> spectra;
+  std::vector<double> waves, within_tile, of_tiles;
+  double unevenness = 0;
+  std::vector<Line> spectrum_sums;
+
+  // Of the present row. `plain` and `cross` also serve as scratch.
+  Line residuals, model, added, patches, plain, weighted, cross;
+  std::vector<Line> seen;
+  float *weights, *kept, *power;
+};
+
+void sweep(const Job& job) { Sweep(job).run(); }
+
+void total_weights(Samples weights, Index rows, Index channels, double* totals, double* counts) {
+  for (Index row = 0; row < rows; ++row) {
+    const float* own = weights.start + row * weights.row_step;
+    double sum = 0;
+    int32_t count = 0;
+    const auto with_step = [&](auto step) {
+#pragma omp simd reduction(+ : sum, count)
+      for (Index c = 0; c < channels; ++c) sum += own[step * c], count += own[step * c] != 0;
+    };
+    if (weights.step == 0) sum = double(*own) * channels, count = (*own != 0) * channels;
+    else weights.step == 1 ? with_step(std::integral_constant<Index, 1>()) : with_step(weights.step);
+    totals[row] = sum, counts[row] = count;
+  }
+}
