@@ -21,6 +21,7 @@ CHANNELS = {
     "one": np.array([1.1e9]),
     "few": np.linspace(*BAND, 21),
     "even": np.linspace(*BAND, 1100),
+    "narrow": np.linspace(1.39e9, 1.4e9, 2000),
     "descending": np.linspace(*BAND, 200)[::-1],
     "all but even": np.linspace(1.1e9, 1.3e9, 300) + RANDOM.normal(size=300),
     "in no order": RANDOM.uniform(*BAND, 150),

@@ -11,7 +11,7 @@ def use_instruction_set(name: str) -> None:
 def sweep(
     rows: Rows, gains: RowGains | None, limits: Limits | None, summing: Summing | None, /
 ) -> tuple[
-    NDArray[np.complex64], NDArray[np.int64], NDArray[np.float32], list[NDArray[np.float32]]
+    NDArray[np.complex64], NDArray[np.int32], NDArray[np.float32], list[NDArray[np.float32]]
 ]:
     """Return the fields of a `Swept`. Sums need gains."""
 

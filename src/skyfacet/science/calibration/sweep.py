@@ -104,7 +104,7 @@ class Swept(NamedTuple):
     """What a sweep has made."""
 
     residuals: Visibilities  # [row, channel]; finite where the weight is 0
-    places: NDArray[np.int64]  # the ascending flat indices of weighted samples that lose something
+    places: NDArray[np.int32]  # the ascending flat indices of weighted samples that lose something
     shares: Singles  # that those keep in a solve
     sums: RowSums | None
 

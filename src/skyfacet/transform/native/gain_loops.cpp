@@ -69,7 +69,7 @@ struct Job {
   Limits limits;
   Sums sums;
   float* residuals;
-  std::vector<int64_t>* places;
+  std::vector<int32_t>* places;
   std::vector<float>* shares;
 };
 
@@ -218,14 +218,14 @@ py::tuple sweep(py::object given_rows, py::object given_gains, py::object given_
   Job job{};
   job.data = samples.samples<Single>("visibilities", ANY, ANY);
   const Index rows = job.rows = samples.last_size(0), n = job.channels = samples.last_size(1);
-  if (!n) throw py::value_error("an array has the wrong shape");
+  if (!n || rows * n > INT32_MAX) throw py::value_error("an array has the wrong shape");
   job.model = samples.samples<Single>("model", rows, n), job.weights = samples.samples<float>("weights", rows, n);
   py::list sums;
   if (!given_gains.is_none()) job.gains = read_gains(gains, rows, n);
   if (!given_limits.is_none()) job.limits = read_limits(limits, rows);
   if (!given_summing.is_none()) job.sums = read_sums(summing, job, sums);
   py::array_t<Single> residuals({rows, n});
-  std::vector<int64_t> places;
+  std::vector<int32_t> places;
   std::vector<float> shares;
   job.residuals = (float*)residuals.mutable_data(), job.places = &places, job.shares = &shares;
   {
@@ -233,7 +233,7 @@ py::tuple sweep(py::object given_rows, py::object given_gains, py::object given_
     loops->sweep(job);
   }
   const Index count = places.size();
-  return py::make_tuple(residuals, py::array_t<int64_t>(count, places.data()), py::array_t<float>(count, shares.data()), sums);
+  return py::make_tuple(residuals, py::array_t<int32_t>(count, places.data()), py::array_t<float>(count, shares.data()), sums);
 }
 
 py::array_t<double> total_weights(py::array_t<float, py::array::forcecast | py::detail::npy_api::NPY_ARRAY_ALIGNED_> weights) {

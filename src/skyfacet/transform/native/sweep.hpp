@@ -39,6 +39,7 @@ struct Line {
   float *real, *imag;
 
   INLINE Complex operator[](Index c) const { return {at(real, c), at(imag, c)}; }
+  INLINE Complex repeated(Index c) const { return {real[c] - Vector{}, imag[c] - Vector{}}; }
   INLINE void set(Index c, const Complex& values) const { at(real, c) = values.real, at(imag, c) = values.imag; }
 };
 
@@ -72,52 +73,95 @@ INLINE Complex exponential(const Complex& logarithm) {
   return phasor(logarithm.imag * 0.15915494309189535f, rest * (Vector)((Integers)octaves << 23));
 }
 
+// factor exp(x), for a small x.
+INLINE Complex times_exponential(const Complex& factor, const Complex& x) {
+  Complex series = x * Complex{.5f + x.real * (1.f / 6), x.imag * (1.f / 6)};
+  series.real += 1;
+  return factor + factor * x * series;
+}
+
+#define EACH_VECTOR _Pragma("GCC unroll 4") for (size_t v = 0, c = first; v < Count; ++v, c += WIDTH)
+
 class Sweep {
  public:
-  Sweep(const Job& job) : job(job), n(job.channels), padded((n + TILE - 1) / TILE * TILE) {
+  Sweep(const Job& job) : job(job), n(job.channels), tiles(n / TILE + 1), spans(n / SPAN + 1) {
     const Gains& gains = job.gains;
-    for (Line* each : {&residuals, &model, &added, &patches, &plain, &weighted, &cross}) *each = {blank(), blank()};
-    weights = blank(), kept = blank(), power = blank();
+    for (Line* each : {&residuals, &model, &added, &patches, &scratch, &weighted, &cross}) *each = line(n);
+    weights = blank(n), kept = blank(n), power = blank(n);
     if (!gains.logarithms) return;
-    slope = copy(gains.basis + n), curve = copy(gains.basis + 2 * n), offsets = copy(gains.offsets);
-    for (Index d = 0; d < gains.directions; ++d)
-      seen.push_back({blank(), blank()}), spectrum_sums.push_back({blank(), blank()});
-    for (Index point = 0; point < gains.points; ++point) spectra.push_back(copy(gains.spectra + point * n));
-    waves.assign(gains.waves, gains.waves + n), waves.resize(padded, waves.back());
+    basis = {copy(gains.basis + n), copy(gains.basis + 2 * n)}, offsets = copy(gains.offsets);
+    if (!gains.directions) return;
+    for (Index d = 0; d < gains.directions; ++d) directions.push_back({line(n), line(n), line(spans)});
+    for (Index p = 0; p < gains.points; ++p) points.push_back({copy(gains.spectra + p * n), line(TILE), line(tiles)});
+    waves.assign(gains.waves, gains.waves + n), waves.resize(n + TILE, waves.back());
     for (Index c = 0; c < TILE; ++c) within_tile.push_back(waves[c] - waves[0]);
     for (Index c = 0; c < n; c += TILE) of_tiles.push_back(waves[c]);
-    for (Index c = 0; c < n; ++c)
+    of_tiles.resize(tiles + WIDTH);
+    middles = line(spans), from_middle = line(n);
+    for (Index c = 0; c < n; ++c) {
       unevenness = std::max(unevenness, std::abs(waves[c] - of_tiles[c / TILE] - within_tile[c % TILE]));
-    of_tiles.resize(of_tiles.size() + WIDTH);
+      const Index middle = std::min(c / SPAN * SPAN + SPAN / 2, n - 1);
+      from_middle.real[c] = basis.real[c] - (middles.real[c / SPAN] = basis.real[middle]);
+      from_middle.imag[c] = basis.imag[c] - (middles.imag[c / SPAN] = basis.imag[middle]);
+      most_x = std::max(most_x, std::abs(from_middle.real[c])), most_y = std::max(most_y, std::abs(from_middle.imag[c]));
+    }
   }
 
   void run() {
     for (row = 0; row < job.rows; ++row) {
       load(job.data, residuals), load(job.model, model), load(job.weights, weights);
-      if (job.gains.logarithms) divide_by_gains(), predict_directions();
+      if (job.gains.logarithms) divide_by_gains();
+      if (job.gains.directions) predict_directions();
       subtract();
       if (job.sums.parts) load(job.sums.weights, kept), job.sums.totals[2 * row + 1] = sum(kept);
       if (job.limits.scales) weigh_outliers();
       if (job.sums.parts) make_sums();
     }
     for (Index d = 0; job.sums.parts && d < job.gains.directions; ++d) {
-      std::copy_n(spectrum_sums[d].real, n, job.sums.by_channel + 2 * d * n);
-      std::copy_n(spectrum_sums[d].imag, n, job.sums.by_channel + (2 * d + 1) * n);
+      std::copy_n(directions[d].over_rows.real, n, job.sums.by_channel + 2 * d * n);
+      std::copy_n(directions[d].over_rows.imag, n, job.sums.by_channel + (2 * d + 1) * n);
     }
   }
 
  private:
-  // With even channels, a point's fringe is that of its tile's first channel times one from a short table.
+  // Where channels are even, a point's fringe is that of its tile's first channel times one from a table.
   static constexpr Index TILE = 64;
   static constexpr double NEGLIGIBLE_TURNS = 1e-8;
+  // Where a direction's gain changes slowly, it is that of its span's middle times a cubic, to 3e-8.
+  static constexpr Index SPAN = 16;
+  static constexpr float SMALL_CHANGE = 0.03f;
 
-  float* blank() {
-    void* start = storage.emplace_back(new float[padded + 2 * WIDTH]()).get();
+  // The logarithm of a row's G, or of one direction's E: three complex coefficients.
+  struct FastTerm {
+    float k[2 * TERMS];
+
+    INLINE Complex change(const Complex& xy) const { return {k[2] * xy.real + k[4] * xy.imag, k[3] * xy.real + k[5] * xy.imag}; }
+    INLINE Complex operator()(const Complex& xy) const { return change(xy) + Complex{k[0] - Vector{}, k[1] - Vector{}}; }
+  };
+
+  struct Point {
+    const float* fluxes;
+    Line table, of_tiles;
+    double path = 0;
+    bool is_even = false;
+  };
+
+  struct Direction {
+    Line seen, over_rows, of_spans;
+    FastTerm fast = {};
+    bool is_slow = false;
+  };
+
+  // Zeros, with room for a vector beyond their end.
+  float* blank(Index count) {
+    void* start = storage.emplace_back(new float[count + 2 * WIDTH]()).get();
     size_t room = 2 * sizeof(Vector);
     return (float*)std::align(sizeof(Vector), sizeof(Vector), start, room);
   }
 
-  float* copy(const float* values) { return std::copy_n(values, n, blank()) - n; }
+  Line line(Index count) { return {blank(count), blank(count)}; }
+
+  float* copy(const float* values) { return std::copy_n(values, n, blank(n)) - n; }
 
   void load(const Samples& samples, float* __restrict out) const {
     const float* __restrict from = samples.start + row * samples.row_step;
@@ -142,17 +186,25 @@ class Sweep {
     return total(sums);
   }
 
-  // A function that gives the logarithm of this row's G, or of one direction's E, at some channels.
-  INLINE auto fast_term(Index term) const {
-    const float* k = job.gains.logarithms + 2 * TERMS * (term * job.rows + row);
-    return [k0 = k[0], k1 = k[1], k2 = k[2], k3 = k[3], k4 = k[4], k5 = k[5], x = slope, y = curve](Index c) {
-      return Complex{k0 + k2 * at(x, c) + k4 * at(y, c), k1 + k3 * at(x, c) + k5 * at(y, c)};
+  // Has the next row's samples, and the place for this row's residuals, come from memory meanwhile.
+  INLINE void fetch_ahead(Index c) const {
+    const auto fetch = [=](const float* start, Index step) {
+      for (Index k = 0; k < WIDTH; k += 8) __builtin_prefetch(start + (c + k) * step, 0, 2);
     };
+    for (const Samples* each : {&job.data, &job.model, &job.weights})
+      fetch(each->start + (row + 1) * each->row_step, each->step);
+    fetch(job.residuals + 2 * n * row, 2);
+  }
+
+  FastTerm fast_term(Index term) const {
+    FastTerm found;
+    std::memcpy(found.k, job.gains.logarithms + 2 * TERMS * (term * job.rows + row), sizeof found.k);
+    return found;
   }
 
   void divide_by_gains() {
     const Gains& gains = job.gains;
-    const Line bandpass = plain, values = residuals;
+    const Line bandpass = scratch, values = residuals, xy = basis;
     if (gains.bin_count) {
       const float* first = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row];
       const float* second = gains.bandpass + 4 * gains.bin_count * gains.antennas[2 * row + 1];
@@ -163,62 +215,70 @@ class Sweep {
           bandpass.set(c, {a + da * at(offsets, c), b + db * at(offsets, c)});
       }
     }
-    const auto fast = fast_term(0);
+    const FastTerm fast = fast_term(0);
     const bool has_bandpass = gains.bin_count;
-    for (Index c = 0, stop = n; c < stop; c += WIDTH)
-      values.set(c, values[c] * exponential((has_bandpass ? fast(c) + bandpass[c] : fast(c)) * -1.f));
-  }
-
-  // Adds one point's visibilities to `plain`, or starts that afresh.
-  template <bool Starts>
-  INLINE void add_point(Index point) {
-    const double path = job.gains.paths[row * job.gains.points + point];
-    const float* fluxes = spectra[point];
-    const Line out = plain;
-    const auto add = [=](Index c, const Complex& turned) {
-      out.set(c, Starts ? turned * at(fluxes, c) : out[c] + turned * at(fluxes, c));
-    };
-    const Index count = n;
-    if (count < 2 * TILE || std::abs(path) * unevenness > NEGLIGIBLE_TURNS) {
-      for (Index c = 0; c < count; c += WIDTH) add(c, fringe(path, &waves[c]));
-      return;
-    }
-    Complex table[TILE / WIDTH];
-    for (Index k = 0; k < TILE / WIDTH; ++k) table[k] = fringe(path, &within_tile[k * WIDTH]);
-    const Line firsts = cross;
-    for (Index tile = 0; tile * TILE < count; tile += WIDTH) firsts.set(tile, fringe(path, &of_tiles[tile]));
-    for (Index tile = 0; tile * TILE < count; ++tile) {
-      const Complex first{firsts.real[tile] - Vector{}, firsts.imag[tile] - Vector{}};
-#pragma GCC unroll 16
-      for (Index k = 0; k < TILE / WIDTH; ++k) add(tile * TILE + k * WIDTH, first * table[k]);
+    for (Index c = 0, stop = n; c < stop; c += WIDTH) {
+      if (!gains.directions) fetch_ahead(c);
+      values.set(c, values[c] * exponential((has_bandpass ? fast(xy[c]) + bandpass[c] : fast(xy[c])) * -1.f));
     }
   }
 
   void predict_directions() {
-    const Gains& gains = job.gains;
-    const Line sky = plain, all_added = added, all_patches = patches;
-    const Index count = n;
-    for (Index c = 0; gains.directions && c < count; c += WIDTH) all_added.set(c, Complex{}), all_patches.set(c, Complex{});
-    for (Index d = 0; d < gains.directions; ++d) {
-      const Index first = gains.points_of.edges[d], stop = gains.points_of.edges[d + 1];
-      if (first == stop) continue;
-      add_point<true>(first);
-      for (Index point = first + 1; point < stop; ++point) add_point<false>(point);
-      const auto fast = fast_term(1 + d);
-      const Line own = seen[d];
-      const float inside = gains.inside[d];
-      for (Index c = 0; c < count; c += WIDTH) {
-        const Complex alone = sky[c], through_gains = alone * exponential(fast(c));
-        own.set(c, through_gains);
-        all_added.set(c, all_added[c] + (through_gains - alone * inside));
-        all_patches.set(c, all_patches[c] + alone * inside);
+    for (Index p = 0; p < job.gains.points; ++p) {
+      Point& point = points[p];
+      point.path = job.gains.paths[row * job.gains.points + p];
+      point.is_even = n >= 2 * TILE && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
+      if (!point.is_even) continue;
+      for (Index c = 0; c < TILE; c += WIDTH) point.table.set(c, fringe(point.path, &within_tile[c]));
+      for (Index t = 0; t < tiles; t += WIDTH) point.of_tiles.set(t, fringe(point.path, &of_tiles[t]));
+    }
+    for (Index d = 0; d < job.gains.directions; ++d) {
+      Direction& own = directions[d];
+      const float* k = (own.fast = fast_term(1 + d)).k;
+      const float change = most_x * std::sqrt(k[2] * k[2] + k[3] * k[3]) + most_y * std::sqrt(k[4] * k[4] + k[5] * k[5]);
+      own.is_slow = n >= TILE && change < SMALL_CHANGE;
+      for (Index s = 0; own.is_slow && s < spans; s += WIDTH) own.of_spans.set(s, exponential(own.fast(middles[s])));
+    }
+    Index c = 0;
+    for (; c + 4 * WIDTH <= n; c += 4 * WIDTH) predict_at<4>(c);
+    for (; c < n; c += WIDTH) predict_at<1>(c);
+  }
+
+  // Predicts all the directions in `Count` vectors of one tile.
+  template <int Count>
+  INLINE void predict_at(const size_t first) {
+    Complex all_added[Count] = {}, all_patches[Count] = {};
+    EACH_VECTOR fetch_ahead(c);
+    for (Index d = 0; d < job.gains.directions; ++d) {
+      Complex sky[Count] = {};
+      for (Index p = job.gains.points_of.edges[d]; p < job.gains.points_of.edges[d + 1]; ++p) {
+        const Point& point = points[p];
+        if (point.is_even) {
+          const Complex of_tile = point.of_tiles.repeated(first / TILE);
+          EACH_VECTOR sky[v] = sky[v] + of_tile * point.table[first % TILE + v * WIDTH] * at(point.fluxes, c);
+        } else {
+          EACH_VECTOR sky[v] = sky[v] + fringe(point.path, &waves[c]) * at(point.fluxes, c);
+        }
+      }
+      const Direction own = directions[d];
+      Complex seen[Count];
+      if (own.is_slow) {
+        EACH_VECTOR seen[v] = sky[v] * times_exponential(own.of_spans.repeated(c / SPAN), own.fast.change(from_middle[c]));
+      } else {
+        EACH_VECTOR seen[v] = sky[v] * exponential(own.fast(basis[c]));
+      }
+      const float inside = job.gains.inside[d];
+      EACH_VECTOR {
+        own.seen.set(c, seen[v]);
+        all_added[v] = all_added[v] + (seen[v] - sky[v] * inside), all_patches[v] = all_patches[v] + sky[v] * inside;
       }
     }
+    EACH_VECTOR added.set(c, all_added[v]), patches.set(c, all_patches[v]);
   }
 
   // A flagged sample need not be finite. What stays in `residuals` for it is 0.
   void subtract() {
-    const Line values = residuals, stored = plain;
+    const Line values = residuals, stored = scratch;
     const Index count = n;
     for (Index c = 0; c < count; c += WIDTH) {
       const Complex left = (values[c] - added[c]) - model[c];
@@ -246,7 +306,7 @@ class Sweep {
         if (!(squares[lane] > least && weights[c + lane] > 0)) continue;
         const float ramp = (limits.gone - std::sqrt(squares[lane])) / (limits.gone - limits.kept);
         const float share = std::clamp(ramp, 0.f, cap) * factor;
-        job.places->push_back(row * n + c + lane), job.shares->push_back(share);
+        job.places->push_back(int32_t(row * n + c + lane)), job.shares->push_back(share);
         kept[c + lane] *= share;
       }
     }
@@ -256,7 +316,7 @@ class Sweep {
   template <typename Sky, typename Also>
   INLINE void sum_part(Index part, Sky sky, Also also) const {
     const Line left = weighted;
-    const float *w = kept, *xs = slope, *ys = curve;
+    const float *w = kept, *xs = basis.real, *ys = basis.imag;
     Vector s[COLUMNS] = {};
     for (Index c = 0, stop = n; c < stop; c += WIDTH) {
       const Complex own = sky(c), product = left[c] * Complex{own.real, -own.imag}, heavy = own * at(w, c);
@@ -292,57 +352,64 @@ class Sweep {
 
   void make_sums() {
     const Sums& sums = job.sums;
-    const Index directions = job.gains.directions;
+    const Index count = job.gains.directions;
     const float scale = sums.scale, adds = sums.with_added, used = sums.used[row];
     for (Index c = 0; c < n; c += WIDTH) weighted.set(c, (residuals[c] + model[c] * (1 - scale)) * at(kept, c));
     sums.totals[2 * row] = sum(kept);
 
     const auto nothing = [](Index, const Complex&, Vector) {};
-    if (directions) sum_part(0, [=, m = model, p = patches](Index c) { return m[c] * scale - p[c]; }, nothing);
-    for (Index d = 0; d < directions; ++d) {
-      const auto sky = [own = seen[d]](Index c) { return own[c]; };
-      const auto over_rows = [used, out = spectrum_sums[d]](Index c, const Complex& product, Vector p) {
+    if (count) sum_part(0, [=, m = model, p = patches](Index c) { return m[c] * scale - p[c]; }, nothing);
+    for (Index d = 0; d < count; ++d) {
+      const auto sky = [own = directions[d].seen](Index c) { return own[c]; };
+      const auto over_rows = [used, out = directions[d].over_rows](Index c, const Complex& product, Vector p) {
         out.set(c, out[c] + Complex{product.real, p} * used);
       };
       job.gains.inside[d] ? sum_part(1 + d, sky, nothing) : sum_part(1 + d, sky, over_rows);
     }
     sum_part(
-        directions ? 1 + directions : 0, [=, m = model, a = added](Index c) { return m[c] * scale + a[c] * adds; },
+        count ? 1 + count : 0, [=, m = model, a = added](Index c) { return m[c] * scale + a[c] * adds; },
         [x = cross, y = power](Index c, const Complex& product, Vector p) { x.set(c, product), at(y, c) = p; });
     sum_runs(sums.bins, sums.by_bin), sum_runs(sums.delays, sums.by_delay);
   }
 
   const Job job;
-  const Index n, padded;
+  const Index n, tiles, spans;
   Index row = 0;
-  std::vector<std::unique_ptr<float[]>> storage;  // of the lines, which have room for a vector beyond their end
+  std::vector<std::unique_ptr<float[]>> storage;
 
-  // Of the channels.
-  float *slope = nullptr, *curve = nullptr, *offsets = nullptr;
-  std::vector<float*> spectra;
+  // Of the channels. The three lines hold the second and third functions of the fast basis, x and y.
+  Line basis, middles, from_middle;
+  float *offsets = nullptr, most_x = 0, most_y = 0;
   std::vector<double> waves, within_tile, of_tiles;
   double unevenness = 0;
-  std::vector<Line> spectrum_sums;
 
-  // Of the present row. `plain` and `cross` also serve as scratch.
-  Line residuals, model, added, patches, plain, weighted, cross;
-  std::vector<Line> seen;
+  // Of the present row.
+  std::vector<Point> points;
+  std::vector<Direction> directions;
+  Line residuals, model, added, patches, scratch, weighted, cross;
   float *weights, *kept, *power;
 };
+
+#undef EACH_VECTOR
 
 void sweep(const Job& job) { Sweep(job).run(); }
 
 void total_weights(Samples weights, Index rows, Index channels, double* totals, double* counts) {
   for (Index row = 0; row < rows; ++row) {
     const float* own = weights.start + row * weights.row_step;
-    double sum = 0;
-    int32_t count = 0;
-    const auto with_step = [&](auto step) {
-#pragma omp simd reduction(+ : sum, count)
-      for (Index c = 0; c < channels; ++c) sum += own[step * c], count += own[step * c] != 0;
-    };
-    if (weights.step == 0) sum = double(*own) * channels, count = (*own != 0) * channels;
-    else weights.step == 1 ? with_step(std::integral_constant<Index, 1>()) : with_step(weights.step);
+    typedef double Wide __attribute__((vector_size(4 * WIDTH)));
+    typedef float Half __attribute__((vector_size(2 * WIDTH), aligned(4)));
+    Wide sums[2] = {};
+    Vector nonzero = {};
+    Index c = 0;
+    for (; weights.step == 1 && c + WIDTH <= channels; c += WIDTH) {
+      for (int half = 0; half < 2; ++half) sums[half] += __builtin_convertvector(*(const Half*)(own + c + half * WIDTH / 2), Wide);
+      nonzero += at(own, c) != 0 ? 1 - Vector{} : 0;
+    }
+    double sum = 0, count = total(nonzero);
+    for (int lane = 0; lane < WIDTH / 2; ++lane) sum += sums[0][lane] + sums[1][lane];
+    if (weights.step == 0) sum = double(*own) * channels, count = (*own != 0) * channels, c = channels;
+    for (; c < channels; ++c) sum += own[weights.step * c], count += own[weights.step * c] != 0;
     totals[row] = sum, counts[row] = count;
   }
 }
