@@ -21,6 +21,7 @@ from skyfacet.planning.units import WorkUnitCutter
 from skyfacet.science.calibration import Calibration, Refinement, SolutionIntervals
 from skyfacet.science.calibration.gain_table import SOLUTION, GainTable
 from skyfacet.science.calibration.subtraction import Subtraction
+from skyfacet.simulate import Simulation
 from skyfacet.state.records import SimulationSpec, Step, decode, encode
 from skyfacet.state.views import open_source
 from skyfacet.store.memory import MemoryStore
@@ -268,3 +269,17 @@ def test_gridders_of_any_memory_give_the_same_image_noise_and_gains():
     np.testing.assert_allclose(*gains, atol=1e-5)
     for name in ("thermal_noise", "rejected_fraction"):
         assert statistics[0][name] == pytest.approx(statistics[1][name], rel=1e-6)
+
+
+def test_the_true_runs_chunks_are_neighbourhoods_unless_an_earlier_version_judged_them():
+    simulation, numbers = Simulation("karoo", 1, dumps=1), []
+    chunk = simulation.observe(simulation.sampling(9).take(slice(100)), False)
+
+    def sweep(block):
+        numbers.append(block.number)
+        return block.sweep()
+
+    Subtraction(simulation.image, outliers=3).residuals(chunk, None, sweep)
+    assert numbers == [0]
+    Subtraction(simulation.image, outliers=3, by_cut=True).residuals(chunk, None, sweep)
+    assert len(numbers) > 2

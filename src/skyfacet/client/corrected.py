@@ -124,7 +124,7 @@ def with_outliers_marked(
     """
     name = destination.observation
     last = api.last_pass(run.id, name)
-    rule = {"by_parts": last.by_parts, "by_sizes": last.by_sizes, "levels_hold": last.levels_hold}
+    rule = {name: getattr(last, name) for name in ("by_parts", "by_sizes", "by_cut", "levels_hold")}
     min_uv = run.provenance.settings.get("calibration", {}).get("min_uv", 0.0)  # a solve's
     subtraction = Subtraction(last.image, table, last.outliers, last.spared, min_uv=min_uv, **rule)
     subtraction = replace(subtraction, only_outliers=True, least_lost=0.5 if last.by_cut else 1)

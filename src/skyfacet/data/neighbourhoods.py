@@ -30,18 +30,27 @@ _MAX_CELLS, _MARGIN_CELLS = 480**2, 192  # of the uv grid, over all its w-planes
 _PLANE_SLABS, _MAX_VAST_SLABS = 64, 128  # a slab is half a turn of the w term at the corner
 _MAX_STEPS, _ROW_STEPS = 2**19, 10  # a row takes a step for each channel, or for each half cell
 
+# Beyond a vast image's size, a neighbourhood's width grows with the image's, and so do its steps.
+# An array that needs such an image spreads each chunk over as many more cells.
+_MAX_GROWTH = 4
+
 _W_COST = 0.25  # depth in w costs less than breadth in u and v
 
 Region = tuple[NDArray[np.int64] | slice, slice]
 """Some rows of a chunk, and a range of its channels."""
 
 
-def neighbourhoods(sampling: Sampling, image: ImageGeometry) -> Iterator[Region]:
-    """Yield the neighbourhoods of a chunk, or of a part of one. Most chunks are a single one."""
+def neighbourhoods(
+    sampling: Sampling, image: ImageGeometry, grown: bool = True
+) -> Iterator[Region]:
+    """Yield the neighbourhoods of a chunk, or of a part of one. Most chunks are a single one.
+
+    Earlier versions had not `grown` them with the image.
+    """
     pieces = [whole := Piece.whole(sampling)]
     while pieces:
         piece = pieces.pop()
-        if not piece.is_neighbourhood(image) and (halves := piece.halves()):
+        if not piece.is_neighbourhood(image, grown) and (halves := piece.halves()):
             pieces += halves
         else:
             channels = slice(piece.channels.start, piece.channels.stop)
@@ -49,7 +58,10 @@ def neighbourhoods(sampling: Sampling, image: ImageGeometry) -> Iterator[Region]
 
 
 def are_small(
-    boxes: NDArray[np.void], image: ImageGeometry, copies: NDArray[np.float64] | float = 1.0
+    boxes: NDArray[np.void],
+    image: ImageGeometry,
+    copies: NDArray[np.float64] | float = 1.0,
+    grown: bool = True,
 ) -> NDArray[np.bool_]:
     """Return which of these `FOOTPRINT` records are within the limits of a neighbourhood.
 
@@ -62,8 +74,10 @@ def are_small(
     u, v, _ = cells * (high.clip(-edge, edge) - low.clip(-edge, edge)).T + _MARGIN_CELLS
     slabs = 2 * image.max_abs_n_minus_one * (high[:, 2] - low[:, 2])
     shallow = (image.size < VAST_IMAGE) | (slabs <= _MAX_VAST_SLABS)
-    narrow = shallow & (copies * u * v * np.maximum(slabs / _PLANE_SLABS, 1) <= _MAX_CELLS)
-    return (boxes["rows"] * (_ROW_STEPS + steps) <= _MAX_STEPS) & (off_grid | narrow)
+    growth = min(max(image.size / VAST_IMAGE, 1), _MAX_GROWTH) if grown else 1
+    area = copies * u * v * np.maximum(slabs / _PLANE_SLABS, 1)
+    narrow = shallow & (area <= growth**2 * _MAX_CELLS)
+    return (boxes["rows"] * (_ROW_STEPS + steps) <= growth * _MAX_STEPS) & (off_grid | narrow)
 
 
 @dataclass(frozen=True)
@@ -90,13 +104,13 @@ class Piece:
     def footprint(self) -> np.void:
         return footprints(self.uvw, [self.frequencies])[0]
 
-    def is_neighbourhood(self, image: ImageGeometry) -> bool:
+    def is_neighbourhood(self, image: ImageGeometry, grown: bool = True) -> bool:
         """Return whether it is small enough to be left whole, however small the gridders are."""
         uvw, frequencies, edge = self.uvw, self.frequencies, 0.5 / image.pixel
         credible = np.abs(uvw[:, 2]) * (frequencies.max() / SPEED_OF_LIGHT) <= WILD * edge
         box = footprints(uvw[credible] if credible.any() else 0 * uvw, [frequencies])
         box["rows"] = len(uvw)
-        return bool(are_small(box, image)[0])
+        return bool(are_small(box, image, grown=grown)[0])
 
     def halves(self) -> list[Self]:
         """Split this piece of a chunk in two along its longest side, by rows or by channels.

@@ -36,7 +36,7 @@ SOLUTION = np.dtype([("gain", "<c8"), ("snr", "<f4"), ("flag", "u1")])
 corrects nothing. It is 1, unless a refinement is trying a delay for it."""
 
 _SOLUTIONS_AT_ONCE = 2**18
-BLOCK_SAMPLES = 2**17
+BLOCK_SAMPLES = 2**20
 BLOCK_ROWS = 2**13
 _FREQUENCIES_WITHOUT_BANDPASS = 17
 _MAX_ROWS_IN_MEAN = 64  # the mean only starts a fit, and every gridder has to read them
@@ -114,10 +114,10 @@ def _mean_solutions(rows: Iterable[NDArray[np.void]], directions: int) -> NDArra
     return solutions
 
 
-def row_blocks(shape: tuple[int, int]) -> Iterator[slice]:
+def row_blocks(shape: tuple[int, int], samples: int = BLOCK_SAMPLES) -> Iterator[slice]:
     """Cut a chunk's rows into even blocks, which bound the memory of temporary arrays."""
     rows, channels = shape
-    count = min(max(-(-rows * channels // BLOCK_SAMPLES), -(-rows // BLOCK_ROWS)), rows)
+    count = min(max(-(-rows * channels // samples), -(-rows // BLOCK_ROWS)), rows)
     return (slice(rows * index // count, rows * (index + 1) // count) for index in range(count))
 
 

@@ -14,6 +14,7 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.calibration.chain import Visibilities
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.gain_table import (
+    BLOCK_SAMPLES,
     ChainTable,
     GainTable,
     row_blocks,
@@ -21,6 +22,9 @@ from skyfacet.science.calibration.gain_table import (
 )
 from skyfacet.science.calibration.outliers import find_limits, spared_limits, spared_shares
 from skyfacet.science.calibration.sweep import Limits, Rows, Singles, Swept, blank_model
+
+_EARLIER_BLOCK_SAMPLES = 2**17
+_LOSSES_AT_ONCE = 2**16  # a burst can make an outlier of every sample
 
 
 class Block(NamedTuple):
@@ -39,8 +43,7 @@ class Block(NamedTuple):
 class Losses(NamedTuple):
     """The samples of a chunk that lose something as outliers."""
 
-    rows: NDArray[np.int64]
-    channels: NDArray[np.int64]
+    places: NDArray[np.int32]  # their flat indices
     shares: Singles  # that they keep of their weights in a solve
     are_outliers: NDArray[np.bool_]  # whether they lost `least_lost` of their residuals
 
@@ -49,7 +52,7 @@ class Residuals(NamedTuple):
     """A chunk's residuals, with its stored weights except where a gain is flagged."""
 
     chunk: Chunk
-    losses: Sequence[Losses] | None = None  # of each block, if outliers were looked for
+    losses: Sequence[Losses] | None = None  # if outliers were looked for
     rejected: float = 0.0  # samples, each by the share of its residual that was taken away
 
     @property
@@ -67,7 +70,7 @@ class Residuals(NamedTuple):
             return None
         out = np.full(self.chunk.sampling.shape, usual)
         for each in self.losses:
-            out[each.rows, each.channels] = getattr(each, name)
+            out.put(each.places, getattr(each, name))
         return out
 
 
@@ -91,6 +94,8 @@ class Subtraction:
     by_sizes: bool = False
     """Likewise for the rule that came next. It judged a row that has few neighbours by its stored
     size alone, and took their gains to be 1."""
+    by_cut: bool = False
+    """Likewise for the next. It had smaller blocks, and neighbourhoods that did not grow."""
 
     def residuals(
         self,
@@ -127,11 +132,11 @@ class Subtraction:
             if self.outliers:
                 block = self._with_limits(block, model is not None, stored, rows)
             swept = sweep(block)
-            if block.limits:
-                down, along, lost = self._reject(block.sampling, block.limits, swept)
-                place = np.arange(shape[0])[rows][down], channels.start + along
-                losses.append(Losses(*place, swept.shares, lost >= self.least_lost))
-                rejected += float(lost.sum(dtype=float, where=good.all(axis=1)[place[0]]))
+            for down, along, shares, lost in self._reject(block, swept):
+                down, along = np.arange(shape[0])[rows][down], channels.start + along
+                places = (down * shape[1] + along).astype(np.int32)
+                losses.append(Losses(places, shares, lost >= self.least_lost))
+                rejected += float(lost.sum(dtype=float, where=good.all(axis=1)[down]))
             if len(blocks) > 1:
                 out[rows, channels] = swept.residuals
             else:
@@ -152,32 +157,41 @@ class Subtraction:
         )
         return block._replace(limits=limits, medians=medians)
 
-    def _reject(
-        self, sampling: Sampling, limits: Limits, swept: Swept
-    ) -> tuple[NDArray[np.int64], NDArray[np.int64], Singles]:
-        """Take from the residuals what images lose. Return its rows, channels and shares."""
-        rows, channels = np.divmod(swept.places, sampling.shape[1])
-        lost = 1 - np.minimum(swept.shares, limits.images[rows])
-        values = swept.residuals.take(swept.places)
-        if self.min_uv:
-            waves = sampling.frequencies / SPEED_OF_LIGHT
-            lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= self.min_uv
-        if self.spared and sampling.times is not None:
-            where = sampling.times[rows], sampling.frequencies[channels]
-            lost *= 1 - spared_shares(values, spared_limits(self.spared, *where))
+    def _reject(self, block: Block, swept: Swept) -> Iterator[tuple[NDArray, ...]]:
+        """Take from a block's residuals what images lose.
+
+        Yields the rows and channels of some of those samples, their shares, and how much they lose.
+        """
+        if not block.limits:
+            return
+        sampling, flat = block.sampling, swept.residuals.ravel()
+        for first in range(0, len(swept.places), _LOSSES_AT_ONCE):
+            places, shares = (e[first:][:_LOSSES_AT_ONCE] for e in (swept.places, swept.shares))
+            rows, channels = np.divmod(places, sampling.shape[1])
+            lost = 1 - np.minimum(shares, block.limits.images[rows])
+            if self.min_uv:
+                waves = sampling.frequencies / SPEED_OF_LIGHT
+                lost *= np.hypot(*sampling.uvw[:, :2].T)[rows] * waves[channels] >= self.min_uv
+            if self.spared and sampling.times is not None:
+                where = sampling.times[rows], sampling.frequencies[channels]
+                lost *= 1 - spared_shares(flat[places], spared_limits(self.spared, *where))
+            flat[places] *= lost if self.only_outliers else 1 - lost
+            yield rows, channels, shares, lost
         if self.only_outliers:
-            swept.residuals.fill(0)
-        swept.residuals.put(swept.places, values * (lost if self.only_outliers else 1 - lost))
-        return rows, channels, lost
+            taken, flat[:] = flat[swept.places], 0
+            flat[swept.places] = taken
 
     def _blocks(self, chunk: Chunk) -> Iterator[tuple[int | None, *Region]]:
         """Yield the blocks of rows of each neighbourhood, which no plan can change."""
         whole: Region = slice(None), slice(0, chunk.sampling.shape[1])
-        regions = [whole] if self.by_parts else list(neighbourhoods(chunk.sampling, self.image))
+        found = neighbourhoods(chunk.sampling, self.image, grown=not self.by_cut)
+        regions = [whole] if self.by_parts else list(found)
+        most = _EARLIER_BLOCK_SAMPLES if self.by_cut else BLOCK_SAMPLES
         is_whole = len(regions) == 1 and (chunk.whole is None or chunk.whole.chunks > 0)
         for rows, channels in regions:
             count = len(chunk.sampling.uvw if isinstance(rows, slice) else rows)
-            for number, block in enumerate(row_blocks((count, channels.stop - channels.start))):
+            blocks = row_blocks((count, channels.stop - channels.start), most)
+            for number, block in enumerate(blocks):
                 own = block if isinstance(rows, slice) else rows[block]
                 yield number if is_whole else None, own, channels
 
