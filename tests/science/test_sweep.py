@@ -1,6 +1,7 @@
 """The native sweep, against its formulas in double precision."""
 
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -36,7 +37,7 @@ def _instruction_set(request):
 
 
 class Case:
-    """Random rows, with a chain whose directions have these numbers of points. The last is outside."""
+    """Random rows, and directions with these numbers of points. The last is outside the image."""
 
     def __init__(self, frequencies, points=(3, 1, 2)):
         self.random = random = np.random.default_rng(1)
@@ -51,7 +52,7 @@ class Case:
         for name in {"slopes", "directions"} & set(solutions.dtype.names):
             solutions[name] = 0.1 * self.noise(*solutions[name].shape)
         ends = np.linspace(*BAND, 10)
-        self.bins = BandpassBins((tuple(zip(ends[:-1], ends[1:], strict=True)),))
+        self.bins = BandpassBins((tuple(pairwise(ends)),))
         intervals = SolutionIntervals(((-1, 1),), (BAND,), ("",) * ANTENNAS)
         bandpass = self.bins, 0.1 * self.noise(ANTENNAS, 9)
         self.table = ChainTable(intervals, lambda _: solutions, *bandpass, self.directions)

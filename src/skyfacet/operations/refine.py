@@ -365,7 +365,7 @@ def sample_of(
 
     def look_up(rows: Indices, channels: Indices) -> tuple[Visibilities, Singles]:
         assert gains
-        shares = swept.shares_at(rows * sampling.shape[1] + channels) * gains.good.all(axis=1)[rows]
+        shares = swept.shares_at(rows * sampling.shape[1] + channels) * gains.are_good[rows]
         residuals = swept.residuals[rows, channels] + (1 - scale) * model[rows, channels]
         return residuals, weights[rows, channels] * shares
 

@@ -264,7 +264,7 @@ class UnitAntennaSums:
         levels = loudness.level_terms(loudness.levels_of(medians, heard))
 
         packed = np.asarray(sampling.frequencies, float).tobytes()
-        channels, used = _channels(self._table.band, self._bins, packed), rows.gains.good.all(1)
+        channels, used = _channels(self._table.band, self._bins, packed), rows.gains.are_good
         weights = tapered_weights(self._solving, heard, sampling)
         edges = channels.bin_edges, channels.delay_edges
         swept = rows.sweep(limits, Summing(weights, used, *edges, scale, with_added))

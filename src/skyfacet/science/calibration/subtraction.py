@@ -133,10 +133,11 @@ class Subtraction:
                 block = self._with_limits(block, model is not None, stored, rows)
             swept = sweep(block)
             for down, along, shares, lost in self._reject(block, swept):
+                counted = gains.are_good[down] if gains else True
+                rejected += float(lost.sum(dtype=float, where=counted))
                 down, along = np.arange(shape[0])[rows][down], channels.start + along
                 places = (down * shape[1] + along).astype(np.int32)
                 losses.append(Losses(places, shares, lost >= self.least_lost))
-                rejected += float(lost.sum(dtype=float, where=good.all(axis=1)[down]))
             if len(blocks) > 1:
                 out[rows, channels] = swept.residuals
             else:
@@ -166,7 +167,8 @@ class Subtraction:
             return
         sampling, flat = block.sampling, swept.residuals.ravel()
         for first in range(0, len(swept.places), _LOSSES_AT_ONCE):
-            places, shares = (e[first:][:_LOSSES_AT_ONCE] for e in (swept.places, swept.shares))
+            some = slice(first, first + _LOSSES_AT_ONCE)
+            places, shares = swept.places[some], swept.shares[some]
             rows, channels = np.divmod(places, sampling.shape[1])
             lost = 1 - np.minimum(shares, block.limits.images[rows])
             if self.min_uv:

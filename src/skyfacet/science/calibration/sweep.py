@@ -25,8 +25,10 @@ Edges = NDArray[np.intp]
 
 
 def edges_of(labels: NDArray[np.intp]) -> Edges:
-    """Return the edges of the runs of equal labels, none of which is negative."""
-    return np.append(np.flatnonzero(np.diff(labels, prepend=-1)), len(labels))
+    """Return the edges of the runs of equal labels."""
+    begins = np.ones(len(labels) + 1, bool)
+    begins[1:-1] = labels[1:] != labels[:-1]
+    return np.flatnonzero(begins)
 
 
 class RowGains(NamedTuple):
@@ -46,6 +48,11 @@ class RowGains(NamedTuple):
     bandpass: Visibilities  # [antenna, bin, (logarithm, slope)], which may have no bins
     point_edges: Edges  # of each direction's points
     inside: NDArray[np.bool_]  # [direction]
+
+    @property
+    def are_good(self) -> NDArray[np.bool_]:
+        """Which rows have two unflagged gains."""
+        return self.good[:, 0] & self.good[:, 1]
 
     @property
     def bin_edges(self) -> Edges:

@@ -83,6 +83,11 @@ namespace portable {
 constexpr int WIDTH = 4;
 template <typename Mask>
 INLINE bool any(Mask mask) { return mask[0] | mask[1] | mask[2] | mask[3]; }
+template <typename Half>
+INLINE auto joined(Half low, Half high) {
+  typedef float Four __attribute__((vector_size(16)));
+  return Four{low[0], low[1], high[0], high[1]};
+}
 #include "sweep.hpp"
 constexpr Loops LOOPS{"portable", sweep, total_weights};
 }  // namespace portable
@@ -93,6 +98,7 @@ constexpr Loops LOOPS{"portable", sweep, total_weights};
 namespace avx2 {
 constexpr int WIDTH = 8;
 INLINE bool any(__v8si mask) { return _mm256_movemask_ps((__m256)mask); }
+INLINE __m256 joined(__m128 low, __m128 high) { return _mm256_set_m128(high, low); }
 #include "sweep.hpp"
 constexpr Loops LOOPS{"avx2", sweep, total_weights};
 }  // namespace avx2
@@ -100,6 +106,7 @@ constexpr Loops LOOPS{"avx2", sweep, total_weights};
 namespace avx512 {
 constexpr int WIDTH = 16;
 INLINE bool any(__v16si mask) { return _mm512_movepi32_mask((__m512i)mask); }
+INLINE __m512 joined(__m256 low, __m256 high) { return _mm512_insertf32x8(_mm512_castps256_ps512(low), high, 1); }
 #include "sweep.hpp"
 constexpr Loops LOOPS{"avx512", sweep, total_weights};
 }  // namespace avx512

@@ -1,10 +1,11 @@
 // One sweep along each row of a block: it applies the gains, subtracts the sky, weighs the outliers and
 // makes a refinement's sums, all while the row is in the cache. gain_loops.cpp includes this once for
-// each instruction set, in a namespace that defines WIDTH and `any`.
+// each instruction set, in a namespace that defines WIDTH, `any` and `joined`.
 
 typedef float Vector __attribute__((vector_size(4 * WIDTH), aligned(4)));
 typedef int32_t Integers __attribute__((vector_size(4 * WIDTH)));
-typedef double Doubles __attribute__((vector_size(8 * WIDTH), aligned(8)));
+typedef double Doubles __attribute__((vector_size(4 * WIDTH), aligned(8)));
+typedef float Half __attribute__((vector_size(2 * WIDTH), aligned(4)));
 
 INLINE Vector& at(float* values, Index first) { return *(Vector*)(values + first); }
 INLINE Vector at(const float* values, Index first) { return *(const Vector*)(values + first); }
@@ -59,8 +60,11 @@ INLINE Complex phasor(Vector turns, Vector size = 1 - Vector{}) {
 
 // exp(2 pi i path waves), whose whole turns are removed in double precision.
 INLINE Complex fringe(double path, const double* waves) {
-  const Doubles turns = path * *(const Doubles*)waves;
-  return phasor(__builtin_convertvector(turns - ((turns + 0x1.8p52) - 0x1.8p52), Vector));
+  const auto fractions = [=](int first) {
+    const Doubles turns = path * *(const Doubles*)(waves + first);
+    return __builtin_convertvector(turns - ((turns + 0x1.8p52) - 0x1.8p52), Half);
+  };
+  return phasor(joined(fractions(0), fractions(WIDTH / 2)));
 }
 
 // exp(logarithm), for a real part within 80 of 0.
@@ -84,7 +88,7 @@ INLINE Complex times_exponential(const Complex& factor, const Complex& x) {
 
 class Sweep {
  public:
-  Sweep(const Job& job) : job(job), n(job.channels), tiles(n / TILE + 1), spans(n / SPAN + 1) {
+  Sweep(const Job& job) : job(job), n(job.channels), spans(n / SPAN + 1) {
     const Gains& gains = job.gains;
     for (Line* each : {&residuals, &model, &added, &patches, &scratch, &weighted, &cross}) *each = line(n);
     weights = blank(n), kept = blank(n), power = blank(n);
@@ -92,14 +96,14 @@ class Sweep {
     basis = {copy(gains.basis + n), copy(gains.basis + 2 * n)}, offsets = copy(gains.offsets);
     if (!gains.directions) return;
     for (Index d = 0; d < gains.directions; ++d) directions.push_back({line(n), line(n), line(spans)});
-    for (Index p = 0; p < gains.points; ++p) points.push_back({copy(gains.spectra + p * n), line(TILE), line(tiles)});
-    waves.assign(gains.waves, gains.waves + n), waves.resize(n + TILE, waves.back());
-    for (Index c = 0; c < TILE; ++c) within_tile.push_back(waves[c] - waves[0]);
-    for (Index c = 0; c < n; c += TILE) of_tiles.push_back(waves[c]);
-    of_tiles.resize(tiles + WIDTH);
+    for (Index p = 0; p < gains.points; ++p) points.push_back({copy(gains.spectra + p * n), line(SPAN), line(spans)});
+    waves.assign(gains.waves, gains.waves + n), waves.resize(n + SPAN, waves.back());
+    for (Index c = 0; c < SPAN; ++c) within_span.push_back(waves[c] - waves[0]);
+    for (Index c = 0; c < n; c += SPAN) firsts.push_back(waves[c]);
+    firsts.resize(spans + WIDTH);
     middles = line(spans), from_middle = line(n);
     for (Index c = 0; c < n; ++c) {
-      unevenness = std::max(unevenness, std::abs(waves[c] - of_tiles[c / TILE] - within_tile[c % TILE]));
+      unevenness = std::max(unevenness, std::abs(waves[c] - firsts[c / SPAN] - within_span[c % SPAN]));
       const Index middle = std::min(c / SPAN * SPAN + SPAN / 2, n - 1);
       from_middle.real[c] = basis.real[c] - (middles.real[c / SPAN] = basis.real[middle]);
       from_middle.imag[c] = basis.imag[c] - (middles.imag[c / SPAN] = basis.imag[middle]);
@@ -124,12 +128,11 @@ class Sweep {
   }
 
  private:
-  // Where channels are even, a point's fringe is that of its tile's first channel times one from a table.
-  static constexpr Index TILE = 64;
-  static constexpr double NEGLIGIBLE_TURNS = 1e-8;
-  // Where a direction's gain changes slowly, it is that of its span's middle times a cubic, to 3e-8.
+  // Channels are taken in spans. Where they are even, a point's fringe is that of its span's first times
+  // one from a table. Where a direction's gain changes slowly, it is that of the middle times a cubic.
   static constexpr Index SPAN = 16;
-  static constexpr float SMALL_CHANGE = 0.03f;
+  static constexpr double NEGLIGIBLE_TURNS = 1e-8;
+  static constexpr float SMALL_CHANGE = 0.03f;  // in the logarithm, for which the cubic errs by 3e-8
 
   // The logarithm of a row's G, or of one direction's E: three complex coefficients.
   struct FastTerm {
@@ -141,7 +144,7 @@ class Sweep {
 
   struct Point {
     const float* fluxes;
-    Line table, of_tiles;
+    Line table, of_spans;
     double path = 0;
     bool is_even = false;
   };
@@ -227,24 +230,25 @@ class Sweep {
     for (Index p = 0; p < job.gains.points; ++p) {
       Point& point = points[p];
       point.path = job.gains.paths[row * job.gains.points + p];
-      point.is_even = n >= 2 * TILE && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
+      point.is_even = n > 2 * SPAN && std::abs(point.path) * unevenness < NEGLIGIBLE_TURNS;
       if (!point.is_even) continue;
-      for (Index c = 0; c < TILE; c += WIDTH) point.table.set(c, fringe(point.path, &within_tile[c]));
-      for (Index t = 0; t < tiles; t += WIDTH) point.of_tiles.set(t, fringe(point.path, &of_tiles[t]));
+      for (Index c = 0; c < SPAN; c += WIDTH) point.table.set(c, fringe(point.path, &within_span[c]));
+      for (Index s = 0; s < spans; s += WIDTH) point.of_spans.set(s, fringe(point.path, &firsts[s]));
     }
     for (Index d = 0; d < job.gains.directions; ++d) {
       Direction& own = directions[d];
       const float* k = (own.fast = fast_term(1 + d)).k;
       const float change = most_x * std::sqrt(k[2] * k[2] + k[3] * k[3]) + most_y * std::sqrt(k[4] * k[4] + k[5] * k[5]);
-      own.is_slow = n >= TILE && change < SMALL_CHANGE;
+      own.is_slow = n > 2 * SPAN && change < SMALL_CHANGE;
       for (Index s = 0; own.is_slow && s < spans; s += WIDTH) own.of_spans.set(s, exponential(own.fast(middles[s])));
     }
     Index c = 0;
-    for (; c + 4 * WIDTH <= n; c += 4 * WIDTH) predict_at<4>(c);
-    for (; c < n; c += WIDTH) predict_at<1>(c);
+    for (; c + 3 * WIDTH < n; c += 4 * WIDTH) predict_at<4>(c);
+    if (c + WIDTH < n) predict_at<2>(c), c += 2 * WIDTH;
+    if (c < n) predict_at<1>(c);
   }
 
-  // Predicts all the directions in `Count` vectors of one tile.
+  // Predicts all the directions in `Count` vectors of channels, whose totals stay in registers.
   template <int Count>
   INLINE void predict_at(const size_t first) {
     Complex all_added[Count] = {}, all_patches[Count] = {};
@@ -254,13 +258,12 @@ class Sweep {
       for (Index p = job.gains.points_of.edges[d]; p < job.gains.points_of.edges[d + 1]; ++p) {
         const Point& point = points[p];
         if (point.is_even) {
-          const Complex of_tile = point.of_tiles.repeated(first / TILE);
-          EACH_VECTOR sky[v] = sky[v] + of_tile * point.table[first % TILE + v * WIDTH] * at(point.fluxes, c);
+          EACH_VECTOR sky[v] = sky[v] + point.of_spans.repeated(c / SPAN) * point.table[c % SPAN] * at(point.fluxes, c);
         } else {
           EACH_VECTOR sky[v] = sky[v] + fringe(point.path, &waves[c]) * at(point.fluxes, c);
         }
       }
-      const Direction own = directions[d];
+      const Direction& own = directions[d];
       Complex seen[Count];
       if (own.is_slow) {
         EACH_VECTOR seen[v] = sky[v] * times_exponential(own.of_spans.repeated(c / SPAN), own.fast.change(from_middle[c]));
@@ -373,14 +376,14 @@ class Sweep {
   }
 
   const Job job;
-  const Index n, tiles, spans;
+  const Index n, spans;
   Index row = 0;
   std::vector<std::unique_ptr<float[]>> storage;
 
   // Of the channels. The three lines hold the second and third functions of the fast basis, x and y.
   Line basis, middles, from_middle;
   float *offsets = nullptr, most_x = 0, most_y = 0;
-  std::vector<double> waves, within_tile, of_tiles;
+  std::vector<double> waves, within_span, firsts;
   double unevenness = 0;
 
   // Of the present row.
@@ -397,13 +400,11 @@ void sweep(const Job& job) { Sweep(job).run(); }
 void total_weights(Samples weights, Index rows, Index channels, double* totals, double* counts) {
   for (Index row = 0; row < rows; ++row) {
     const float* own = weights.start + row * weights.row_step;
-    typedef double Wide __attribute__((vector_size(4 * WIDTH)));
-    typedef float Half __attribute__((vector_size(2 * WIDTH), aligned(4)));
-    Wide sums[2] = {};
+    Doubles sums[2] = {};
     Vector nonzero = {};
     Index c = 0;
     for (; weights.step == 1 && c + WIDTH <= channels; c += WIDTH) {
-      for (int half = 0; half < 2; ++half) sums[half] += __builtin_convertvector(*(const Half*)(own + c + half * WIDTH / 2), Wide);
+      for (int half = 0; half < 2; ++half) sums[half] += __builtin_convertvector(*(const Half*)(own + c + half * WIDTH / 2), Doubles);
       nonzero += at(own, c) != 0 ? 1 - Vector{} : 0;
     }
     double sum = 0, count = total(nonzero);
