@@ -9,7 +9,7 @@ SCRIPT = """
 import runpy
 from skyfacet.planning import parts
 
-def too_large(found, image, resources):
+def too_large(found, *_):
     return found["rows"] * found["channels"] > {max_samples}
 
 parts.too_large = too_large

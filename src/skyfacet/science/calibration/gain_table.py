@@ -26,7 +26,7 @@ from skyfacet.science.calibration.chain import (
     paths_of,
     spectra_of,
 )
-from skyfacet.science.calibration.directions import Direction, UsualLevels
+from skyfacet.science.calibration.directions import Direction, PointSource, UsualLevels
 from skyfacet.science.calibration.gain_sums import IntervalLocator, find_spans, find_times
 from skyfacet.science.calibration.loudness import Expected, expected
 from skyfacet.science.calibration.sweep import RowGains, Rows, blank_model
@@ -46,6 +46,8 @@ _EDGE_SECONDS = 1e-5  # ten times the rounding of a time
 _MAX_LOG_AMPLITUDE = 20.0  # a baseline has two gains, each of two terms, and exp(89) overflows
 
 _PLACED = np.dtype([*SOLUTION.descr, ("place", "<f4", 2)])
+
+Directions = tuple[Direction, ...]
 
 
 def solution_dtype(centred: bool) -> np.dtype[np.void]:
@@ -273,8 +275,7 @@ class ChainTable(GainTable):
         [self.band] = intervals.bands
         self.bins, self.directions, self.levels = bins, directions, levels
         self.bandpass = bandpass if bandpass is not None and bandpass.any() else None
-        self._last_rows: tuple[Sampling, dict[str, Any]] | None = None
-        self._points = [point for each in directions for point in each.points]
+        self._last_rows: tuple[Sampling, Directions, dict[str, Any]] | None = None
         self._at_channels = lru_cache(_BANDS_KEPT)(self._parts_for_channels)
         self._sloped = np.zeros((0, 0, 2), np.complex64)
         if self.bandpass is not None:
@@ -352,8 +353,9 @@ class ChainTable(GainTable):
 
     def of_rows(self, sampling: Sampling) -> RowGains:
         """Look up the gains of one of a chunk's `row_blocks`."""
-        channels = self._at_channels(np.asarray(sampling.frequencies, float).tobytes())
-        return RowGains(**self._parts_for_rows(sampling), **channels)
+        directions = tuple(self.directions)  # which a copy of the table may have dropped
+        channels = self._at_channels(np.asarray(sampling.frequencies, float).tobytes(), directions)
+        return RowGains(**self._parts_for_rows(sampling, directions), **channels)
 
     def expected(self, sampling: Sampling) -> Expected | None:
         """Return how large the residuals of data like these rows were, if that is known."""
@@ -361,34 +363,36 @@ class ChainTable(GainTable):
             return None
         return expected(self.levels, sampling.uvw, self._solutions(sampling)["levels"])
 
-    def _parts_for_rows(self, sampling: Sampling) -> dict[str, Any]:
+    def _parts_for_rows(self, sampling: Sampling, directions: Directions) -> dict[str, Any]:
         """Return some fields of `RowGains`. Successive chunks often have the same rows."""
         last = self._last_rows
-        if not (last and same_rows(last[0], sampling)):
+        if not (last and last[1] == directions and same_rows(last[0], sampling)):
             solutions = self._solutions(sampling)
-            logarithms = logarithms_of(solutions, len(self.directions))
+            logarithms = logarithms_of(solutions, len(directions))
             fields = {
                 "good": solutions["flag"] == Flag.GOOD,
                 "antennas": sampling.antennas,
                 "logarithms": (logarithms[:, 0] + logarithms[:, 1].conj()).swapaxes(0, 1).copy(),
-                "paths": paths_of(self._points, sampling.uvw),
+                "paths": paths_of(_points_of(directions), sampling.uvw),
             }
-            last = self._last_rows = sampling, fields
-        return last[1]
+            last = self._last_rows = sampling, directions, fields
+        return last[2]
 
-    def _parts_for_channels(self, packed_frequencies: bytes) -> dict[str, Any]:
+    def _parts_for_channels(
+        self, packed_frequencies: bytes, directions: Directions
+    ) -> dict[str, Any]:
         """Return the other fields of `RowGains`."""
-        frequencies = np.frombuffer(packed_frequencies)
+        frequencies, points = np.frombuffer(packed_frequencies), _points_of(directions)
         bins, offsets = self._places_in_bandpass(frequencies)
         return {
             "basis": fast_basis(self.band, frequencies).astype(np.float32),
             "waves": frequencies / SPEED_OF_LIGHT,
-            "spectra": spectra_of(self._points, self.band, frequencies).astype(np.float32),
+            "spectra": spectra_of(points, self.band, frequencies).astype(np.float32),
             "offsets": offsets.astype(np.float32),
             "channel_bins": bins,
             "bandpass": self._sloped,
-            "point_edges": np.cumsum([0, *(len(each.points) for each in self.directions)]),
-            "inside": np.array([each.inside for each in self.directions], bool),
+            "point_edges": np.cumsum([0, *(len(each.points) for each in directions)]),
+            "inside": np.array([each.inside for each in directions], bool),
         }
 
     def _solutions(self, sampling: Sampling) -> NDArray[np.void]:
@@ -404,6 +408,10 @@ class ChainTable(GainTable):
         solutions = np.concatenate(parts).take(np.argsort(order), axis=0).view(rows[0].dtype)
         solutions["flag"][times < 0] = Flag.NO_DATA
         return solutions
+
+
+def _points_of(directions: Directions) -> list[PointSource]:
+    return [point for each in directions for point in each.points]
 
 
 def without_flagged_rows(chunk: Chunk, good: NDArray[np.bool_]) -> Chunk:
