@@ -6,7 +6,7 @@ from itertools import count
 
 import pytest
 
-from skyfacet.catalog import ABSENT, LARGEST_COMMIT, MAX_KEYS, Catalog, Entry
+from skyfacet.catalog import ABSENT, LARGEST_COMMIT, MAX_KEYS, Catalog, Entry, Prefix
 from skyfacet.catalog import etcd as etcd_catalog
 from skyfacet.state.backends import open_catalog
 from tests.support.counters import increment
@@ -57,6 +57,17 @@ def test_a_scan_takes_its_prefix_literally_and_sorts(catalog):
         ("a_/2", later),
         ("a_/é", first),
     ]
+
+
+def test_only_a_prefix_deletes_the_keys_that_start_with_it(catalog):
+    kept = ["a", "a0", "b/1"]
+    catalog.commit({}, dict.fromkeys([*kept, "a/", "a/1", "a/é/2"], b""))
+    assert catalog.commit({"a": ABSENT}, {}, [Prefix("a/")]) is None
+    assert len(catalog.scan("a/")) == 3
+    catalog.commit({}, {"c": b""}, [Prefix("a/"), "b/"])
+    assert list(catalog.scan("")) == [*kept, "c"]
+    with pytest.raises(ValueError):
+        catalog.commit({}, {"a/1": b""}, [Prefix("a/")])
 
 
 def test_the_limits_are_the_same_everywhere(catalog):

@@ -428,7 +428,8 @@ def test_full_pages_leave_the_catalog_while_the_observation_is_open(
 ):
     monkeypatch.setattr(chunk_table, "PAGE_ROWS", 40)
     begin(observations, *np.random.default_rng(0).permutation(81).tolist())
-    assert len(catalog.scan("chunks/")) == 1 + 3 + 2 + 1  # a row, the marks, the pages, `latest`
+    # A row, the marks, the pages, `latest` and a meter.
+    assert len(catalog.scan("chunks/")) == 1 + 3 + 2 + 1 + 1
     assert observations.received("obs") == list(range(81))
     assert observations.stored_bytes(begin(observations, 7)) > 81 * len(encoded(noise_chunk(0)))
     with pytest.raises(ConflictError, match="other data"):

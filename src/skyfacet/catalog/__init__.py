@@ -1,6 +1,8 @@
 """The catalog's contract: a small, linearisable key-value map with compare-and-swap."""
 
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -18,6 +20,13 @@ LARGEST_COMMIT = 8 * 2**20
 
 Change = tuple[dict[str, int], dict[str, bytes], list[str]]
 """A commit to the catalog: the versions to expect, the values to put and the keys to delete."""
+
+IS_TENTATIVE = ContextVar("is_tentative", default=False)
+"""Whether the commit that is being made is one: see `tentatively`."""
+
+
+class Prefix(str):
+    """Among the keys that a commit deletes, this stands for every key that starts with it."""
 
 
 @dataclass(frozen=True)
@@ -58,6 +67,23 @@ class Catalog(Protocol):
         """
 
 
+@contextmanager
+def tentatively() -> Iterator[None]:
+    """Make commits whose caller, if they fail, looks at what happened and tries again by itself.
+
+    A backend then spends no request on making sure that its server is up, and gives up sooner.
+    """
+    token = IS_TENTATIVE.set(True)
+    try:
+        yield
+    finally:
+        IS_TENTATIVE.reset(token)
+
+
+def prefixes_in(delete: Iterable[str]) -> tuple[str, ...]:
+    return tuple(str(each) for each in delete if isinstance(each, Prefix))
+
+
 def check_keys(keys: Collection[str]) -> None:
     if len(keys) > MAX_KEYS:
         raise ValueError(f"A call may get {MAX_KEYS} keys.")
@@ -69,7 +95,8 @@ def check_commit(
     """Raise if a commit exceeds etcd's limits, so that every backend refuses the same commits."""
     if max(len(expect), len(put) + len(delete)) > MAX_KEYS:
         raise ValueError(f"A commit may expect {MAX_KEYS} keys, and change as many.")
-    if not put.keys().isdisjoint(delete):
+    prefixes = prefixes_in(delete)
+    if not put.keys().isdisjoint(delete) or any(key.startswith(prefixes) for key in put):
         raise ValueError("A commit may not both put and delete a key.")
     if sum(map(len, put.values())) > LARGEST_COMMIT:
         raise BadInputError("This is too large for the catalog: use fewer tiles or facets.")

@@ -18,7 +18,7 @@ from typing import Any
 
 import httpx
 
-from skyfacet.catalog import Entry, check_commit, check_keys, key_range
+from skyfacet.catalog import IS_TENTATIVE, Entry, Prefix, check_commit, check_keys, key_range
 from skyfacet.catalog.etcd_space import NO_SPACE, EtcdSpace
 from skyfacet.errors import UnavailableError
 from skyfacet.network.failover import Failover
@@ -53,6 +53,7 @@ class EtcdCatalog:
             verify=tls or False,
             trust_env=False,
         )
+        del self._http.headers["Accept"]  # with it, etcd logs a warning for every request
         weakref.finalize(self, self._http.close).atexit = False
         self._space = EtcdSpace(self._http, [self._url(member) for member in members])
 
@@ -91,10 +92,12 @@ class EtcdCatalog:
             {"request_put": {"key": self._key(key), "value": _base64_text(value)}}
             for key, value in put.items()
         ]
-        deletes = [{"request_delete_range": {"key": self._key(key)}} for key in delete]
+        deletes = [{"request_delete_range": self._range(key)} for key in delete]
         transaction = {"compare": compare, "success": puts + deletes}
-        self._find_working_member()
-        reply = self._members.once(partial(self._post, "txn", transaction, WORK_SECONDS))
+        if not IS_TENTATIVE.get():
+            self._find_working_member()
+        timeout = GET_SECONDS if IS_TENTATIVE.get() else WORK_SECONDS
+        reply = self._members.once(partial(self._post, "txn", transaction, timeout))
         return int(reply["header"]["revision"]) if reply.get("succeeded") else None
 
     def is_nearly_full(self, share_of_reserve: float = 1.0) -> bool:
@@ -157,6 +160,12 @@ class EtcdCatalog:
 
     def _url(self, member: str) -> str:
         return f"{self._scheme}://{member}"
+
+    def _range(self, key: str) -> Json:
+        if not isinstance(key, Prefix):
+            return {"key": self._key(key)}
+        start, end = key_range(self._namespace + key)
+        return {"key": _base64_text(start), "range_end": _base64_text(end)}
 
     def _key(self, key: str) -> str:
         return _base64_text((self._namespace + key).encode())

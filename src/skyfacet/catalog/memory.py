@@ -3,7 +3,7 @@
 import threading
 from collections.abc import Collection, Iterable, Mapping
 
-from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys
+from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, prefixes_in
 
 
 class MemoryCatalog:
@@ -41,6 +41,8 @@ class MemoryCatalog:
                     return None
             self._version += 1
             self._entries |= {key: Entry(value, self._version) for key, value in put.items()}
+            if prefixes := prefixes_in(delete):
+                delete |= {key for key in self._entries if key.startswith(prefixes)}
             for key in delete:
                 self._entries.pop(key, None)
             return self._version

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from skyfacet.catalog import Entry, check_commit, check_keys
+from skyfacet.catalog import Entry, check_commit, check_keys, prefixes_in
 from skyfacet.errors import UnavailableError
 
 TIMEOUT_SECONDS = 30.0
@@ -41,6 +41,7 @@ class Commit(msgspec.Struct, tag=True):
     expect: dict[str, int]
     put: dict[str, bytes]
     delete: set[str]
+    prefixes: tuple[str, ...] = ()
 
 
 class Reply(msgspec.Struct):
@@ -82,7 +83,8 @@ class SocketCatalog:
     ) -> int | None:
         delete = set(delete)
         check_commit(expect, put, delete)
-        return self._call(Commit(dict(expect), dict(put), delete)).version
+        prefixes = prefixes_in(delete)
+        return self._call(Commit(dict(expect), dict(put), delete - {*prefixes}, prefixes)).version
 
     def _call(self, request: Request) -> Reply:
         try:

@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 from anyio.from_thread import start_blocking_portal
 
-from skyfacet.catalog import Catalog
+from skyfacet.catalog import Catalog, Prefix
 from skyfacet.catalog.socket_client import (
     LENGTH,
     Commit,
@@ -90,7 +90,8 @@ class _Server:
                     return Reply(entries=self._catalog.scan(prefix))
                 case Versions(prefix):
                     return Reply(versions=self._catalog.versions(prefix))
-                case Commit(expect, put, delete):
+                case Commit(expect, put, keys, prefixes):
+                    delete = [*keys, *map(Prefix, prefixes)]
                     commit = self._threads.submit(self._catalog.commit, expect, put, delete)
                     return Reply(version=await asyncio.wrap_future(commit))
         except UnavailableError as error:

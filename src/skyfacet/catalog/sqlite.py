@@ -18,7 +18,7 @@ from pathlib import Path
 
 from tenacity import retry, retry_if_exception, stop_after_delay, wait_random
 
-from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, key_range
+from skyfacet.catalog import ABSENT, Entry, check_commit, check_keys, key_range, prefixes_in
 from skyfacet.errors import UnavailableError
 
 BUSY_SECONDS = 10.0
@@ -166,6 +166,9 @@ def _apply(database: sqlite3.Connection, change: _Change) -> int | None:
     )
     database.executemany(
         "DELETE FROM entries WHERE key = ?", [(key.encode(),) for key in change.delete]
+    )
+    database.executemany(
+        "DELETE FROM entries WHERE key >= ? AND key < ?", map(key_range, prefixes_in(change.delete))
     )
     return version
 

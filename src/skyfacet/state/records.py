@@ -11,6 +11,7 @@ chunks/ID/PAGE/INDEX    (a row of the chunk table) until its page is stored
 chunks/ID/pages/PAGE    (empty)      the page has rows
 chunks/ID/stored/PAGE   StoredPage   the page is full and in the store; the observation is open
 chunks/ID/latest        (empty)      rewritten with each row, so that sealing misses none
+chunks/ID/bytes/METER   (number)     the chunks' bytes that one meter has counted: see `meters`
 models/ID               StoredImage
 claims/ID               Claim        whose the model is, from its first tile on
 runs/ID                 Run          with only its latest step
@@ -177,6 +178,7 @@ class Observation:
     made_by: str | None = None  # the run that writes its chunks, if it is a regrouped copy
     copy_of: str | None = None  # and the id of the observation that its samples first came in
     digest: str = ""  # of every chunk that was sent to it; set by sealing
+    is_metered: bool = False  # meters have counted all its chunks, as they have since format 4
 
     @property
     def originals(self) -> tuple["Observation", ...]:

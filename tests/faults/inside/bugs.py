@@ -114,7 +114,7 @@ def no_fence(_: Any) -> None:
 
 def delete_repeated_chunk(_: Any) -> None:
     """A request whose commit fails deletes its object, though its first attempt has named it."""
-    Accepting._delete_unless_named = lambda self, _, key, indices: self._store.delete(key)
+    Accepting._delete_unless_named = lambda self, written: self._store.delete(written.key)
 
 
 def sweep_without_manifest(_: Any) -> None:

@@ -2,7 +2,7 @@
 
 from contextlib import suppress
 
-from skyfacet.catalog import ABSENT, Catalog, delete_all
+from skyfacet.catalog import ABSENT, Catalog, Prefix
 from skyfacet.errors import ConflictError, DamagedError
 from skyfacet.state import chunk_table
 from skyfacet.state.chunk_objects import folder, object_keys
@@ -14,6 +14,7 @@ from skyfacet.state.observations.keys import (
     marks_prefix,
     page_prefix,
     record_key,
+    rows_prefix,
     stored_key,
 )
 from skyfacet.state.observations.names import Names
@@ -85,7 +86,9 @@ class Discarding:
                     self._store, id, decode(StoredPage, entry.value).ref, number
                 )
             self._delete_with_last_after(keys)
-            delete_all(self._catalog, [*rows, stored_key(id, number), latest_key(id), mark])
+            listing = Prefix(page_prefix(id, number)), stored_key(id, number), mark
+            self._catalog.commit({}, {}, listing)
+        self._catalog.commit({}, {}, [Prefix(rows_prefix(id))])
         if observation.table:
             with suppress(DamagedError, ConflictError):  # an earlier try may have deleted it
                 for number, page in enumerate(ChunkTable(self._store, observation.table).pages()):

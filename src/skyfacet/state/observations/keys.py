@@ -26,6 +26,15 @@ def deleted_key(observation_id: str) -> str:
     return f"deleted/{folder(observation_id)}"
 
 
+def rows_prefix(observation_id: str) -> str:
+    """Return the prefix of all that the catalog holds about an open observation's chunks."""
+    return f"chunks/{observation_id}/"
+
+
+def meters_prefix(observation_id: str) -> str:
+    return f"chunks/{observation_id}/bytes/"
+
+
 def page_prefix(observation_id: str, page: int) -> str:
     return f"chunks/{observation_id}/{page:09d}/"
 

@@ -118,7 +118,7 @@ class Names:
             raise BadInputError("Give either the contents or the number of senders.")
         id = uuid.uuid4().hex
         wanted = Observation(name, id, owner, pointing, fingerprint, recipe=recipe, senders=senders)
-        found = self._create(wanted, lambda: contents)
+        found = self._create(replace(wanted, is_metered=True), lambda: contents)
         if contents and found.contents and found.id != id:
             for form in encodings(contents):
                 mend(self._store, found.contents, form)

@@ -5,7 +5,7 @@ page then moves to the store, and one commit names it and closes it to further r
 holds a few pages' rows for each sender, however many chunks there are.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache, partial
@@ -13,7 +13,7 @@ from functools import lru_cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.catalog import ABSENT, Catalog, Entry, delete_all
+from skyfacet.catalog import ABSENT, Catalog, Entry, Prefix, get_all
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.errors import ConflictError, NotFoundError, UnavailableError
 from skyfacet.state import chunk_table
@@ -28,9 +28,11 @@ from skyfacet.state.observations.keys import (
     page_prefix,
     record_key,
     row_key,
+    rows_prefix,
     stored_key,
     stored_prefix,
 )
+from skyfacet.state.observations.meters import Meters
 from skyfacet.state.observations.names import Names
 from skyfacet.state.records import Observation, StoredPage, decode, encode
 from skyfacet.state.senders import Senders
@@ -62,6 +64,7 @@ class Rows:
         self._store = store
         self._names = names
         self._senders = senders
+        self._meters = Meters(catalog)
         self._tables = lru_cache(4)(partial(ChunkTable, store))
 
     def received(self, name: str) -> list[int]:
@@ -118,10 +121,18 @@ class Rows:
         size = observation.chunk_bytes
         if observation.state == "open" and not observation.made_by:
             with suppress(NoLongerOpenError, ConflictError, NotFoundError):
-                pages = self.pages(*self._names.versioned(observation.name, observation.id))
-                size = sum(page.chunk_bytes for page in pages)
+                size = self._accepted_bytes(observation)
         size += self._senders.stored_bytes(observation)
         return size + (observation.contents.size if observation.contents else 0)
+
+    def _accepted_bytes(self, opened: Observation) -> int:
+        metered = self._meters.total(opened.id)
+        observation, version = self._names.versioned(opened.name, opened.id)
+        if observation.state == "sealed":  # by now, which may have cleared the meters
+            return observation.chunk_bytes
+        if observation.is_metered:
+            return metered
+        return sum(page.chunk_bytes for page in self.pages(observation, version))
 
     def not_yet_accepted(self, observation_id: str, indices: Sequence[int]) -> list[int]:
         """Return those of the chunk indices that have not been accepted yet."""
@@ -131,16 +142,21 @@ class Rows:
 
     def commit(self, observation: Observation, version: int, rows: dict[int, np.void]) -> set[int]:
         """Commit these rows of the chunk table, and return the indices that were new."""
+        if self.commit_all(observation, version, rows):
+            return set(rows)
+        # An earlier try or another sender may have named just some of them.
+        return {i for i, row in rows.items() if self.commit_all(observation, version, {i: row})}
 
-        def commit(indices: Collection[int]) -> bool:
-            expect, put = {record_key(observation.name): version}, dict[str, bytes]()
-            for index in indices:
-                expect |= dict.fromkeys(keys_naming(observation.id, index), ABSENT)
-                put |= entries_for(observation.id, index, rows[index].tobytes())
-            return self._catalog.commit(expect, put) is not None
-
-        # If they fail together, an earlier try or another sender may have named just some of them.
-        return set(rows) if commit(rows) else {index for index in rows if commit([index])}
+    def commit_all(
+        self, observation: Observation, version: int, rows: Mapping[int, np.void]
+    ) -> bool:
+        """Commit all these rows if all are new and the observation is unchanged, or else none."""
+        expect, put = {record_key(observation.name): version}, dict[str, bytes]()
+        for index, row in rows.items():
+            expect |= dict.fromkeys(keys_naming(observation.id, index), ABSENT)
+            put |= entries_for(observation.id, index, row.tobytes())
+        size = size_of(rows_of(row.tobytes() for row in rows.values()))
+        return self._meters.commit(observation.id, size, expect, put)
 
     def accepted(self, observation: Observation, index: int) -> StoredChunk | None:
         row_key, page_key = keys = keys_naming(observation.id, index)
@@ -166,28 +182,31 @@ class Rows:
         entry = self._catalog.get(stored_key(observation.id, number))
         return decode(StoredPage, entry.value).ref if entry else None
 
-    def store_page_if_full(self, observation: Observation, version: int, number: int) -> None:
-        """Move a full page's rows from the catalog to the store.
+    def store_full_pages(self, observation: Observation, version: int, pages: set[int]) -> None:
+        """Move the rows of those of these pages that are full from the catalog to the store.
 
-        Whoever commits a page's last row finds it full. Most others find a gap with one request.
+        Most pages that are not full show a gap among a few probed rows, in one request for all.
         """
-        size = chunk_table.PAGE_ROWS
-        probed = range((number + 1) * size - 1, number * size - 1, -max(1, size // _PROBED_ROWS))
-        if len(self._catalog.get_many([row_key(observation.id, i) for i in probed])) < len(probed):
-            return
+        probed = {n: [row_key(observation.id, i) for i in probed_rows(n)] for n in sorted(pages)}
+        found = get_all(self._catalog, [key for keys in probed.values() for key in keys])
+        for number, keys in probed.items():
+            if all(key in found for key in keys):
+                self._store_page_if_full(observation, version, number)
+
+    def _store_page_if_full(self, observation: Observation, version: int, number: int) -> None:
         page = self._page(observation, version, number)
-        if isinstance(page.rows, Ref) or len(page.indices) < size:
+        if isinstance(page.rows, Ref) or len(page.indices) < chunk_table.PAGE_ROWS:
             return
         ref = write_page(self._store, observation.id, number, page.rows)
         key, stored = (
             stored_key(observation.id, number),
             encode(StoredPage(ref, page.tally, page.chunk_bytes, has_spare=True)),
         )
-        if self._catalog.commit(
-            {record_key(observation.name): version, key: ABSENT}, {key: stored}
-        ):
-            delete_all(self._catalog, [row_key(observation.id, index) for index in page.indices])
-        elif self._names.is_gone(observation):  # its folder may have been emptied already
+        expect = {record_key(observation.name): version, key: ABSENT}
+        rows = Prefix(page_prefix(observation.id, number))
+        if self._catalog.commit(expect, {key: stored}, [rows]) is not None:
+            return
+        if self._names.is_gone(observation):  # its folder may have been emptied already
             delete_many(self._store, [ref.key, chunk_table.spare_key(ref.key)])
 
     def pages(self, observation: Observation, version: int) -> Iterator[Page]:
@@ -208,12 +227,14 @@ class Rows:
             raise NoLongerOpenError
 
     def clear(self, observation_id: str) -> None:
+        """Delete all that the catalog holds about a sealed observation's chunks."""
         with suppress(UnavailableError):  # what is left costs only space
-            for mark in self._catalog.scan(marks_prefix(observation_id)):
-                number = last_number(mark)
-                rows = self._catalog.versions(page_prefix(observation_id, number))
-                stored, latest = stored_key(observation_id, number), latest_key(observation_id)
-                delete_all(self._catalog, [*rows, stored, latest, mark])
+            if marks := self._catalog.versions(marks_prefix(observation_id)):
+                stored = self._catalog.versions(stored_prefix(observation_id))
+                for number in map(last_number, marks):  # in turn, so that no commit takes long
+                    if stored_key(observation_id, number) not in stored:
+                        self._catalog.commit({}, {}, [Prefix(page_prefix(observation_id, number))])
+                self._catalog.commit({}, {}, [Prefix(rows_prefix(observation_id))])
 
     def _page(self, observation: Observation, version: int, number: int) -> Page:
         entries = self._catalog.scan(page_prefix(observation.id, number))
@@ -226,6 +247,12 @@ class Rows:
         rows = rows_of(entry.value for entry in entries.values())
         size = size_of(rows)
         return Page(number, list(map(last_number, entries)), tally_of(rows["summary"]), size, rows)
+
+
+def probed_rows(page: int) -> range:
+    """Return the indices of the few rows that are looked for, to see whether a page may be full."""
+    size = chunk_table.PAGE_ROWS
+    return range((page + 1) * size - 1, page * size - 1, -max(1, size // _PROBED_ROWS))
 
 
 def entries_for(observation_id: str, index: int, row: bytes) -> dict[str, bytes]:
