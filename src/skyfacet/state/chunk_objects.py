@@ -97,9 +97,9 @@ class StoredChunk:
 
     @classmethod
     def at(cls, observation_id: str, location: np.void) -> Self:
-        number, digest = int(location["object_number"]), location["object_digest"].tobytes().hex()
+        number, digest = int(location["object_number"]), location["object_digest"].tobytes()
         return cls(
-            f"{folder(observation_id)}chunks/{number // _NUMBERS_PER_FOLDER}/{number}-{digest}",
+            _keys(observation_id, [number], [digest])[0],
             int(location["offset"]),
             location["checksum"].tobytes().hex(),
             location["section_sizes"].tolist(),
@@ -154,7 +154,31 @@ class StoredChunk:
 
 def object_keys(observation_id: str, locations: NDArray[np.void]) -> list[str]:
     """Give the key of each object that holds any of these chunks, once."""
-    return list(dict.fromkeys(StoredChunk.at(observation_id, each).key for each in locations))
+    return list(dict.fromkeys(runs_of_objects(observation_id, locations)[0]))
+
+
+def runs_of_objects(
+    observation_id: str, locations: NDArray[np.void]
+) -> tuple[list[str], NDArray[np.intp]]:
+    """Find the runs of neighbouring chunks that share an object.
+
+    Returns:
+        The key of each run's object, and the run of each chunk.
+    """
+    numbers, digests = locations["object_number"], locations["object_digest"].copy()
+    low, high = digests.view("<u8").reshape(-1, 2).T
+    begins = np.ones(len(locations), bool)
+    begins[1:] = (numbers[1:] != numbers[:-1]) | (low[1:] != low[:-1]) | (high[1:] != high[:-1])
+    keys = _keys(observation_id, numbers[begins].tolist(), digests[begins].tolist())
+    return keys, np.cumsum(begins) - 1
+
+
+def _keys(observation_id: str, numbers: list[int], digests: list[bytes]) -> list[str]:
+    prefix = f"{folder(observation_id)}chunks/"
+    return [
+        f"{prefix}{number // _NUMBERS_PER_FOLDER}/{number}-{digest.hex()}"
+        for number, digest in zip(numbers, digests, strict=True)
+    ]
 
 
 def _digest(data: Bytes) -> bytes:

@@ -11,7 +11,7 @@ from skyfacet.state.observations.damage import Damage
 from skyfacet.state.observations.discarding import Discarding
 from skyfacet.state.observations.keys import check_name
 from skyfacet.state.observations.names import Names, copy_bytes, copy_id, streamed_observation
-from skyfacet.state.observations.rows import Rows, entries_for
+from skyfacet.state.observations.rows import Rows
 from skyfacet.state.observations.sealing import Sealing
 from skyfacet.state.senders import Replayer, Senders
 from skyfacet.store import Store
@@ -21,7 +21,6 @@ __all__ = [
     "check_name",
     "copy_bytes",
     "copy_id",
-    "entries_for",
     "streamed_observation",
 ]
 

@@ -13,7 +13,7 @@ from skyfacet.catalog import ABSENT, Catalog
 from skyfacet.data.chunks import Tally, tally_of
 from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.state import chunk_table, table_recovery
-from skyfacet.state.chunk_objects import StoredChunk, folder, object_keys
+from skyfacet.state.chunk_objects import StoredChunk, folder, object_keys, runs_of_objects
 from skyfacet.state.chunk_table import ChunkTable, write_page
 from skyfacet.state.nodes import cluster_time
 from skyfacet.state.observations.keys import (
@@ -171,8 +171,8 @@ class Sealing:
         for page in self._rows.pages(observation, version):
             locations = self._locations(observation, page)
             digest = checksum(digest.encode(), locations["checksum"].tobytes())
-            _, firsts, objects = np.unique(locations["object_digest"], True, True)
-            wanted = [hash(StoredChunk.at(observation.id, each).key) for each in locations[firsts]]
+            named, objects = runs_of_objects(observation.id, locations)
+            wanted = np.fromiter(map(hash, named), np.int64, len(named))
             is_absent = listed.searchsorted(wanted) == listed.searchsorted(wanted, "right")
             for place in np.flatnonzero(is_absent[objects]).tolist():
                 if StoredChunk.at(observation.id, locations[place]).damage(self._store):
