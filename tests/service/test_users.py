@@ -32,7 +32,7 @@ DELIVERY = NewDelivery(
         SIMULATION.pointing, SIMULATION.contents, (SourceFile("a", "a", 1),)
     ),
 )
-HARMLESS = {"/plans", "/plans/selfcal", "/runs/{id}/verify", "/fences"}
+HARMLESS = {"/plans", "/plans/cube", "/plans/selfcal", "/runs/{id}/verify", "/fences"}
 
 
 def test_a_user_owns_what_they_make_whatever_name_they_give(service):

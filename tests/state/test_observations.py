@@ -121,7 +121,9 @@ def test_chunks_sent_twice_and_in_parallel_are_counted_once(catalog_url, store, 
     for index, (chunk, footprint) in enumerate(zip(chunks, source.footprints(), strict=True)):
         np.testing.assert_equal(asdict(source.chunk(index)), asdict(chunk))
         np.testing.assert_equal(asdict(source.sampling(index)), asdict(chunk.sampling))
-        assert footprint == footprints(chunk.sampling.uvw, [chunk.sampling.frequencies])[0]
+        [expected] = footprints(chunk.sampling.uvw, [chunk.sampling.frequencies])
+        expected["hertz"] = 0, np.inf  # since this observation has declared no windows
+        assert footprint == expected
 
 
 def test_a_name_belongs_to_one_source_and_owner(observations):

@@ -86,6 +86,7 @@ class Simulation:
             start=float(self._times[0]),
             telescope="Karoo Ridge",
             field="simulated",
+            pointing_spread=0.0,
         )
         self.tracks, self.image = arrays.design_array_and_image(
             figures, np.sort(self.frequencies), seconds, array_rng
