@@ -85,6 +85,28 @@ def test_a_read_that_fails_does_not_make_planning_rest() -> None:
     play(a_read_fails_while_planning, 3)
 
 
+def one_node_cannot_plan(desk: Desk) -> None:
+    treat_as_vast()
+    tries = list[str]()
+
+    def begin(_: MakePlans) -> None:
+        tries.append(this_thread().process.machine.name)
+        if tries[-1] == tries[0]:
+            raise OSError("No space left on device")
+        if len(tries) == 2:
+            raise UnavailableError("The catalog does not answer.")
+
+    before_each(MakePlans, begin)
+    id = desk.submit("invert", "run")
+    desk.wait(lambda: tries)
+    time.sleep(RETRY_SECONDS / 2)
+    assert tries[1:] == [tries[1]] * 2 and desk.completed(id)
+
+
+def test_a_node_that_cannot_plan_is_passed_over_at_once() -> None:
+    play(one_node_cannot_plan, 2)
+
+
 def a_run_is_deleted_with_its_inputs(desk: Desk) -> None:
     treat_as_vast()
     planners, made = plan_slowly(desk), count_calls(planning, "make_plans")

@@ -29,14 +29,16 @@ class Errands:
         self._last: dict[str, int] = {}  # the number of each node's latest errand
         self._numbers = count(1)
 
-    async def run(self, errand: Errand[T], seconds: float) -> T:
+    async def run(self, errand: Errand[T], seconds: float, nodes: int = 1) -> T:
         """Return what an errand returns on a worker, or raise what it raises.
 
         It is repeated on the next worker if its own is lost or cannot reach the store, and is
         called off if the caller is cancelled. A worker that takes over `seconds` is given up.
+        Any other error may be one node's alone, so it is raised only once `nodes` have failed.
         """
+        failed = set[str]()
         while True:
-            while (worker := self._least_busy(type(errand))) is None:
+            while (worker := self._least_busy(type(errand), failed)) is None:
                 await asyncio.sleep(POLL_SECONDS)
             try:
                 return await self._run_on(worker, errand, seconds)
@@ -45,6 +47,11 @@ class Errands:
             except UnavailableError as error:
                 log.warning("Waiting to repeat %s: %s", type(errand).__name__, error)
                 await asyncio.sleep(error.retry_after)
+            except Exception as error:
+                failed.add(worker.node)
+                if len(failed) >= nodes or all(each.node in failed for each in self._candidates()):
+                    raise
+                log.warning("%s failed on %s: %r", type(errand).__name__, worker.node, error)
 
     async def share_out(
         self, do: Callable[[T], Awaitable[None]], items: Collection[T], each: int = 1
@@ -67,13 +74,14 @@ class Errands:
     def _candidates(self) -> set[Worker]:
         return self._sound(self._fleet.facet_workers) or self._fleet.facet_workers
 
-    def _least_busy(self, kind: type) -> Worker | None:
+    def _least_busy(self, kind: type, failed: set[str]) -> Worker | None:
         """Of equally busy nodes, choose the longest unused, so that a repeat goes elsewhere."""
 
         def rank(worker: Worker) -> tuple[int, int, Worker]:
             return self._busy[worker.node, kind], self._last.get(worker.node, 0), worker
 
-        best = min(self._candidates(), key=rank, default=None)
+        others = [each for each in self._candidates() if each.node not in failed]
+        best = min(others or self._candidates(), key=rank, default=None)
         return best if best and rank(best)[0] < ERRANDS_OF_A_KIND else None
 
     async def _run_on(self, worker: Worker, errand: Errand[T], seconds: float) -> T:

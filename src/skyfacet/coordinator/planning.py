@@ -25,6 +25,7 @@ from skyfacet.workflows import complete_step
 log = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.25
+NODES_TRIED = 3  # before a rest, if planning raises an error on each
 REST_FOR_EACH_SECOND = 2  # of a try that came to nothing
 
 _REFUSED = "Skyfacet was upgraded, and this version refuses the run. "
@@ -48,8 +49,8 @@ class RunPlanner:
         await self._await_turn(run.id)
         began = self._now()
         try:
-            made = await self._errands.run(MakePlans(run), PLAN_SECONDS + PATIENCE)
-        except Exception as error:  # which may be that node's alone
+            made = await self._errands.run(MakePlans(run), PLAN_SECONDS + PATIENCE, NODES_TRIED)
+        except Exception as error:  # which may be those nodes' alone
             log.warning("Run %s was not planned: %r", run.id, error, extra={"run": run.id})
             made = Refusal(describe_error(error), may_pass=True)
         rest = max(RETRY_SECONDS, REST_FOR_EACH_SECOND * (self._now() - began))
