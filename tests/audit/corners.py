@@ -115,22 +115,29 @@ class Corners:
 
     def _the_largest_run_that_is_accepted_ends(self) -> None:
         """Its record grows with every step. Here it is swollen by naming one window many times."""
-        request = {"kind": "invert", "image": IMAGE, "psf": True, "channels_out": 8}
+        self._the_largest_ends(4)  # sub-bands, which are then steps
+        self._the_largest_ends(8)  # and here planes
+
+    def _the_largest_ends(self, sub_bands: int) -> None:
+        request = {"kind": "invert", "image": IMAGE, "psf": True, "channels_out": sub_bands}
         request["weighting"] = {"scheme": "uniform"}
         request["options"] = {"facets": 9, "checkpoint_seconds": 0.2}  # the limit depends on them
 
         def refused(repeats: int, run: str = "") -> bool:
             selection = {"selection": {"windows": [0] * repeats}}
-            accepted = self._user.submit(run or f"try{repeats}", request | selection)
+            trial = f"try{sub_bands}-{repeats}"
+            accepted = self._user.submit(run or trial, request | selection)
             if accepted and not run:
-                self._ask("POST", f"/runs/try{repeats}/cancel")
-                self._ask("DELETE", f"/runs/try{repeats}")
+                self._ask("POST", f"/runs/{trial}/cancel")
+                self._ask("DELETE", f"/runs/{trial}")
             return not accepted
 
-        sizes = range(1, 120_000, 50)
-        refused(sizes[max(bisect_left(sizes, True, key=refused) - 2, 0)], "vast")
-        ended = self._within(120, "/runs/vast", lambda status: status["state"] == "complete")
-        self._hold(ended, "an accepted run ends", self._ask("POST", "/runs/vast/cancel"))
+        sizes, run = range(1, 400_000, 50), f"vast{sub_bands}"
+        limit = bisect_left(sizes, True, key=refused)
+        refused(sizes[max(limit - 2, 0)], run)
+        ended = self._within(120, f"/runs/{run}", lambda status: status["state"] == "complete")
+        detail = sizes[limit - 1], self._ask("POST", f"/runs/{run}/cancel")
+        self._hold(ended and limit < len(sizes), "an accepted run ends", detail)
 
     def _losing_a_facet_as_cleaning_begins_spares_a_drain(self) -> None:
         """The other facets wait for its survey, and it waits for a home that a drain withholds."""
