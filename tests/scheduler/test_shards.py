@@ -154,7 +154,7 @@ def test_copies_of_the_model_spread_its_units_over_the_nodes(nodes: int, copies:
         (65536, 500, 1, True),
         (65536, 64, 6, False),  # every node has a facet already
         (65536, 65, 1, False),  # three shards would take more than the one facet
-        (65536, 500, 32, False),  # too many checkpoints
+        (65536, 500, 64, False),  # too many checkpoints
         (4096, 500, 6, False),
     ],
 )

@@ -44,7 +44,7 @@ LARGE_SHARE = 0.125
 MESSAGE_COPIES = 3
 """How many times a message takes its size, with its transport buffers."""
 
-MOST_CHECKPOINTS = 1024
+MOST_CHECKPOINTS = 3072
 """The most shards with sums, since the run's record must name all their checkpoints."""
 
 MIN_HOSTS = 4
