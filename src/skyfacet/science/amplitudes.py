@@ -26,6 +26,8 @@ _FRINGE_CHANNELS = 5, 63  # the fewest and the most in which one fringe is looke
 _CHANNEL_STEP = 3  # smoothing makes the noise of nearer channels alike
 _ALIASED = 0.07  # of a source, as a share of the kernel's accuracy: twice the most that was seen
 _ROUNDED = 3e-8  # the rms error of a product in single precision
+_ROUNDED_RAYS = 0.1  # the same of rays and lattices, as a share of an accuracy of 1e-6 or finer
+_FINE_KERNELS = 1e-7  # an accuracy beyond which there are no rays
 _OWN_PEAK = 0.25  # an image's error from what lies inside it, as a share of the kernel's accuracy
 _HIGHEST_NOISE = 4  # times its rms
 
@@ -80,7 +82,8 @@ def image_error(
     noise = _HIGHEST_NOISE * amplitudes.scatter(weight)
     aliased = _ALIASED * kernel_accuracy
     steady = max(aliased * amplitudes.brightest, kernel.worst_relative_error * amplitudes.hidden)
-    return ImageError(steady, (aliased + rounded * _ROUNDED) * noise)
+    of_rays = _ROUNDED_RAYS * min(kernel_accuracy, 1e-6) * (kernel_accuracy > _FINE_KERNELS)
+    return ImageError(steady, (aliased + math.hypot(rounded * _ROUNDED, of_rays)) * noise)
 
 
 def with_own_error(

@@ -223,9 +223,10 @@ class RowResampler:
 
     def __init__(
         self,
-        cubics: NDArray[np.float64],
+        terms: NDArray[np.float64],
         filter: NDArray[np.float64],
         turns: tuple[float, float, float],
+        is_single: bool,
     ) -> None: ...
     def to_rays(
         self,

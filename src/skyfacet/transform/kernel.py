@@ -50,13 +50,17 @@ class Kernel:
         """The kernel's taps as polynomials in the offset from -1 to 1, as [power, tap], highest
         first.
         """
+        return self.polynomials(TERMS)
+
+    def polynomials(self, terms: int) -> NDArray[np.float64]:
+        """Return `polynomial_coefficients` with another number of terms."""
         x = chebyshev.chebpts1(48) / (2 * self.oversampling)
         offsets = chebyshev.chebpts1(32)
         taps, wanted = self._tap_responses(x, offsets)
         weights, *_ = np.linalg.lstsq(
             np.vstack([taps.real, taps.imag]), np.vstack([wanted.real, wanted.imag])
         )
-        return np.ascontiguousarray(polynomial.polyfit(offsets, weights.T, TERMS - 1)[::-1])
+        return np.ascontiguousarray(polynomial.polyfit(offsets, weights.T, terms - 1)[::-1])
 
     @property
     def cubic_pieces(self) -> NDArray[np.float64]:
@@ -90,11 +94,15 @@ class Kernel:
             wanted: [point], the response of the kernel and the filter together.
 
         Returns:
-            [reach + 1], the taps from the middle outwards.
+            [reach + 1], the taps from the middle outwards. Single precision holds them exactly.
         """
         apart = np.arange(reach + 1)
         responses = np.cos(2 * np.pi * np.outer(x, apart)) * np.where(apart, 2, 1)
-        return np.linalg.lstsq(responses / self.correction(x)[:, None], wanted)[0]
+        responses, taps = responses / self.correction(x)[:, None], np.zeros(reach + 1)
+        for tap in apart:  # the smaller ones make up for its rounding
+            missing = wanted - responses @ taps
+            taps[tap] = np.float32(np.linalg.lstsq(responses[:, tap:], missing)[0][0])
+        return taps
 
     def _tap_responses(
         self, x: NDArray[np.floating], offsets: NDArray[np.floating]

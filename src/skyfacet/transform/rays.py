@@ -25,8 +25,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.transform import _native
-from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, TILE
+from skyfacet.transform._native import BLOCK, GROUP, MAX_DENSITY, PHASE_TAPS, ROW_TERMS, TILE
 from skyfacet.transform.kernel import Kernel
+from skyfacet.transform.lattices import is_single
 from skyfacet.transform.layout import Layout
 
 RAY = np.dtype(
@@ -112,7 +113,7 @@ def stored_sizes(rays: NDArray[np.void]) -> NDArray[np.int64]:
 
 def row_resampler(layout: Layout) -> _native.RowResampler:
     """Make the native object that resamples a row's channels to even steps on its ray, and back."""
-    return _native.RowResampler(*_row_kernel(), layout.turns_per_cell)
+    return _native.RowResampler(*_row_kernel(), layout.turns_per_cell, is_single(layout))
 
 
 @cache
@@ -124,13 +125,17 @@ def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     taper, and removes what would alias when every second value is dropped.
 
     Returns:
-        The kernel's taps as cubics, [piece of a half step, power, tap], and the filter's taps for
-        even and for odd half steps, [2, tap].
+        The kernel's taps as polynomials, [power, tap], and the filter's taps for even and for odd
+        half steps, [2, tap]. Single precision holds both exactly.
     """
     kernel = Kernel(GROUP, 2 * OVERSAMPLING)
     kept = np.cos(np.linspace(0, np.pi / 2, 200)) / (4 * OVERSAMPLING)  # turns for each half step
     rates = np.r_[kept, 0.5 - kept]
     wanted = np.r_[np.full(len(kept), 2.0), np.zeros(len(kept))]
-    half = kernel.fit_filter(PHASE_TAPS - 1, rates, wanted)
+    # The filter undoes any scale, so the kernel takes the one that rounding changes least.
+    scales, terms = np.linspace(0.95, 1.05, 1000), kernel.polynomials(ROW_TERMS)
+    scaled = np.multiply.outer(scales, terms)
+    best = np.abs(scaled.astype(np.float32) - scaled).sum(axis=(1, 2)).argmin()
+    half = kernel.fit_filter(PHASE_TAPS - 1, rates, wanted / scales[best])
     whole = np.r_[0, half[:0:-1], half]
-    return kernel.cubic_pieces, np.stack([whole[::2], whole[1::2]])
+    return scaled[best].astype(np.float32).astype(float), np.stack([whole[::2], whole[1::2]])

@@ -7,6 +7,7 @@
 #include <cmath>
 #include <complex>
 #include <cstdint>
+#include <limits>
 #include <numeric>
 #include <queue>
 #include <stdexcept>
@@ -72,6 +73,7 @@ inline Place place_of(const Track& track, int k) {
 constexpr int BLOCK = 8;            // steps of a ray that are stored and spread together
 constexpr int MAX_DENSITY = 64;     // steps of a ray in one tile
 constexpr int PHASE_TAPS = 32;      // of the filter along a ray, for its even and its odd inputs each
+constexpr int ROW_TERMS = 8;        // of the polynomial that gives a tap of the kernel along a ray
 constexpr int END_STEPS = PHASE_TAPS / 2 + 2;  // by which a ray extends beyond its channels
 constexpr int MOST_TAPS = 24;       // from a node of a lattice to the cells of one axis
 constexpr int PANEL = 12;           // cells or nodes that a lattice's products take side by side
@@ -108,9 +110,10 @@ int end_of(int first, int stop, Condition holds) {
 
 // What takes a row's channels to a ray's steps: a kernel onto half steps, and then a filter.
 struct RowKernel {
-  alignas(64) double cubics[PIECES][4][GROUP];  // [piece][power, highest first][tap]
-  double filter[2][PHASE_TAPS];                 // for the even and the odd half steps
+  alignas(64) double terms[ROW_TERMS][GROUP];  // [power, highest first][tap]
+  double filter[2][PHASE_TAPS];                // for the even and the odd half steps
   double turns[3];
+  bool is_single;  // whether the arithmetic is in single precision
 };
 
 // A [row, channel] array whose channels are adjacent in memory. The stride is in bytes.

@@ -311,9 +311,10 @@ void narrow(Packed<double> values, Packed<int64_t> rows, Strided<std::complex<fl
 
 class RowResampler {
  public:
-  RowResampler(Packed<double> cubics, Packed<double> filter, Triple turns) {
-    require(cubics.nbytes() == sizeof kernel.cubics && filter.nbytes() == sizeof kernel.filter, "bad kernel");
-    std::memcpy(kernel.cubics, cubics.data(), sizeof kernel.cubics);
+  RowResampler(Packed<double> terms, Packed<double> filter, Triple turns, bool is_single) {
+    require(terms.nbytes() == sizeof kernel.terms && filter.nbytes() == sizeof kernel.filter, "bad kernel");
+    kernel.is_single = is_single;
+    std::memcpy(kernel.terms, terms.data(), sizeof kernel.terms);
     std::memcpy(kernel.filter, filter.data(), sizeof kernel.filter);
     std::copy(turns.begin(), turns.end(), kernel.turns);
   }
@@ -360,6 +361,7 @@ class RowResampler {
     for (const Ray& ray : rays) {
       require(0 <= ray.row && ray.row < rows && 0 < ray.channels && ray.channels <= waves.size(),
               "no such samples");
+      require(ray.stop - ray.first < 1 << 22, "a ray is too long");
       for (const double step : {ray.steps_per_wave * wave[0], ray.steps_per_wave * wave[ray.channels - 1]})
         require(ray.first + END_STEPS - 1 <= step && step < ray.stop - END_STEPS,
                 "a ray is too short for its row");
@@ -589,6 +591,7 @@ PYBIND11_MODULE(_native, module) {
   module.attr("PHASE_TAPS") = PHASE_TAPS;
   module.attr("LATTICE_LAYERS") = LATTICE_LAYERS;
   module.attr("MOST_TAPS") = MOST_TAPS;
+  module.attr("ROW_TERMS") = ROW_TERMS;
   module.attr("TILE") = TILE;
   module.def("instruction_sets", instruction_sets);
   module.def("use_instruction_set", use_instruction_set);
@@ -625,7 +628,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("add_bins", trade_bins<true>, "spectrum"_a.noconvert(), "period"_a, "contributions"_a, "firsts"_a);
   module.def("copy_bins", trade_bins<false>, "spectrum"_a, "period"_a, "contributions"_a.noconvert(), "firsts"_a);
   py::class_<RowResampler>(module, "RowResampler")
-      .def(py::init<Packed<double>, Packed<double>, Triple>())
+      .def(py::init<Packed<double>, Packed<double>, Triple, bool>())
       .def("to_rays", &RowResampler::to_rays, "sub_bands"_a, "waves"_a, "rays"_a, "store"_a.noconvert())
       .def("from_rays", &RowResampler::from_rays, "store"_a, "rays"_a, "waves"_a, "first_channel"_a,
            "out"_a.noconvert(), "terms"_a = 1, "reference"_a = 0.0, "reach"_a = 0.0);
