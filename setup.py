@@ -41,5 +41,11 @@ setup(
             cxx_std=17,
             extra_compile_args=[*FLAGS],
         ),
+        Pybind11Extension(
+            "skyfacet.data._sums",
+            [f"{NATIVE}/weight_sums.cpp"],
+            cxx_std=17,
+            extra_compile_args=[*FLAGS],
+        ),
     ]
 )

@@ -1,6 +1,7 @@
 """Chunks: the pieces of an observation that are stored, counted and gridded whole."""
 
 from bisect import bisect_left
+from copy import copy
 from dataclasses import dataclass, replace
 from fractions import Fraction
 from functools import cached_property
@@ -10,6 +11,7 @@ from typing import Self
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from skyfacet.data._sums import sum_by_channel
 from skyfacet.data.amplitudes import Amplitudes
 from skyfacet.data.contents import MAX_ANTENNAS, Contents
 from skyfacet.data.levels import row_levels
@@ -25,6 +27,7 @@ LONGEST_BASELINE = 1e12
 overflow."""
 
 _ALL = slice(None)
+_EXACT_SUM = 2.0**28  # times the least weight. Up to that no float64 sum is rounded, in any order
 _FARTHEST = 1e30  # metres: off any grid, but finite as a float32
 
 
@@ -137,10 +140,45 @@ class Chunk:
         """A mask, as [row], of the rows that have any weight above 0."""
         return self.weights.max(axis=1, initial=0) > 0
 
+    def counted_as(self, tally: "Tally") -> "Chunk":
+        """Return the chunk with another `tally`, and with the sums that it has made already."""
+        chunk = copy(self)
+        object.__setattr__(chunk, "whole", tally)
+        return chunk
+
     @cached_property
     def weight_sum(self) -> float:
+        """The sum of the weights, to the very bits that ingest found."""
+        if self.weights.shape[1] > 1 and self.weights.dtype == np.float32:
+            sums, least = self._weights_by_channel
+            if (total := float(sums.sum())) <= _EXACT_SUM * least:
+                return total
         repeats = self.sampling.shape[1] // self.weights.shape[1]
         return float(self.weights.sum(dtype=np.float64)) * repeats
+
+    def channel_weights(self, counts: NDArray[np.int64] | None = None) -> NDArray[np.float64]:
+        """Sum the weights over the rows, as [channel].
+
+        With `counts`, as [row], each row has only so many of its channels, from the lowest up.
+        """
+        frequencies = self.sampling.frequencies
+        if counts is None or counts.min(initial=len(frequencies)) == len(frequencies):
+            return np.broadcast_to(self._weights_by_channel[0], len(frequencies))
+        order, sums = frequencies.argsort(kind="stable"), np.empty(len(frequencies))
+        if self.weights.shape[1] == 1:
+            ending = np.bincount(counts, self.weights[:, 0], len(frequencies) + 1)
+            sums[order] = ending[:0:-1].cumsum()[::-1]
+        else:
+            is_ascending = (order[1:] > order[:-1]).all()
+            weights = self.weights if is_ascending else self.weights[:, order]
+            sums[order] = sum_by_channel(_as_rows(weights), counts)[0]
+        return sums
+
+    @cached_property
+    def _weights_by_channel(self) -> tuple[NDArray[np.float64], float]:
+        if self.weights.shape[1] == 1:
+            return self.weights.sum(axis=0, dtype=np.float64), 0.0
+        return sum_by_channel(_as_rows(self.weights))
 
     @cached_property
     def levels(self) -> NDArray[np.float32]:
@@ -172,6 +210,12 @@ class Chunk:
         all_finite = np.isfinite(parts).all()  # several times as fast as for complex numbers
         if not (all_finite or (np.isfinite(self.visibilities) | (self.weights == 0)).all()):
             raise BadInputError("Some visibilities are not finite: give those samples weight 0.")
+
+
+def _as_rows(weights: NDArray[np.float32]) -> NDArray[np.float32]:
+    """Return [row, channel] weights in single precision, with their channels adjacent."""
+    is_fit = weights.dtype == np.float32 and weights.strides[1] == weights.itemsize
+    return weights if is_fit else np.ascontiguousarray(weights, np.float32)
 
 
 @dataclass(frozen=True)

@@ -158,7 +158,7 @@ class Invert(Reduce):
                 tally = replace(
                     tally, amplitudes=amplitudes_of(chunk, job.layout.image.pixel, total)
                 )
-            return replace(chunk, whole=tally)
+            return chunk.counted_as(tally)
 
         return weigh
 

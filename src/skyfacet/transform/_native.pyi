@@ -14,10 +14,12 @@ BLOCK: int  # steps of a ray that are stored and spread together
 MAX_DENSITY: int  # steps of a ray in one tile
 BITS_BLOCK: int  # packed numbers that share a width
 MAX_WINDOW: int  # channels that are packed together; more would save little, and cost arithmetic
-PIECES: int  # of a half step, in each of which a tap of the row's kernel is a cubic
+PIECES: int  # of a slab, in each of which a tap of the kernel along w is a cubic
 PHASE_TAPS: int  # of the filter along a ray, for its even and its odd inputs each
 MOST_TAPS: int  # from a node of a lattice to the cells of one axis
 LATTICE_LAYERS: int  # the most that a lattice adds to each end of a tower
+PATCH: int  # cells across the least part of the weight grid that a gridder sums or sends
+ROW_TERMS: int  # of the polynomial that gives a tap of the kernel along a ray
 
 def instruction_sets() -> list[str]:
     """Those that this processor can run. The last is used unless another is chosen."""
@@ -98,8 +100,25 @@ def unpack(
     coefficients: NDArray[np.complex64], basis: NDArray[np.float32], out: NDArray[np.complex64]
 ) -> None: ...
 def all_finite(values: NDArray[np.float32]) -> bool: ...
-def sum_rows(values: NDArray[np.float32], counts: NDArray[np.int64]) -> float:
-    """Sum the first counts[row] values of each row, to the same bits on every processor."""
+def add_weights(
+    uvw: NDArray[np.float64],
+    per_metre: NDArray[np.float64],
+    weights: NDArray[np.float32],
+    cells: int,
+    slots: NDArray[np.int32],
+    numbers: NDArray[np.int32],
+    sums: NDArray[np.float64],
+    used: int,
+    first: int,
+) -> list[int]:
+    """Add each weight to its cell of a `PagedGrid` whose pages are patches, from sample `first` on.
+
+    Patch (y, x) has the number 1 + y * (patches along u) + x, and is sums[slots[number]]. One that
+    is new takes the slot `used`, and its number goes to `numbers`. Slot 0 is scratch.
+
+    Returns how many slots are now used, and the sample at which it stopped. That is before the
+    last only if it wants more slots.
+    """
 
 def widen(
     visibilities: NDArray[np.complex64],
@@ -151,21 +170,6 @@ class PagedGrid:
     def __init__(
         self, by_y: NDArray[np.intp], by_x: NDArray[np.intp], side: int, cells: int
     ) -> None: ...
-    def pages(
-        self, uvw: NDArray[np.float64], per_metre: NDArray[np.float64], weights: NDArray[np.float32]
-    ) -> NDArray[np.int64]:
-        """Those that hold samples with weight, each once."""
-
-    def add(
-        self,
-        uvw: NDArray[np.float64],
-        per_metre: NDArray[np.float64],
-        weights: NDArray[np.float32],
-        slots: NDArray[np.int32],
-        pool: NDArray[np.float64],
-    ) -> None:
-        """Add each sample's weight to its cell, which must be present."""
-
     def scale(
         self,
         uvw: NDArray[np.float64],

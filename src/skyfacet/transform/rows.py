@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import LARGEST_CHUNK, Sampling, fold_signs
+from skyfacet.data.chunks import LARGEST_CHUNK, Chunk, Sampling, fold_signs
 from skyfacet.data.neighbourhoods import WILD
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.transform import _native
@@ -91,7 +91,7 @@ class RowSet:
         for axis, scale in enumerate(layout.cells_per_wavelength):  # NumPy is slow on rows of 3
             np.multiply(sampling.uvw[:, axis], scale * self.signs, out=self.rates[:, axis])
 
-        self._on_grid = self.counts = _channels_on_grid(sampling.uvw, self.waves, layout.image)
+        self._on_grid = self.counts = channels_on_grid(sampling.uvw, self.waves, layout.image.pixel)
         self.off_grid = self.shape[0] * self.shape[1] - int(self._on_grid.sum())
         self._skipped = np.empty(0, np.intp)
         if skip:
@@ -120,12 +120,11 @@ class RowSet:
         samples = self.shape[0] * len(band.channels)
         return self.off_grid and samples - int(band.count(self._on_grid).sum())
 
-    def weight_on_grid(self, band: SubBand, weights: NDArray[np.float32]) -> float:
-        """Sum a sub-band's weights on the grid. Their channels must be in ascending order."""
-        counts = band.count(self._on_grid)
-        if weights.shape[1] == 1:
-            return float((weights[:, 0] * counts).sum())
-        return _native.sum_rows(weights, counts)
+    def weight_on_grid(self, band: SubBand, chunk: Chunk) -> float:
+        """Sum the weights that a sub-band's chunk has on the grid."""
+        if self.off_grid_in(band):
+            return float(chunk.channel_weights(band.count(self._on_grid)).sum())
+        return float(chunk.channel_weights().sum()) if chunk.whole else chunk.weight_sum
 
     def clear_ungridded(self, band: SubBand, visibilities: NDArray[np.complex64]) -> None:
         """Zero those samples of a sub-band that were not degridded.
@@ -184,13 +183,13 @@ def _continues_row_set(
     )
 
 
-def _channels_on_grid(
-    uvw: NDArray[np.float64], waves: NDArray[np.float64], image: ImageGeometry
+def channels_on_grid(
+    uvw: NDArray[np.float64], waves: NDArray[np.float64], pixel: float
 ) -> NDArray[np.int64]:
     """Count, for each row, the ascending channels that have max(|u|, |v|) * pixel < 1/2."""
     reach = np.maximum(np.abs(uvw[:, 0]), np.abs(uvw[:, 1]))
     counts = np.full(len(uvw), len(waves))
-    if len(leaving := np.flatnonzero(reach * waves[-1] * image.pixel >= 0.5)):
-        inside = np.outer(reach[leaving], waves) * image.pixel < 0.5
+    if len(leaving := np.flatnonzero(reach * waves[-1] * pixel >= 0.5)):
+        inside = np.outer(reach[leaving], waves) * pixel < 0.5
         counts[leaving] = np.count_nonzero(inside, axis=1)
     return counts

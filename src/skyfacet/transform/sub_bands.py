@@ -16,6 +16,7 @@ from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.sky import SPEED_OF_LIGHT
 from skyfacet.data.spectra import MOMENTS, TaylorTerms, band_of
 from skyfacet.transform.layout import Layout, Subgrid
+from skyfacet.transform.rows import channels_on_grid
 from skyfacet.transform.towers import Image, Workspace
 from skyfacet.transform.units import DEFAULT_MEMORY, Unit
 
@@ -99,15 +100,13 @@ class SubBandUnit:
             tally += chunk.tally
             sums += band_sums_of(chunk, self._edges, self._pixel)
             for band, channels in cuts:
-                self._units[band].add(_piece_of_chunk(chunk, channels))
+                whole = len(cuts) == 1 and chunk.counted_as(Tally())
+                self._units[band].add(whole or _piece_of_chunk(chunk, channels))
         images = [image for unit in self._units.values() for image in unit.finish_invert()]
 
         gridded, off_grid = Fraction(0), 0
         for band, unit in self._units.items():
-            # The moments were summed in single precision, too coarse to divide an image by.
-            weight = float(unit.tally.gridded_weight)
-            sums[band] *= weight / (sums[band, 0] or 1)
-            sums[band, 0] = weight
+            sums[band, 0] = float(unit.tally.gridded_weight)  # by which its image is divided
             gridded, off_grid = gridded + unit.tally.gridded_weight, off_grid + unit.tally.off_grid
         band_sums = tuple(sums.ravel().tolist())
         self.tally = replace(tally, off_grid=off_grid, gridded_weight=gridded, band_sums=band_sums)
@@ -125,8 +124,10 @@ def band_sums_of(chunk: Chunk, edges: Sequence[float], pixel: float) -> NDArray[
     frequencies, sums = chunk.sampling.frequencies, np.zeros((len(edges) - 1, MOMENTS))
     bands = band_of(edges, frequencies)
     offsets = frequencies / (np.add(edges[:-1], edges[1:]) / 2)[bands] - 1
-    terms = _channel_weights(chunk, pixel)[:, None] * np.vander(offsets, MOMENTS, increasing=True)
-    np.add.at(sums, bands, terms)
+    counts = channels_on_grid(chunk.sampling.uvw, np.sort(frequencies) / SPEED_OF_LIGHT, pixel)
+    terms = chunk.channel_weights(counts)
+    for moment in range(MOMENTS):
+        sums[:, moment], terms = np.bincount(bands, terms, len(sums)), terms * offsets
     return sums
 
 
@@ -155,19 +156,3 @@ def _piece_of_chunk(chunk: Chunk, channels: Channels) -> Chunk:
         weights=weights,
         whole=Tally(),
     )
-
-
-def _channel_weights(chunk: Chunk, pixel: float) -> NDArray[np.float64]:
-    """Sum the weights of a chunk's samples on the grid over its rows, as [channel]."""
-    sampling, weights = chunk.sampling, chunk.weights
-    reach = np.maximum(*np.abs(sampling.uvw.T[:2])) * (pixel / SPEED_OF_LIGHT)
-    inside = reach * sampling.frequencies.max() < 0.5
-    sums = np.zeros(len(sampling.frequencies))
-    with np.errstate(over="ignore"):
-        sums += inside.astype(weights.dtype) @ weights
-    if not np.isfinite(sums).all():  # the weights are near the limit of single precision
-        sums[:] = inside.astype(np.float64) @ weights
-    if not inside.all():
-        on_grid = np.outer(reach[~inside], sampling.frequencies) < 0.5
-        sums += (on_grid * weights[~inside]).sum(axis=0, dtype=np.float64)
-    return sums

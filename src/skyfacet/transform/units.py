@@ -287,9 +287,7 @@ class Unit:
             for points in self._methods.points[index]:
                 points.load(band, visibilities, weights, self._stores[0])
             held[band.channels.start] = visibilities, weights, chunk.factors
-            off_grid = rows.off_grid_in(band)
-            as_stored = chunk.whole is None and not off_grid
-            gridded = chunk.weight_sum if as_stored else rows.weight_on_grid(band, weights)
+            off_grid, gridded = rows.off_grid_in(band), rows.weight_on_grid(band, chunk)
             tally += replace(chunk.tally, off_grid=off_grid, gridded_weight=Fraction(gridded))
         if len(rays := self._methods.rays[self._rays_of(range(index, index + 1))]):
             ascending = [held[first] for first in sorted(held)]

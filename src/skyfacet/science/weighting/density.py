@@ -8,7 +8,10 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Tally
 from skyfacet.science.weighting import Weighting
-from skyfacet.science.weighting.weight_grid import PATCH, WeightGrid, selected_weights
+from skyfacet.science.weighting.weight_grid import WeightGrid, selected_weights
+from skyfacet.transform._native import PATCH, add_weights
+
+_MORE_PATCHES = 256  # beyond a quarter more, whenever a unit has too few
 
 
 class DensityPatches(NamedTuple):
@@ -26,27 +29,30 @@ class DensityUnit:
     def __init__(self, grid: WeightGrid, weighting: Weighting, chunks: Iterable[Chunk]) -> None:
         self._grid = grid
         self.tally = Tally()
-        cells, shards = grid.native_paged_grid(PATCH), grid.shards_per_axis**2
-        slots, used = np.zeros(shards * grid.shard_patches, np.int32), 0
-        self._sums = np.zeros((0, PATCH**2))
+        by_y, by_x = grid.page_terms(PATCH)
+        slots, used = np.zeros(1 + len(by_y) * len(by_x), np.int32), 1
+        numbers, self._sums = np.zeros(1, np.int32), np.zeros((1, PATCH**2))
         for chunk in chunks:
-            samples = *grid.scaled(chunk.sampling), selected_weights(weighting, chunk)
-            touched = cells.pages(*samples)
-            new = touched[slots[touched] == 0]
-            slots[new] = np.arange(used, used + len(new)) + 1
-            used += len(new)
-            if used > len(self._sums):
-                self._sums.resize((used * 5 // 4, PATCH**2), refcheck=False)
-            cells.add(*samples, slots, self._sums)
             self.tally += chunk.tally
+            samples = *grid.scaled(chunk.sampling), selected_weights(weighting, chunk)
+            room, done = (grid.cells_along_u, slots, numbers, self._sums), 0
+            while True:
+                used, done = add_weights(*samples, *room, used, done)
+                if done == chunk.visibilities.size:
+                    break
+                numbers.resize(len(numbers) * 5 // 4 + _MORE_PATCHES, refcheck=False)
+                self._sums.resize((len(numbers), PATCH**2), refcheck=False)
         self._sums.resize((used, PATCH**2), refcheck=False)
-        self._patches = np.flatnonzero(slots)
-        self._rows = slots[self._patches] - 1
-        self._edges = np.searchsorted(self._patches, np.arange(shards + 1) * grid.shard_patches)
+        y, x = np.divmod(numbers[1:used] - 1, len(by_x))
+        patches = by_y[y] + by_x[x]
+        order = patches.argsort()
+        self._patches, self._rows = patches[order], 1 + order
+        firsts = np.arange(grid.shards_per_axis**2 + 1) * grid.shard_patches
+        self._edges = np.searchsorted(self._patches, firsts)
 
     @property
     def nbytes(self) -> int:
-        return self._sums.nbytes
+        return self._sums[1:].nbytes
 
     @property
     def largest_cut_bytes(self) -> int:

@@ -63,7 +63,7 @@ class WeightFactors:
         cache_bytes: int = CACHE_BYTES,
     ) -> None:
         self._weighting, self._grid, self._density = weighting, grid, density
-        self._cells = grid.native_paged_grid(grid.tile_side)
+        self._cells = grid.native_tiles()
         self._slots = np.zeros(grid.tile_count, np.int32)
         room = min(cache_bytes // (4 * grid.tile_cells), grid.tile_count)
         self._pool = np.empty((room, grid.tile_cells), np.float32)

@@ -17,11 +17,9 @@ from numpy.typing import NDArray
 from skyfacet.data.chunks import Chunk, Sampling
 from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 from skyfacet.science.weighting import Weighting
-from skyfacet.transform._native import PagedGrid
+from skyfacet.transform._native import PATCH, PagedGrid
 
 PADDING = 1.2
-PATCH = 16
-"""Cells along the side of a patch, the least part of the grid that a gridder sums or sends."""
 
 LARGEST_TILE = 256
 """Cells along the side of a tile, the part that is stored and read."""
@@ -63,17 +61,21 @@ class WeightGrid:
     def tile_side(self) -> int:
         return self._cell_number_radixes[4] * PATCH
 
-    def native_paged_grid(self, side: int) -> PagedGrid:
-        """Make the native view of the grid, whose pages are patches or tiles of this side."""
+    def page_terms(self, side: int) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+        """Number the patches or tiles of this side: page (y, x) is by_y[y] + by_x[x]."""
         terms = []
         for axis, length in enumerate((self.cells_along_u // 2, self.cells_along_u)):
             shards, tiles, patches, places = self._cell_number_radixes[axis::2]
-            corners = range(0, length, side)
+            corners = np.arange(0, length, side)
             tile, shard, *rest = np.unravel_index(corners, (tiles, shards, patches, places))
             digits = [np.zeros(len(corners), np.intp)] * 8
             digits[axis::2] = shard, tile, *rest
             terms.append(np.ravel_multi_index(digits, self._cell_number_radixes) // side**2)
-        return PagedGrid(terms[0], terms[1], side, self.cells_along_u)
+        return terms[0], terms[1]
+
+    def native_tiles(self) -> PagedGrid:
+        """Make the native view of the grid, whose pages are its tiles."""
+        return PagedGrid(*self.page_terms(self.tile_side), self.tile_side, self.cells_along_u)
 
     def in_rows(self, tile: NDArray[np.floating]) -> NDArray[np.floating]:
         """Rearrange a tile's values from patch after patch to row after row."""

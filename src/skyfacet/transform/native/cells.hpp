@@ -5,8 +5,6 @@
 // run need to be looked up.
 
 class PagedGrid {
-  static constexpr int CHANNELS = 512;  // whose cells are found at a time
-
  public:
   PagedGrid(Packed<int64_t> by_y, Packed<int64_t> by_x, int side, int cells)
       : along_y(by_y.data(), by_y.data() + by_y.size()), along_x(by_x.data(), by_x.data() + by_x.size()),
@@ -17,30 +15,6 @@ class PagedGrid {
     const auto [least_x, most_x] = std::minmax_element(along_x.begin(), along_x.end());
     require(*least_y >= 0 && *least_x >= 0 && *most_y + *most_x < INT32_MAX, "a page is out of range");
     seen.resize(*most_y + *most_x + 1);
-  }
-
-  Packed<int64_t> pages(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights) {
-    std::vector<int64_t> found;
-    walk(uvw, per_metre, weights, [&](const Stretch& run) { note_page(run, found); });
-    return noted_pages(found);
-  }
-
-  void add(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
-           Packed<double> pool) const {
-    require(size_t(slots.size()) >= seen.size(), "every page needs an entry");
-    double* const all = pool.mutable_data();
-    walk(uvw, per_metre, weights, [&](const Stretch& run) {
-      double* const page = find(run.page, slots, all, pool.size());
-      int places[CHANNELS];
-      for (int first = run.first; first < run.stop; first += CHANNELS) {
-        const int count = std::min(CHANNELS, run.stop - first);
-        loops->places(run.line, per_metre.data() + first, count, places);
-        for (int k = 0; k < count; ++k) {
-          if (page) page[places[k]] += run.weight(first + k);
-          else require(!(run.weight(first + k) > 0), "a page has no slot");
-        }
-      }
-    });
   }
 
   Packed<int64_t> scale(Packed<double> uvw, Packed<double> per_metre, Packed<float> weights, Packed<int32_t> slots,
@@ -130,3 +104,20 @@ class PagedGrid {
   const int side, cells;
   std::vector<bool> seen;  // by page; all false between calls
 };
+
+std::array<int64_t, 2> add_weights(Packed<double> uvw, Packed<double> per_metre, Strided<float> weights, int cells,
+                                   Packed<int32_t> slots, Packed<int32_t> numbers, Packed<double> sums, int used, int64_t first) {
+  const Samples rows = Rows(weights).plain();
+  const int channels = per_metre.size(), across = (cells + Patches::SIDE - 1) / Patches::SIDE;
+  require(channels && uvw.size() == 3 * rows.rows && (rows.channels == 1 || rows.channels == channels), "weights do not match");
+  require(cells > 0 && cells % 2 == 0 && slots.size() < INT32_MAX &&
+              slots.size() > int64_t(across) * ((cells / 2 + Patches::SIDE - 1) / Patches::SIDE), "every patch needs an entry");
+  require(0 < used && 0 <= first && sums.size() == numbers.size() * Patches::SIDE * Patches::SIDE, "bad sums");
+  std::vector<double> scales(per_metre.data(), per_metre.data() + channels);
+  require(std::all_of(scales.begin(), scales.end(), [](double each) { return each > 0; }), "scales must be positive");
+  scales.resize(channels + 8);
+  Patches patches{cells, across, slots.mutable_data(), numbers.mutable_data(), sums.mutable_data(), used, int(numbers.size())};
+  py::gil_scoped_release release;
+  const int64_t stop = loops->add_weights(patches, uvw.data(), scales.data(), channels, rows, first);
+  return {patches.used, stop};
+}

@@ -197,6 +197,17 @@ struct PageLine {
   int side, corner;
 };
 
+// The weights of some rows, and the patches of the weight grid in which they are being summed.
+struct Patches {
+  static constexpr int SHIFT = 4, SIDE = 1 << SHIFT;  // cells across one
+
+  int cells, across;  // cells and patches along u
+  int32_t* slots;     // by 1 + y * across + x: a patch's place in `sums`, or 0
+  int32_t* numbers;   // the reverse
+  double* sums;       // [slot][cell]. Slot 0 takes what is off the grid
+  int used, room;     // slots
+};
+
 // The plan of an in-place FFT, whose output is in digit-reversed order.
 struct Fft {
   struct Root {
@@ -363,7 +374,7 @@ struct Loops {
   void (*places)(const PageLine&, const double* scales, int count, int* out);
   void (*scale)(const PageLine&, const double* scales, int count, const float* page, const float* weights,
                 bool by_channel, float* out);
-  double (*sum_rows)(Samples values, const int64_t* counts);
+  int64_t (*add_weights)(Patches&, const double* uvw, const double* scales, int channels, Samples weights, int64_t first);
   bool (*all_finite)(const float* values, size_t count);
   void (*phasors)(const double* turns, double scale, size_t count, double* out);
   void (*to_image)(const Pruned&, Lines grid, Lines image, bool add, const Screen*);

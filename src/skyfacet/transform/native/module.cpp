@@ -415,15 +415,6 @@ void trade_bins(Strided<Complex> spectrum, int period, std::vector<Packed<Comple
 #include "cells.hpp"
 #include "ingest.hpp"
 
-double sum_rows(Strided<float> values, Packed<int64_t> counts) {
-  const Samples rows = Rows(values).plain();
-  require(counts.size() == rows.rows, "one count for each row");
-  for (ptrdiff_t row = 0; row < rows.rows; ++row)
-    require(0 <= counts.data()[row] && counts.data()[row] <= rows.channels, "a count is out of range");
-  py::gil_scoped_release release;
-  return loops->sum_rows(rows, counts.data());
-}
-
 bool all_finite(Packed<float> values) {
   py::gil_scoped_release release;
   return loops->all_finite(values.data(), values.size());
@@ -597,7 +588,9 @@ PYBIND11_MODULE(_native, module) {
   module.def("use_instruction_set", use_instruction_set);
   module.def("scratch_bytes", scratch_bytes);
   module.def("phasors", phasors, "turns"_a, "scale"_a = 1.0);
-  module.def("sum_rows", sum_rows);
+  module.attr("PATCH") = Patches::SIDE;
+  module.def("add_weights", add_weights, "uvw"_a, "per_metre"_a, "weights"_a, "cells"_a, "slots"_a.noconvert(),
+             "numbers"_a.noconvert(), "sums"_a.noconvert(), "used"_a, "first"_a);
   module.def("all_finite", all_finite);
   // Arrays that are written must never be swapped for a converted copy.
   module.def("widen", widen, "visibilities"_a, "weights"_a, "rows"_a, "out"_a.noconvert());
@@ -614,8 +607,6 @@ PYBIND11_MODULE(_native, module) {
              "sign"_a, "turned"_a, "stokes"_a.noconvert(), "weight"_a.noconvert());
   py::class_<PagedGrid>(module, "PagedGrid")
       .def(py::init<Packed<int64_t>, Packed<int64_t>, int, int>())
-      .def("pages", &PagedGrid::pages)
-      .def("add", &PagedGrid::add, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a.noconvert())
       .def("scale", &PagedGrid::scale, "uvw"_a, "per_metre"_a, "weights"_a, "slots"_a, "pool"_a,
            "out"_a.noconvert());
   py::class_<Screen>(module, "Screen").def(py::init(&make_screen)).def("evaluate", evaluate);

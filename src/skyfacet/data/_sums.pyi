@@ -1,0 +1,10 @@
+import numpy as np
+from numpy.typing import NDArray
+
+def sum_by_channel(
+    weights: NDArray[np.float32], counts: NDArray[np.int64] | None = None
+) -> tuple[NDArray[np.float64], float]:
+    """Sum [row, channel] weights over the rows, taking only each row's first `counts` channels.
+
+    Also returns the least of those weights that is above 0, or 0 if none is.
+    """
