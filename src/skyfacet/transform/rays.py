@@ -16,7 +16,7 @@ greatest rate along u, which is
     (1 + |dv/du|) / (2 oversampling) + |dw/du| / (w oversampling).
 
 Each channel is spread over 8 half steps, and a filter undoes that kernel's taper. Together they err
-by 1e-8. The sky is real, so rows are mirrored to one side of the plane.
+by 1e-8, beside their rounding. The sky is real, so rows are mirrored to one side of the plane.
 """
 
 from functools import cache
@@ -118,7 +118,7 @@ def row_resampler(layout: Layout) -> _native.RowResampler:
 
 @cache
 def _row_kernel() -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Design the kernel and filter that resample a row's channels along its ray, to 1.1e-8 at
+    """Design the kernel and filter that resample a row's channels along its ray, to 1.2e-8 at
     worst.
 
     Channels are spread over half steps by a kernel of 8 taps. A filter then undoes that kernel's
