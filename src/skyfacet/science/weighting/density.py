@@ -34,10 +34,12 @@ class DensityUnit:
         numbers, self._sums = np.zeros(1, np.int32), np.zeros((1, PATCH**2))
         for chunk in chunks:
             self.tally += chunk.tally
-            samples = *grid.scaled(chunk.sampling), selected_weights(weighting, chunk)
-            room, done = (grid.cells_along_u, slots, numbers, self._sums), 0
+            (uvw, scales), weights = grid.scaled(chunk.sampling), selected_weights(weighting, chunk)
+            cells, done = grid.cells_along_u, 0
             while True:
-                used, done = add_weights(*samples, *room, used, done)
+                used, done = add_weights(
+                    uvw, scales, weights, cells, slots, numbers, self._sums, used, done
+                )
                 if done == chunk.visibilities.size:
                     break
                 numbers.resize(len(numbers) * 5 // 4 + _MORE_PATCHES, refcheck=False)
