@@ -33,8 +33,8 @@ _GROUP_BITS = 7
 _CURVE_BITS = 21
 
 # A group's chunks stay alone if its images, with the model's, would take more than this share of a
-# gridder. Without a model they count twice, so that two results can wait.
-_IMAGE_SHARE, _FEWEST_SETS = 0.3, 2
+# gridder. Without a model they count three times, to leave room for samples.
+_IMAGE_SHARE, _FEWEST_SETS = 0.3, 3
 _OTHER_BYTES = PROCESS_BYTES + IO_BYTES
 
 _CHUNKS_IN_CACHE = 2**15
