@@ -15,7 +15,7 @@ All figures are from single runs on a crowded machine, for 500 nodes of 8 cores 
 
 A plan may have a million parts. **So spectra do not fit such nodes, however their memory is divided.** With 4.5 and 14.5 GiB, and the oversized chunks simply left out,
 they needed 225 facets and gridders of 7.5 GB. With 9.5 and 25 GiB the thinned passes were refused for holding too few w-planes, and 27.3 GiB would have done.
-That waits for facets whose terms and sub-bands can live on different nodes. Until then the run takes the flat model that any cluster with too little memory gets, with its warning.
+That waits for facets whose terms and sub-bands can live on different nodes. Until then the run takes the flat model that any cluster with too little memory gets, with its warning. [It has since been made to fit.](units-of-one-sub-band.md)
 
 We guessed that raising the cap would be enough for that. It was not: with 4.5 GiB, the plan still needed 6,050 MiB.
 

@@ -37,7 +37,33 @@ Broad units have few rows, and dense ones have small images.
 | the outbox keeps room for one largest result and an eighth of a gridder, if it cannot have two | such a gridder gets its next unit only when it has finished one, which matters little when units take 30 s |
 | a cut is marked down for every limit that a half still exceeds, and not only for its images | 141,000 units, from 184,000: cuts that rows forced had peeled off slivers |
 
-The whole plan has 139,000 units and 84 TB of exchange, and a node's workers may take 50.6 GiB.
+That plan had 139,000 units and 84 TB of exchange. With the changes further down, it is as follows. A node of 64 GiB lets its workers take 50.6.
+
+| nodes, cores, GiB | seed | units | exchange, TB | the thinned plan's units |
+|---|---|---|---|---|
+| 500, 8, 64 | 1 | 131,000 | 76 | 27,000 |
+| 500, 8, 64 | 2, which was not tuned on | 132,000 | 78 | 27,000 |
+| 1,000, 16, 128 | 1 | 105,000 | 65 | 41,000 |
+
+A plain invert's plan has 43,000 units where it had 48,000, for the same estimated time.
+
+## Real units
+
+Eight units of a full pass that only images were drawn by their cost, and run once each with 3 terms, on a crowded machine. These are measurements.
+
+| visibilities, millions | 620 | 390 | 400 | 450 | 350 | 120 | 66 | 38 |
+|---|---|---|---|---|---|---|---|---|
+| batches | 6 | 6 | 7 | 14 | 11 | 5 | 4 | 5 |
+| planned ns | 49 | 77 | 103 | 136 | 174 | 233 | 346 | 686 |
+| real ns | 47 | 74 | 94 | 151 | 176 | 230 | 345 | 1,004 |
+
+Scaled by those ratios, the pass's transform takes **125 ns a visibility, where the aim was 106**. Repeats of a unit differed by up to 25%.
+The 141 ns that it took before was measured with other plans and gridders. About 80% is in the towers, which each batch runs again for each term.
+A batch holds three stores. Summing the terms into one as they are degridded would save about a fifth by the cost model, and was not tried.
+Ordering a unit's chunks by a k-d tree in polar coordinates, in place of the Z-order curve, gained 0 to 7% on four units, which is within that noise. It was dropped.
+
+The transforms of the fifth and the last unit peaked at 1,480 and 1,280 MiB, of about 2,100 that the plan allows them.
+On some of the chunks of two units, in 5 and 10 batches, a source in the corner with 3 terms was degridded to 1.9e-7 of a direct sum. Six pixels of the residual were within 2e-8.
 
 ## What we did not do
 
@@ -83,5 +109,9 @@ The rehearsal also found a dense unit of that pass that alone outlasted it. Gain
 | footprints are joined as bytes, and merged once, 32,768 at a time | reading and grouping: 84 to 57, the latter from a quarter of the table |
 | the layout is chosen on a tree that goes on with one unit in 11, and the table is then cut once | 87 to 111 before, and 48 to 57 after |
 
-That tree's units cost 30% less than the whole plan's, since a few sparse regions weigh much. It ranks layouts well enough, as they differ by only 1%.
+Two more faults showed only in the whole run. One group that was slightly broader than those which a layout had been tried on made the table be cut twice,
+and tallying the thinned view made a fraction of each chunk's weight. The whole self-calibration is now planned in 142 to 145 s, where it took 221 before these changes, and a plain invert in 64 to 77, where it took 93.
+About a quarter of what is left is cutting, and most of the rest is reading and grouping the table, which a self-calibration does several times for its thinned view.
+
+The sampled tree's units cost 30% less than the whole plan's, since a few sparse regions weigh much. It ranks layouts well enough, as they differ by only 1%.
 So small a difference left the choice to chance, between 76 and 94 TB of exchange. A vast plan now also counts its links' time.
