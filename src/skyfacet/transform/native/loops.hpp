@@ -18,7 +18,7 @@
 template <bool Grid>
 int64_t build(const Kernel& kernel, const Track* tracks, const Tower& given, char* scratch) {
   std::vector<Leg> legs = legs_in(given);
-  const std::vector<Patch> patches = patches_of(given.lattice, legs);
+  std::vector<Patch> patches = patches_of(given.lattice, legs);
   Tower tower = deepened(given, patches);
   const std::vector<Volume> volumes = volumes_for(kernel, tower, patches);
   std::vector<bool> is_merged(legs.size());

@@ -130,7 +130,7 @@ class Volume {
   size_t count = 0;
 };
 
-// The stop of the shell that holds a step, and its first step. Nodes are nearly as far apart at both.
+// The first step and the stop of the shell that holds a step.
 inline std::array<int, 2> shell_around(int step) {
   const int length = std::clamp(1 << (31 - __builtin_clz((step < 0 ? ~step : step) | 1)) >> 1, 4 * SWEEP, SHELL);
   return {step & -length, (step & -length) + length};
@@ -157,9 +157,9 @@ std::vector<Leg> legs_in(const Tower& tower) {
 
 // Cuts the lattice of one shell's legs into patches, and keeps those that would save time.
 void add_patches(const LatticeKernel& kernel, const std::vector<Leg*>& legs, std::vector<Patch>& patches) {
-  constexpr int MOST_UP = 72, NODES = 3200;  // of a patch
+  constexpr int MOST_UP = 72, NODES = 3200, MOST_LEGS = 1 << 16;  // of a patch. Each leg takes up to 600 bytes
   constexpr double NODE = 2.2, CELL = 2.5, PLANE = 600;  // nanoseconds
-  const auto [inner, outer] = shell_around(legs[0]->first);
+  const int inner = shell_around(legs[0]->first)[0];
   int farthest = 1;
   int64_t steps = 0;
   for (const Leg* leg : legs) farthest = std::max({farthest, -leg->first, leg->stop}), steps += leg->stop - leg->first;
@@ -175,8 +175,11 @@ void add_patches(const LatticeKernel& kernel, const std::vector<Leg*>& legs, std
   const int rows = parts(tall, MOST_UP), height = parts(tall, rows);
   const int columns = parts(wide, std::max(80, NODES / (height + GROUP))), width = parts(wide, columns);
   std::vector<Patch> found(size_t(rows) * columns, blank);
-  for (size_t i = 0; i < legs.size(); ++i)
-    found[(nodes[i][0] - all.low[0]) / width * rows + (nodes[i][1] - all.low[1]) / height].add(legs[i], nodes[i]);
+  for (size_t i = 0; i < legs.size(); ++i) {
+    const int place = (nodes[i][0] - all.low[0]) / width * rows + (nodes[i][1] - all.low[1]) / height;
+    if (found[place].legs.size() == MOST_LEGS) found.push_back(std::exchange(found[place], blank));
+    found[place].add(legs[i], nodes[i]);
+  }
 
   for (Patch& patch : found) {
     if (patch.legs.empty()) continue;
@@ -208,8 +211,12 @@ std::vector<Patch> patches_of(const LatticeKernel& kernel, std::vector<Leg>& leg
   return patches;
 }
 
-// The same tower, with the further layers that these patches reach.
-Tower deepened(Tower tower, const std::vector<Patch>& patches) {
+// The nanoseconds that so many layers add to a tower, even if they are all but empty.
+inline double price_of_layers(const Tower& tower, int layers) { return 3.0 * tower.u.points * tower.v.points * layers; }
+
+// The same tower, with the further layers that these patches reach. If they save less than those
+// layers cost, they are dropped instead.
+Tower deepened(Tower tower, std::vector<Patch>& patches) {
   const double first_layer = tower.first_slab - tower.above / 2.0;
   int under = 0, over = 0;
   for (const Patch& patch : patches)
@@ -221,6 +228,9 @@ Tower deepened(Tower tower, const std::vector<Patch>& patches) {
   // A box may stick out of the tower, which its rays do not.
   const int most = cell_at(tower.lattice.axes[1].reach + 0.5 - tower.above / 2.0);
   under = std::min(under, most), over = std::min(over, most);
+  double saving = 0;
+  for (const Patch& patch : patches) saving += patch.saving;
+  if (saving < price_of_layers(tower, under + over)) return patches.clear(), tower;
   tower.first_slab -= under, tower.height -= under, tower.slabs += under + over, tower.slabs_under = under;
   return tower;
 }
@@ -228,8 +238,7 @@ Tower deepened(Tower tower, const std::vector<Patch>& patches) {
 // Shares patches among volumes that each fit in memory. Every volume but the first costs one more
 // transform of the tower, so it is dropped unless it saves more than that.
 std::vector<Volume> volumes_for(const Kernel& kernel, const Tower& tower, const std::vector<Patch>& patches) {
-  constexpr double LAYER_POINT = 3;  // nanoseconds
-  const double price = LAYER_POINT * tower.u.points * tower.v.points * (tower.slabs + 2 * GROUP);
+  const double price = price_of_layers(tower, tower.slabs + 2 * GROUP);
   std::vector<Volume> volumes;
   const auto close = [&] {
     if (volumes.size() > 1 && volumes.back().saving < price) volumes.pop_back();
