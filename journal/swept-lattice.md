@@ -1,0 +1,74 @@
+# A lattice that is never stored
+
+## The problem
+
+`wedge` took 15 / 13 ns a visibility (invert / predict), because its rays merged into [lattices](rays.md). No unit of the true run used one: theirs would have taken 1.7 to 39 GB.
+`python -m benchmarks.stages true` now draws eight units from the true plan by their cost, 9.9e9 visibilities in all. At 36b67e15 they took 29.3 / 25.4 ns, of which spreading steps and the towers were 19.7 / 16.9.
+A profile put two thirds of that in spreading, at 80 taps a step with every tap computed afresh.
+
+Figures are CPU nanoseconds on a crowded Xeon with AVX-512, whose speed drifted by 20% from one minute to the next. Only figures that were taken side by side should be compared.
+
+## The design
+
+A ray has the same 8 x 8 taps at every step. So 16 planes are merged at once, in the lanes, into the nodes of one **patch** of slopes, which stay in the cache.
+Banded products take the nodes of each plane along v and along w to the tower's own cells, and then the 16 planes along u. Their taps also undo the lattice's taper, so there is no filter, and the cells mean what any others do.
+
+| question | options | chosen, and why |
+|---|---|---|
+| How does it reach a tower, which takes eight layers at a time, while a patch yields all of its layers at once? | (a) Sweep again for each group of layers. (b) Keep every layer's sheets. (c) Keep a sparse **volume** of only the tiles that patches reach. | (c). With (a) each ray is merged about three times, and (b) takes up to 1.7 GB. The largest volume seen in a true unit was 384 MB. It joins the sheets at the FFT along v. |
+| Where is the volume's memory? | In the towers' scratch, or in the unit's store. | The store, up to 30% of it. Scratch is planned for the largest tower, and would have cost sparse data their wide subgrids. If a volume does not fit, the tower runs twice, or spreads those steps. |
+| Who chooses? | The unit, from the box around its rays, as before; or each tower, patch by patch. | The tower. It knows each sweep's exact box. Subgrids need not know, because the wider taps' tails are under 1e-4, and a subgrid's margins hold them. So the planner's bounds on images lost the lattices' margins. |
+| Which lanes do the products have? | Planes, each with its own taps, as in the prototype; or cells, with one tap for all. | Cells. One routine then serves all three axes and both directions, and rays may be as steep or as near the origin as they like, where the prototype gave up. It costs two transpositions. |
+| Steps in single precision? | [Weighed before](rays.md#weighed-and-not-built), for 0.3 ns. | Yes, since they are the lanes, and a batch holds 1.4 times as many even with the volume. Each gridded ray has a power of two for a scale. |
+| Plans finer than 1e-6? | No lattices, or nodes in double precision. | Double precision, from the same template. Results that nearly cancel get such plans, so their rule did not have to change. |
+
+The stored lattice is deleted, with its filter, its second copy in residual passes, and the planner's guess at which lattices would fit. `wedge` therefore takes the path that true units take, though it is denser in w.
+
+## What it gained
+
+RESULTS
+
+## Its errors
+
+A source in the corner, 5e6 samples, with the true run's kernels and with rows still in double precision:
+
+| | rms | exceeded by 1e-3 of the samples | by 1e-5 | worst |
+|---|---|---|---|---|
+| steps spread one by one | 1.2e-7 | 2.3e-7 | 2.5e-7 | 2.7e-7 |
+| through lattices | 7.3e-8 | 2.0e-7 | 2.7e-7 | 3.1e-7 |
+
+The lattice's figures grow as the root of the logarithm of the count, as [the budget](accuracy-budget.md#the-budget-for-single-precision) expects. That line reaches 4.4e-7 at 5e13 samples, which is an extrapolation.
+More than 96 rays on one node are summed in double precision.
+
+## Why it is not at its roofline
+
+**A batch is thin in w.** A true unit's batch is 8 to 25 slabs deep. A spread step reaches 7 layers more, but a lattice reaches 20 more, since its taps must undo a taper. So half of a volume is margin.
+A tower costs about 4 ns for each step and 25 ns for each cell of its volume, and true units have from 0.2 to 1 cell a step. The sparsest of the eight gains only a tenth over spreading, and a dense one is 1.8 times as fast.
+
+| stage, with AVX-512 | vector multiply-adds | limit | measured |
+|---|---|---|---|
+| merging, for each step | 9 | 1.9 | 4.3 / 3.7 |
+| the three products, for each cell of the volume | about 20 | 4 | about 12 |
+| FFTs and the sum over layers, for each cell | not counted | | about 13 |
+
+The profile is flat: no function is more than a seventh of a tower. In merging, half of the time is arithmetic, and most of the rest waits for each ray's 128 bytes.
+
+## Tried, and not kept
+
+| | result |
+|---|---|
+| Whole planes between the products, and along u afterwards | 70% of the last product waited for the volume. Taking one panel of all 16 planes at a time, and fetching the next panel's cells meanwhile, gained about 8% of a tower in an invert. A predict showed no gain within the noise. |
+| A unit's chunks in order of radius, or of direction, so that batches are deeper | 7.9 against 6.9 ns on one unit, and 22.9 and 18.1 against 20.8 on another. |
+| Patches of 2,200 or 6,000 nodes, in place of 3,600 | Within the noise. |
+| Pricing a spread step at 32 or 50 ns more than a merged one, in place of 20 | The same, and 10% worse on the sparser unit. |
+
+## Weighed, and not built
+
+- **Folding the outer layers back** by extrapolation would remove most of the margin. But the error of predicting a layer falls by only 0.74 for each layer used, and 2e-4 is needed.
+- **An oversampling of 3** allows 16 and 14 taps in place of 20 and 16, and rounds a third less. By a count of its multiply-adds it is as fast, so it is where to find accuracy if that is ever needed.
+- **One store for all of a model's terms**, summed as they are taken from the nodes, would triple a spectral batch.
+
+## Wrong guesses
+
+- That the prototype's 0.7 nodes a step were mostly the margins of its bands along v. They are the margins along w, which no choice of patch removes.
+- That the taps' tails would die within two layers of the ordinary kernel's. They are 1e-5 at seven layers from the ray, and 4e-7 at nine.
