@@ -198,14 +198,16 @@ def peak_rate(instructions: str) -> float:
 
 
 def true_units(seed: int, kept: Path | None) -> tuple[Layout, int, list[list[Sampling]]]:
-    """Return the true run's layout, its memory for samples, and the coordinates of a few units."""
+    """Return the true run's layout, a typical memory for samples, and a few units' coordinates."""
     if kept and kept.exists():
         return pickle.loads(kept.read_bytes())
     table = SimulatedTable(SimulationSpec("karoo", seed, {"dumps": TRUE_DUMPS}))
     pages, image = table.footprint_pages(), table.simulation.image
     plan = plan_with_parts(image, pages, TRUE_CLUSTER, PlanOptions(), table.sampling)
-    members = map(plan.unit_chunks_and_parts, spread_by_cost(plan, TRUE_UNITS))
-    found = plan.layout, plan.sample_bytes, [list(map(table.sampling, own)) for own in members]
+    drawn = spread_by_cost(plan, TRUE_UNITS)
+    memory = int(np.median([plan.unit_sample_bytes(unit, False) for unit in drawn]))
+    members = map(plan.unit_chunks_and_parts, drawn)
+    found = plan.layout, memory, [list(map(table.sampling, own)) for own in members]
     if kept:
         kept.write_bytes(pickle.dumps(found))
     return found

@@ -15,7 +15,7 @@ Banded products take the nodes of each plane along v and along w to the tower's 
 
 | question | options | chosen, and why |
 |---|---|---|
-| How does it reach a tower, which takes eight layers at a time, while a patch yields all of its layers at once? | (a) Sweep again for each group of layers. (b) Keep every layer's sheets. (c) Keep a sparse **volume** of only the tiles that patches reach. | (c). With (a) each ray is merged about three times, and (b) takes up to 1.7 GB. The largest volume seen in a true unit was 384 MB. It joins the sheets at the FFT along v. |
+| How does it reach a tower, which takes eight layers at a time, while a patch yields all of its layers at once? | (a) Sweep again for each group of layers. (b) Keep every layer's sheets. (c) Keep a sparse **volume** of only the tiles that patches reach. | (c). With (a) each ray is merged about three times, and (b) takes up to 1.7 GB. Of the 21 towers of three true batches, one filled the 386 MB that it was given. It joins the sheets at the FFT along v. |
 | Where is the volume's memory? | In the towers' scratch, or in the unit's store. | The store, up to 30% of it. Scratch is planned for the largest tower, and would have cost sparse data their wide subgrids. If a volume does not fit, the tower runs twice, or spreads those steps. |
 | Who chooses? | The unit, from the box around its rays, as before; or each tower, patch by patch. | The tower. It knows each sweep's exact box. Subgrids need not know, because the wider taps' tails are under 1e-4, and a subgrid's margins hold them. So the planner's bounds on images lost the lattices' margins. |
 | Which lanes do the products have? | Planes, each with its own taps, as in the prototype; or cells, with one tap for all. | Cells. One routine then serves all three axes and both directions, and rays may be as steep or as near the origin as they like, where the prototype gave up. It costs two transpositions. |
@@ -23,10 +23,6 @@ Banded products take the nodes of each plane along v and along w to the tower's 
 | Plans finer than 1e-6? | No lattices, or nodes in double precision. | Double precision, from the same template. Results that nearly cancel get such plans, so their rule did not have to change. |
 
 The stored lattice is deleted, with its filter, its second copy in residual passes, and the planner's guess at which lattices would fit. `wedge` therefore takes the path that true units take, though it is denser in w.
-
-## What it gained
-
-RESULTS
 
 ## Its errors
 
@@ -43,13 +39,13 @@ More than 96 rays on one node are summed in double precision.
 ## Why it is not at its roofline
 
 **A batch is thin in w.** A true unit's batch is 8 to 25 slabs deep. A spread step reaches 7 layers more, but a lattice reaches 20 more, since its taps must undo a taper. So half of a volume is margin.
-A tower costs about 4 ns for each step and 25 ns for each cell of its volume, and true units have from 0.2 to 1 cell a step. The sparsest of the eight gains only a tenth over spreading, and a dense one is 1.8 times as fast.
+A tower costs about 4 ns for each step and 25 ns for each cell of its volume, and true units have from 0.2 to 1 cell a step. With the same batches, the towers of a sparse unit gained only a tenth over spreading, and those of a dense one were 1.8 times as fast.
 
 | stage, with AVX-512 | vector multiply-adds | limit | measured |
 |---|---|---|---|
 | merging, for each step | 9 | 1.9 | 4.3 / 3.7 |
-| the three products, for each cell of the volume | about 20 | 4 | about 12 |
-| FFTs and the sum over layers, for each cell | not counted | | about 13 |
+| the three products, for each cell of the volume | about 20 | 4 | about 14 |
+| FFTs and the sum over layers, for each cell | not counted | | about 12 |
 
 The profile is flat: no function is more than a seventh of a tower. In merging, half of the time is arithmetic, and most of the rest waits for each ray's 128 bytes.
 
