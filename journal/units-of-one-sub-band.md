@@ -65,6 +65,9 @@ Ordering a unit's chunks by a k-d tree in polar coordinates, in place of the Z-o
 The transforms of the fifth and the last unit peaked at 1,480 and 1,280 MiB, of about 2,100 that the plan allows them.
 On some of the chunks of two units, in 5 and 10 batches, a source in the corner with 3 terms was degridded to 1.9e-7 of a direct sum. Six pixels of the residual were within 2e-8.
 
+All that was before steps and rows were kept in single precision. Afterwards the same units had a quarter fewer batches, but took 0.86 to 1.14 times as long, in single runs that were not made in turn with the first.
+The model's error was then 3.3e-7, and seed 2's plan had 123,000 units and 70 TB.
+
 ## What we did not do
 
 - **Sweeping the sub-bands in time**, one after another, so that a facet holds the spectra of only one. With 8,000 units in flight, half of a sweep would be under way at once, and so half of its w-planes.
