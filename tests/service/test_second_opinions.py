@@ -224,8 +224,8 @@ def test_a_node_that_alone_misreads_a_mended_chunk_does_not_call_it_lost(
     service, node, fault, misreading
 ):
     damage(service, fault=fault)
-    service.put_chunk("obs", 0).raise_for_status()
     sound = node("sound")
+    sound.put_chunk("obs", 0).raise_for_status()  # the node that ingested it would overwrite it
     answer = node("sick", Misreading(service.store, "-replaces-", misreading)).http.get(CHUNK)
     assert answer.status_code == 503 and sound.url in answer.json()["message"]
     damage(service, "-replaces-")

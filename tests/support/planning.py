@@ -15,7 +15,7 @@ from skyfacet.workers.errands import MakePlans
 def plan_once(context: Context, fenced: FencedRun) -> None:
     """Give a run that lacks a plan one try, and do not rest if that fails."""
 
-    async def run(errand: MakePlans, seconds: float) -> object:
+    async def run(errand: MakePlans, seconds: float, nodes: int) -> object:
         return make_plans(context, errand.run)
 
     means = SimpleNamespace(errands=SimpleNamespace(run=run), clock=SimpleNamespace(now=time.time))

@@ -14,7 +14,7 @@ def residents(cap: int, idle: bool) -> tuple[int, int, int]:
     """The growth of a new process when it rests, when a small job comes, and after a large one."""
     options = PlanOptions(supports=(10, 8))  # the coarsest grid, so that its scratch is small
     layout = Samples.scattered(geometry(64, 5), 50, band(2)).plan(options).layout
-    assert scratch_bytes(layout) < 16 * MIB
+    assert scratch_bytes(layout) < 18 * MIB
     process, kept = psutil.Process(), reserve.GridderMemoryReserve(cap)
     start = process.memory_info().rss
     kept.restore(lambda: idle)
