@@ -87,7 +87,7 @@ def main() -> None:
             model, count = np.ones_like(chunk.visibilities), count + weights.size
             found = timed("limits and sweep", subtraction.residuals, chunk, model, sums.add)
             timed("rows to antennas", sums.begin_chunk, None)
-            timed("noise", noise_sums, found.chunk, weights, image)
+            timed("noise", noise_sums, found.chunk, weights, image, simulation.visibilities)
     for stage, seconds in (*spent.items(), ("all", spent.total())):
         print(f"{stage:18}{1e9 * seconds / count:7.1f}")
 

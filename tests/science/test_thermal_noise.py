@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scipy import ndimage
 
+from skyfacet.data.chunks import Chunk
 from skyfacet.data.noise import NoiseSums
 from skyfacet.formats.noise import noise_bounds, run_sums
 from skyfacet.science.thermal_noise import image_noise, noise_sums
@@ -152,3 +153,20 @@ def test_the_fringes_of_a_polarised_sky_are_not_taken_for_smoothing(channels, fa
 
 def test_one_channel_of_one_dump_gives_no_estimate():
     assert estimate_over_truth(1, 1) is None
+
+
+def test_a_vast_pass_measures_some_of_its_chunks_and_counts_the_weights_of_all():
+    simulation = Simulation("standin", 1, antennas=7, channels=64, dumps=1, size=64)
+    random, every, some, measured = np.random.default_rng(1), NoiseSums(), NoiseSums(), 0
+    chunk = simulation.chunk(0)
+    for first in range(240):
+        sampling = replace(chunk.sampling, rows=chunk.sampling.rows + 100)
+        noise = random.normal(size=(*chunk.sampling.shape, 2)) @ [SIGMA, 1j * SIGMA]
+        weights = np.ones(noise.shape, np.float32)
+        chunk = Chunk(sampling, noise, weights * (1 + first % 3))
+        every += noise_sums(chunk, weights, simulation.image)
+        some += (own := noise_sums(chunk, weights, simulation.image, 10**12))
+        measured += bool(own.everywhere.octaves)
+    assert 15 < measured < 50
+    assert (some.variances, some.weights) == (every.variances, every.weights)
+    assert image_noise(some, 1.0) == pytest.approx(image_noise(every, 1.0), rel=0.05)

@@ -1,5 +1,6 @@
 """Chunks: the pieces of an observation that are stored, counted and gridded whole."""
 
+import zlib
 from bisect import bisect_left
 from copy import copy
 from dataclasses import dataclass, replace
@@ -47,6 +48,18 @@ class Sampling:
     @property
     def shape(self) -> tuple[int, int]:
         return len(self.uvw), len(self.frequencies)
+
+    @property
+    def seed(self) -> int:
+        """A number that seems random, and that the same samples always have."""
+        return zlib.crc32(
+            b"".join(a[-1:].tobytes() for a in (self.uvw, self.frequencies, self.rows))
+        )
+
+    @property
+    def lot(self) -> float:
+        """Such a number from 0 up to 1, by which some of a pass's chunks are drawn."""
+        return self.seed * 0x9E3779B1 % 2**32 / 2**32
 
     def take(self, rows: NDArray[np.integer] | slice, channels: slice = _ALL) -> "Sampling":
         """Return the coordinates of some rows, in a range of consecutive channels."""

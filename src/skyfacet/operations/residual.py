@@ -36,13 +36,13 @@ class Residual(Invert):
         self, unit: Unit, subtract: Callable[[Chunk, Visibilities], Residuals]
     ) -> Gridding:
         """Grid what `subtract` makes of each stored chunk and its model visibilities."""
-        weigh = unit.cached(self.chunk_weigher)
+        weigh, total = unit.cached(self.chunk_weigher), unit.job.observation.accepted.visibilities
 
         def residuals() -> Iterator[Chunk]:
             for stored, model in with_whole_model(unit, self.model, self.survey):
                 found = subtract(stored, model)
                 chunk = weigh(found.chunk)
-                sums = noise_sums(chunk, stored.weights, unit.job.layout.image)
+                sums = noise_sums(chunk, stored.weights, unit.job.layout.image, total)
                 size = chunk.tally.visibilities
                 sums = replace(sums, samples=model.size, outliers=found.rejected, visibilities=size)
                 yield replace(chunk, whole=replace(chunk.tally, noise=sums))

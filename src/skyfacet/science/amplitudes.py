@@ -8,7 +8,6 @@ the same sums bound the flux of one that the noise hides.
 """
 
 import math
-import zlib
 from collections.abc import Sequence
 
 import numpy as np
@@ -40,15 +39,12 @@ def amplitudes_of(chunk: Chunk, pixel: float, visibilities: int) -> Amplitudes |
         pixel: The image's scale in radians, which says what is on the grid.
         visibilities: Of the whole pass.
     """
-    where, size = chunk.sampling, chunk.visibilities.size
+    size = chunk.visibilities.size
     chance = _CHUNKS * size / visibilities
-    seed = zlib.crc32(
-        b"".join(a[-1:].tobytes() for a in (where.uvw, where.frequencies, where.rows))
-    )
-    if not size or seed * 0x9E3779B1 % 2**32 >= chance * 2**32:
+    if not size or chunk.sampling.lot >= chance:
         return None
     wanted = int(min(_SAMPLES * max(chance, 1), _MOST_SAMPLES))
-    values, weights = _sample(chunk, pixel, wanted, np.random.default_rng(seed))
+    values, weights = _sample(chunk, pixel, wanted, np.random.default_rng(chunk.sampling.seed))
     stands_for = size / values.size / min(chance, 1)
     sizes = weights * np.abs(values)
     sums = stands_for * float(weights.sum()), stands_for * float(np.sum(sizes**2))

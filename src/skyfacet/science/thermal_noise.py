@@ -28,6 +28,10 @@ from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
 SAMPLES_PER_NEIGHBOURHOOD = 2**13
 """About this many samples are used, so that the estimate adds little to a pass."""
 
+MEASURED_NEIGHBOURHOODS = 2**10
+"""A larger pass takes differences in about this many, or in `_LEAST_CHANCE` of them if that is
+more. That is enough for s, which is the same everywhere. The weights are summed in them all."""
+
 MIN_DIFFERENCES = 30
 """With fewer effective differences, the estimate is uncertain by over 10% and is not given."""
 
@@ -44,6 +48,7 @@ _FAR_LESS = 30  # times: a row's differences give way to a prediction that leave
 _LESS, _MANY_ROWS = 6, 16  # all rows' do, if it leaves so much less in most, and in so many
 _MOST_HIDDEN = 25  # times: Hanning smoothing lowers the variance of second differences 15 times
 _RUN_DUMPS = 64
+_LEAST_CHANCE = 1 / 8
 _MIN_BLOCKS = 8  # channels are averaged only if that leaves this many blocks
 
 Floats = NDArray[np.float64]
@@ -72,7 +77,9 @@ def image_noise(
     return math.sqrt(variance) if 0 < variance < math.inf else None
 
 
-def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry) -> NoiseSums:
+def noise_sums(
+    chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry, visibilities: int = 1
+) -> NoiseSums:
     """Measure the noise in some of a chunk's baselines, and scale the sums to the whole chunk.
 
     Differences are between channels, or between times in a neighbourhood of under three channels.
@@ -81,16 +88,17 @@ def noise_sums(chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeom
         chunk: Residual visibilities in Jy, with their imaging weights.
         data_weights: The weights as they are stored, [row, channel] or [row, 1].
         image: The image that is being made.
+        visibilities: How many there are in the whole pass.
     """
     sums = NoiseSums()
     for rows, channels in neighbourhoods(chunk.sampling, image):
         own = data_weights[rows, channels if data_weights.shape[1] > 1 else slice(None)]
-        sums += _sums_of_neighbourhood(chunk.take(rows, channels), own, image)
+        sums += _sums_of_neighbourhood(chunk.take(rows, channels), own, image, visibilities)
     return sums
 
 
 def _sums_of_neighbourhood(
-    chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry
+    chunk: Chunk, data_weights: NDArray[np.float32], image: ImageGeometry, visibilities: int
 ) -> NoiseSums:
     sampling, (row_count, channels) = chunk.sampling, chunk.sampling.shape
     rows, runs = _sample_rows(chunk)
@@ -100,9 +108,15 @@ def _sums_of_neighbourhood(
     imaging = chunk.weights[rows].astype(np.float64) * on_grid
     used = imaging > 0
     weights = data_weights[rows].astype(np.float64) * used
-    residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
-    variances = _safe_divide(imaging**2, weights)
+    variances, factor = _safe_divide(imaging**2, weights), row_count / len(rows)
+    totals = float(variances.sum()) * factor, float(imaging.sum()) * factor
+    chance = min(
+        max(MEASURED_NEIGHBOURHOODS * chunk.visibilities.size / visibilities, _LEAST_CHANCE), 1
+    )
+    if sampling.lot >= chance:
+        return NoiseSums(Scatter(), Scatter(), *totals)
 
+    residuals = np.where(used, chunk.visibilities[rows], 0).astype(complex)
     cells = np.outer(uv @ [1, 1j], waves * image.size)
     width, reach = min(max(channels // _MIN_BLOCKS, 1), _MAX_AVERAGED), _FRINGE_CHANNELS
     tracks = runs if channels < 3 else np.arange(len(rows))
@@ -114,15 +128,13 @@ def _sums_of_neighbourhood(
     scales, importance, steps = _differences(width, reach, *series)
     if channels >= 2 * _FRINGES:
         scales, importance = _with_predictions(np.sqrt(weights) * residuals, scales, importance)
-    factor = row_count / len(rows)
-    importance *= factor
+    importance *= factor / chance
     usable = (importance > 0) & (scales > 0) & np.isfinite(scales)  # rejected rows are all 0
     scales, importance, steps = scales[usable], importance[usable], steps[usable]
     return NoiseSums(
         _histogram(scales, importance / (1 + (steps / _CLOSE) ** 4)),
         _histogram(scales, importance / (1 + (steps / _CLOSEST) ** 4)),
-        float(variances.sum()) * factor,
-        float(imaging.sum()) * factor,
+        *totals,
     )
 
 
