@@ -21,7 +21,7 @@ A refinement sums the logarithm of each row's median residual by antenna and int
 
 `data/levels.py` and the rule for sudden bursts stay, since a first pass and a run without gains have no levels. So the source grew.
 
-**For one native sweep.** The first loop over a block gives residuals and row medians. Everything between the loops works on rows alone, and the levels are known before the chunk is read. It gives each row a limit, two caps and a factor. The second loop needs one clipped ramp for each sample, in place of a comparison.
+**For [one native sweep](one-sweep.md).** The first loop over a block gives residuals and row medians. Everything between the loops works on rows alone, and the levels are known before the chunk is read. It gives each row a limit, two caps and a factor. The second loop needs one clipped ramp for each sample, in place of a comparison.
 In NumPy, correcting, rejecting and summing took 166 to 215 ns a sample in chunks of 146 channels, against 161 to 212 before, and 183 to 237 against 266 to 477 with 32. Those are five runs each on a busy machine, and show only that it is not much slower.
 
 ## Flags
