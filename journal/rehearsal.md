@@ -41,7 +41,7 @@ Two miss the aim of 25%, by 2 and 4 s. Each invert was its cluster's first run, 
 
 ## Where a self-calibration's hours go
 
-These are estimates for 500 nodes of 8 cores and 64 GiB, with a flat spectrum. The recorded run ended at 1.01 times the thermal noise, and met every aim.
+These are estimates for 500 nodes of 8 cores and 64 GiB, with a flat spectrum, before there were [shards](shards.md). The recorded run ended at 1.01 times the thermal noise, and met every aim.
 
 | stage | steps | hours | roofline | the busiest facet worker alone |
 |---|---|---|---|---|

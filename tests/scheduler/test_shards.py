@@ -140,6 +140,9 @@ def test_copies_of_the_model_spread_its_units_over_the_nodes(nodes: int, copies:
     homes = assign_facets_to_workers(demand, (), workers)
     assert sorted(each for own in homes.values() for each in own) == list(range(shards.count))
     assert max(sum(each in shards.serving for each in own) for own in homes.values()) == 1
+    small = FacetMemoryDemand(GIB // 8, 0, range(16), {})
+    for worker in assign_facets_to_workers(small, [demand.housed(homes)], workers):
+        assert not any(each in shards.serving for each in homes.get(worker, ()))
     read = [shards.serving_unit(unit) for unit in range(copies)]
     assert [each for own in read for each in own] == list(shards.serving)
     for own in read:

@@ -132,9 +132,10 @@ def assign_facets_to_workers(
 
 
 def _dealt(shards: Sequence[int], counts: Counter[Worker]) -> Homes:
-    places = sorted((turn, count, each) for each, count in counts.items() for turn in range(count))
+    """Give the busiest shards to the workers that another run would choose last."""
+    places = [(-turn, count, each) for each, count in counts.items() for turn in range(count)]
     homes: dict[Worker, list[int]] = {}
-    for (*_, worker), shard in zip(places, reversed(shards), strict=True):
+    for (*_, worker), shard in zip(sorted(places), shards, strict=True):
         homes.setdefault(worker, []).append(shard)
     return dict(homes)
 
