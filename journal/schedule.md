@@ -35,8 +35,22 @@ Why the thinned model leaves so much was not traced. A sample of so small an obs
 
 The recorded run now has two passes over all the data, of which one solves, with one PSF and two densities. Its error is 1.01 times the noise, as before, and its diffuse flux is 0.1% too high where it was 1.9% too low.
 
+Seed 7005 was new, with 600 antennas, 128 channels, 3 dumps, 512 pixels, Briggs 0 and no limit. It ran in one process, with the changes turned off in turn, and a step that two runs share was timed once.
+Each is a single run on a busy machine, where one pass took from 32 to 49 s. All meet every aim, with the same error of 1.01.
+
+| | reads | CPU seconds |
+|---|---|---|
+| before | 5.32 | 251 |
+| with the checksum | 5.32 | 251 |
+| and the final weights first | 4.32 | 213 |
+| and no solve in the last pass | 4.32 | 211 |
+| `111f88ec`, on another core at the same time | 5.32 | 219 |
+
+So the checksum gains nothing by itself without a limit, but the early weights need it. Ending at the noise saved a read in the recorded run, and only the last solve on seeds 7002, 7003 and 7005, which took 5, 10 and 2 s.
+**The aim was a quarter of `111f88ec`'s time, and the schedule alone gives nothing like it.** The passes' own arithmetic must give the rest. The larger case of 512 channels and 1,024 pixels was not run.
+
 ## What is left
 
 - Flags that differ in one gain still cost a density and a PSF. Real data with millions of gains will probably differ so, and then have two PSFs. Keeping the earlier flags would save one, but would ignore an antenna that only all the data show to be bad.
 - The thinned passes are as many as before: nine in the recorded run, and one PSF.
-- Without a limit, the dirty image of all the data and its PSF take a sixth of the run. They are a promised product.
+- Without a limit, the dirty image of all the data and its PSF take a seventh of the run. They are a promised product.

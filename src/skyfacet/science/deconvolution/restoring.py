@@ -34,7 +34,7 @@ _UNALIASED_BEAM = 3.2  # pixels: a wider beam restores a point between pixels wi
 _RINGING_POINT = 500.0  # sigmas: the ripples of a fainter point are below the noise
 _RINGING_REACH = 24  # pixels
 _SEEN_SCALES = 0.27, 0.37  # turns a pixel, between which the data give way to the Gaussian
-_MAX_TRIALS = 24
+_MAX_TRIALS = 96  # of the misfit, which each step needs four times
 _POINT_LIKE = 0.005  # of its flux: a source that differs more from a point is left as it is
 
 
@@ -145,18 +145,19 @@ def _remove_ringing(
         return
     drawn = _add_convolved(np.zeros_like(components), components, beam_pixels(beam, pixel))
     passed = np.interp(np.abs(np.fft.fftfreq(len(offsets))), _SEEN_SCALES, [1, 0])
+    smoothing = scipy.linalg.circulant(np.fft.ifft(passed).real)  # along either axis
 
     def error_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
         north, west = (offsets[:, None] - point[1]) * pixel, (offsets - point[2]) * pixel
         return point[0] * _gaussian(beam, north, west) - drawn / flux
 
     def seen_of(point: NDArray[np.float64]) -> NDArray[np.float64]:
-        return np.fft.ifft2(np.fft.fft2(error_of(point)) * np.outer(passed, passed)).real
+        return smoothing @ error_of(point) @ smoothing
 
-    fit = scipy.optimize.least_squares(
-        lambda point: seen_of(point).ravel(), [1, 0, 0], method="lm", max_nfev=_MAX_TRIALS
+    fit, *_ = scipy.optimize.leastsq(
+        lambda point: seen_of(point).ravel(), [1, 0, 0], full_output=True, maxfev=_MAX_TRIALS
     )
-    error, seen = flux * error_of(fit.x), flux * seen_of(fit.x)
+    error, seen = flux * error_of(fit), flux * seen_of(fit)
     if np.abs(seen).max() < _POINT_LIKE * flux:
         inside = [
             (each >= 0) & (each < side) for each, side in zip(window, model.shape, strict=True)

@@ -1,13 +1,18 @@
 // The inner loop of Clark's CLEAN on joined sub-bands: take the highest peak, and subtract the
 // middle of the PSF around it. science/deconvolution/clark.py does the rest.
+//
+// Peaks that are further apart than that middle reaches do not touch, so their order is free. The
+// loop goes down in stages, and crosses the image once in each, which keeps its work in the cache.
 
 class PeakFinder {
   static constexpr int SIDE = 32;  // of a tile, whose highest pixel is remembered
+  static constexpr int STRIP = 8, STRIPS = SIDE / STRIP;  // rows of a tile that are measured together
+  static constexpr float STAGE = 0.8f * 0.8f;  // of the highest squared peak
 
  public:
   explicit PeakFinder(const CleanTask& task)
       : task(task), across((task.width + SIDE - 1) / SIDE), highest(across * ((task.height + SIDE - 1) / SIDE)),
-        of_rows(highest.size() * SIDE) {
+        of_strips(highest.size() * STRIPS), gate(task.allowed, task.allowed + size_t(task.height) * task.width) {
     update(0, task.height, 0, task.width);
   }
 
@@ -16,63 +21,86 @@ class PeakFinder {
     for (int row = top / SIDE; row * SIDE < bottom; ++row)
       for (int column = left / SIDE; column * SIDE < right; ++column) {
         const int tile = row * across + column;
-        float* const own = &of_rows[tile * SIDE];
-        for (int y = std::max(top, row * SIDE); y < std::min(bottom, (row + 1) * SIDE); ++y) {
-          float values[SIDE];
-          heights(y, column * SIDE, values);
-          own[y % SIDE] = greatest(values);
-        }
-        const float found = greatest(own);
-        if (found != highest[tile] && found > task.level * task.level) queue.emplace(found, tile);
-        highest[tile] = found;
+        float* const own = &of_strips[tile * STRIPS];
+        for (int strip = std::max(top / STRIP, row * STRIPS); strip < (row + 1) * STRIPS && strip * STRIP < bottom; ++strip)
+          own[strip % STRIPS] = column * SIDE + SIDE <= task.width ? greatest(strip * STRIP, column * SIDE, SIDE)  // unrolled
+                                                                   : greatest(strip * STRIP, column * SIDE, task.width % SIDE);
+        highest[tile] = *std::max_element(own, own + STRIPS);
       }
   }
 
-  // Finds the highest pixel, unless none is above the level, or the peaks have doubled.
+  // Finds a pixel that is the highest around it, unless none is above the level, or peaks have doubled.
   bool next(int& y, int& x) {
-    while (!queue.empty() && queue.top().first != highest[queue.top().second]) queue.pop();
-    if (queue.empty()) return false;
-    const auto [found, tile] = queue.top();
-    if (found > 4 * (lowest = std::min(lowest, found))) return false;
-    const float* const own = &of_rows[tile * SIDE];
-    y = tile / across * SIDE + (std::max_element(own, own + SIDE) - own), x = tile % across * SIDE;
-    float values[SIDE];
-    heights(y, x, values);
-    x += std::max_element(values, values + SIDE) - values;
+    const int tiles = highest.size();
+    for (; unvisited && !(highest[visited] > stage); --unvisited) visited = visited + 1 < tiles ? visited + 1 : 0;
+    if (!unvisited) {
+      visited = std::max_element(highest.begin(), highest.end()) - highest.begin(), unvisited = tiles;
+      lowest = std::min(lowest, highest[visited]);
+      stage = std::max(STAGE * highest[visited], task.level * task.level);
+      if (!(highest[visited] > stage)) return false;
+    }
+    const int tile = summit(visited);
+    if (highest[tile] > 4 * lowest) return false;
+    const float* const own = &of_strips[tile * STRIPS];
+    const int top = tile / across * SIDE + STRIP * (std::max_element(own, own + STRIPS) - own), left = tile % across * SIDE;
+    const int count = std::min(SIDE, task.width - left);
+    float values[SIDE], found = 0;
+    y = top, x = left;
+    for (int row = top; row < std::min(top + STRIP, task.height); ++row) {
+      heights(row, left, count, values);
+      for (int k = 0; k < count; ++k)
+        if (values[k] > found) found = values[k], y = row, x = left + k;
+    }
     return true;
   }
 
  private:
-  // The squared heights of a tile's pixels in one row: 0 where nothing may be cleaned.
-  void heights(int y, int x, float* __restrict out) const {
-    if (x + SIDE <= task.width) return heights(y, x, SIDE, out);  // which is then unrolled
-    heights(y, x, task.width - x, out);
+  // Climbs from a tile to one that has no higher one within the PSF's reach.
+  int summit(int tile) const {
+    const int reach = (task.side / 2 + SIDE - 1) / SIDE, down = highest.size() / across;
+    for (int from = -1; from != tile;) {
+      from = tile;
+      for (int row = std::max(from / across - reach, 0); row < std::min(from / across + reach + 1, down); ++row)
+        for (int column = std::max(from % across - reach, 0); column < std::min(from % across + reach + 1, across); ++column)
+          if (highest[row * across + column] > highest[tile]) tile = row * across + column;
+    }
+    return tile;
   }
 
+  // The squared heights of some pixels in one row: 0 where nothing may be cleaned.
   __attribute__((always_inline)) void heights(int y, int x, int count, float* __restrict out) const {
     const size_t plane = size_t(task.height) * task.width, at = size_t(y) * task.width + x;
-    const float* const mean = task.residual + at;
-    const uint8_t* const allowed = task.allowed + at;
+    const float *const mean = task.residual + at, *const open = gate.data() + at;
+    const float least = task.negative ? -INFINITY : 0, weight = task.slope_weight;
+#pragma omp simd
     for (int k = 0; k < count; ++k) out[k] = mean[k] * mean[k];
     for (int term = 1; term < task.terms; ++term)
-      for (int k = 0; k < count; ++k) out[k] += task.slope_weight * mean[term * plane + k] * mean[term * plane + k];
-    const float least = task.negative ? -INFINITY : 0;
-    for (int k = 0; k < count; ++k) out[k] = (allowed[k] != 0) & (mean[k] > least) & (out[k] > 0) ? out[k] : 0;
-    std::fill(out + count, out + SIDE, 0.0f);
+#pragma omp simd
+      for (int k = 0; k < count; ++k) out[k] += weight * mean[term * plane + k] * mean[term * plane + k];
+#pragma omp simd
+    for (int k = 0; k < count; ++k) out[k] *= (mean[k] > least ? 1.0f : 0.0f) * open[k];
   }
 
-  static float greatest(const float* values) {
-    float found = 0;
+  // The greatest of them in a strip.
+  __attribute__((always_inline)) float greatest(int top, int left, int count) const {
+    float values[SIDE], of_columns[SIDE] = {}, found = 0;
+    for (int y = top; y < std::min(top + STRIP, task.height); ++y) {
+      heights(y, left, count, values);
+#pragma omp simd
+      for (int k = 0; k < count; ++k) of_columns[k] = values[k] > of_columns[k] ? values[k] : of_columns[k];
+    }
 #pragma omp simd reduction(max : found)
-    for (int k = 0; k < SIDE; ++k) found = values[k] > found ? values[k] : found;
+    for (int k = 0; k < SIDE; ++k) found = of_columns[k] > found ? of_columns[k] : found;
     return found;
   }
 
   const CleanTask& task;
   const int across;
   float lowest = INFINITY;  // of the squared peaks so far
-  std::vector<float> highest, of_rows;  // [tile], and [tile][row]
-  std::priority_queue<std::pair<float, int>> queue;  // with entries that are out of date
+  std::vector<float> highest, of_strips;  // [tile], and [tile][strip]
+  std::vector<float> gate;  // `allowed`, as wide as the heights, so that both fill the same vectors
+  float stage = 0;                      // the squared height down to which this crossing cleans
+  int visited = 0, unvisited = 0;       // the tile that it has come to, and how many it has left
 };
 
 constexpr int TERMS_AT_ONCE = 3;
