@@ -24,6 +24,26 @@ Banded products take the nodes of each plane along v and along w to the tower's 
 
 The stored lattice is deleted, with its filter, its second copy in residual passes, and the planner's guess at which lattices would fit. `wedge` therefore takes the path that true units take, though it is denser in w.
 
+## What it gained
+
+**The aim was twice the speed on true units, and it was missed.** The old code (36b67e15) and the new (3dc6bccc) ran on neighbouring cores, once each, on the same units of the old plan.
+The new code also has rows in single precision.
+
+| | before | after | gain |
+|---|---|---|---|
+| four true units, 4.5e9 visibilities | 29.1 / 26.1 | 21.1 / 15.5 | 1.4 / 1.7 |
+| the least and most gain among those | | | 1.2 to 1.6 / 1.4 to 1.9 |
+| three true units with AVX2, 2.0e9 | 31.0 / 29.0 | 22.6 / 19.1 | 1.4 / 1.5 |
+| a third each of two sparse units of the new plan | 67.4 / 60.6 | 56.8 / 43.1 | 1.2 / 1.4 |
+| all of `wedge` | 17.2 / 15.0 | 13.6 / 10.5 | 1.3 / 1.4 |
+| of that, lattices and towers, which is this change alone | 7.7 / 6.1 | 5.1 / 4.3 | 1.5 / 1.4 |
+| a quarter of `standin` | 41.5 / 38.6 | 41.1 / 37.1 | none |
+
+Before the rows changed, and before patches were charged for the layers that they add, `cored` and a snapshot were within 3% of their old times, and 32 channels took 4 to 6% longer. FFTs are most of those shapes' time.
+
+The planner now prices a merged step at 7 ns and a lattice's point at 6, which were set by hand and not fitted. On eight units of the new true plan it foresaw the batches to within one, and images took at most 0.75 of their bound.
+Its whole estimates were 8 to 48 ns where the towers alone took 6 to 53. It takes a unit as merged or not, and said not of four that merged 52 to 87% of their steps.
+
 ## Its errors
 
 A source in the corner, 5e6 samples, with the true run's kernels and with rows still in double precision:
@@ -34,6 +54,7 @@ A source in the corner, 5e6 samples, with the true run's kernels and with rows s
 | through lattices | 7.3e-8 | 2.0e-7 | 2.7e-7 | 3.1e-7 |
 
 The lattice's figures grow as the root of the logarithm of the count, as [the budget](accuracy-budget.md#the-budget-for-single-precision) expects. That line reaches 4.4e-7 at 5e13 samples, which is an extrapolation.
+With rows in single precision too, the rms is 8.4e-8, the worst of three kernels 3.9e-7, and the line reaches 5.2e-7.
 More than 96 rays on one node are summed in double precision.
 
 ## Why it is not at its roofline
@@ -46,6 +67,8 @@ A tower costs about 4 ns for each step and 25 ns for each cell of its volume, an
 | merging, for each step | 9 | 1.9 | 4.3 / 3.7 |
 | the three products, for each cell of the volume | about 20 | 4 | about 14 |
 | FFTs and the sum over layers, for each cell | not counted | | about 12 |
+
+Sparse units have a further cost, which is now the largest: each of their ten batches reaches a dozen towers, and transforms them whole.
 
 The profile is flat: no function is more than a seventh of a tower. In merging, half of the time is arithmetic, and most of the rest waits for each ray's 128 bytes.
 
