@@ -121,7 +121,7 @@ which is 4.0 times for 1e7 and 5.6 times for 5e13. So what matters is how the er
 | the lattice's kernel, and the taps from its nodes to cells and layers, in place of the kernels along v and w | bounded | | 1.0e-7 |
 | the row's kernel and filter | bounded | | 0.2e-7 |
 | the lattice's nodes, taps and sums, at an oversampling of 2.5 | rounding | 6e-8, measured in the prototype | |
-| the stored steps, and a row's arithmetic | rounding | 4e-8, allowed | |
+| the stored steps, and a row's arithmetic | rounding | 4e-8, allowed; [5e-8 to 6e-8 as built](rows.md#accuracy) | |
 | the result | rounding | 2.5e-8 | |
 | those three together, in quadrature | | 7.6e-8 | 4.3e-7 |
 

@@ -71,3 +71,36 @@ The density takes 512 samples at a time, of however many rows, finds their cells
 | 4 channels | 8.5 > 7.5 | 83 > 14 |
 
 The first version looked up and made patches inside the loop that adds. The compiler hoisted its rare conditions, which made 22 instructions a sample, and it took 5 ns.
+
+## Whole passes
+
+These are seconds from submit to complete on 4 cores, with 111f88ec and the new code in turn on two warm clusters. The new code has the swept lattices too.
+The observations were stored and cached, and are small, so fixed costs weigh more than in the real presets. The machine was overloaded throughout.
+
+| | 111f88ec | now | times as fast, by the medians | the aim |
+|---|---|---|---|---|
+| `wedge` at 1,200 pixels, invert | 2.12, 2.45, 1.85 | 2.01, 1.72, 1.65 | 1.2 | 1.6 |
+| predict | 2.11, 2.19, 2.51 | 2.13, 1.66, 1.80 | 1.2 | 1.6 |
+| its density pass, streaming only | 0.70 | 0.39, 0.37 | 1.8 | |
+| `standin` at 2,048 pixels and 4 dumps, invert | 2.30, 2.28, 2.92 | 2.27, 2.95, 2.71 | 0.85 | 1.3 |
+| predict | 2.06, 1.89, 2.31 | 1.81, 2.26, 2.40 | 0.9 | 1.3 |
+
+**Both aims were missed.** The differences for `standin` are within the noise, and it is mostly towers. The density is 22 to 24% of the weighted invert that follows it, where it was 34%.
+A first try on clusters that had just started gave 3.2 and 4.3 s for 111f88ec's invert of `wedge` at 1,448 pixels, against 5.8 and 3.9, and 4.4 and 2.9 s for its predict, against 5.0 and 4.2. That was not traced.
+
+Outside the service, with both running at once, the rows' stage was faster or the same in `standin`, `cored`, a snapshot, and with 4 visibilities a pixel. All the units of that last shape took 147 / 141 ns against 149 / 143.
+Rows of 4 or 32 channels hardly use rays, and were the same within the noise.
+
+`python -m benchmarks.fuzz --first 7700000` found no miss in 3,000 cases. Its worst error was 0.44 of the accuracy, and 0.37 for a predicted source in the corner.
+
+### What is left
+
+These are shares of a gridder's samples in a Briggs run of the small `wedge`, density included. None was changed.
+
+| | share | what might be done |
+|---|---|---|
+| copying chunks from the page cache, and their checksums | 15% | Check each piece while it is still in the second-level cache. |
+| imaging weights | 6% | Find cells as the density now does. With 4 channels they take 30 ns. |
+| a unit's geometry, in NumPy | 6% | `trace_rays` takes 150 ns a row, and the survey of rays 170. |
+
+A predicted byte is hashed five times and read back twice on its way to a folder. Those checks each close a fault, so they stay. A predict waited for its disk for at most 1% of these passes, though it had to pack its chunks.
