@@ -70,6 +70,14 @@ def test_each_sub_band_has_its_own_weights_psf_and_beam(client):
         client.manifest(run.id, "0007-image")
 
 
+def test_planes_take_a_limit_in_metres_beside_their_weights(client):
+    weighting = Weighting("briggs", min_uvw_metres=1e-3)  # which leaves no baseline out
+    run = finished(client, client.invert("sky", IMAGE, channels_out=7, weighting=weighting))
+
+    blocks = weighted(blocks_of(list(parts(0, 20, 7))[3]), "briggs")
+    assert reference.error(client.image(run.id, "0003-image"), image_of(blocks)) <= 1e-6
+
+
 def test_intervals_of_sub_bands_of_a_selection_less_a_model(client):
     pixels = np.random.default_rng(0).normal(size=(64, 64)).astype(np.float32) / 64
     model, selection = Model.from_array(pixels, IMAGE.pixel), Selection(None, (3, 18), None, (1, 6))

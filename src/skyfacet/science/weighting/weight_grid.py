@@ -111,4 +111,4 @@ def selected_weights(weighting: Weighting, chunk: Chunk) -> NDArray[np.float32]:
     if (least, most) == (0, math.inf):
         return np.ascontiguousarray(chunk.weights)
     lengths = np.linalg.norm(chunk.sampling.uvw, axis=1, keepdims=True)
-    return chunk.weights * ((least <= lengths) & (lengths <= most))
+    return np.multiply(chunk.weights, (least <= lengths) & (lengths <= most), order="C")
