@@ -141,11 +141,12 @@ def weights(samples: Samples, weighting: dict[str, Any], size: int) -> np.ndarra
     return natural / divisors[weighting.get("scheme", "natural")][cell] * taper
 
 
-def solving_factors(samples: Samples, weighting: dict[str, Any]) -> np.ndarray:
-    """Self-calibration's solves have the image's taper and limits, at each sample's own place."""
+def solving_factors(samples: Samples, weighting: dict[str, Any], mode: str) -> np.ndarray:
+    """Self-calibration's solves have the image's limits and a share of its taper's width."""
+    width = weighting.get("taper", 0) * {"phase": 0.5, "amplitude": 0.7}[mode]
     short = np.linalg.norm(samples["metres"], axis=-1) < weighting.get("min_uvw_metres", 0)
     reach = np.linalg.norm(_wavelengths(samples)[..., :2], axis=-1)
-    return ~short * np.exp(-((np.pi * weighting.get("taper", 0) * reach) ** 2) / (4 * np.log(2)))
+    return ~short * np.exp(-((np.pi * width * reach) ** 2) / (4 * np.log(2)))
 
 
 def fringes(samples: Samples, size: int, y: np.ndarray, x: np.ndarray) -> np.ndarray:

@@ -292,7 +292,8 @@ class TeamJudge(Judge):
         if data.outliers:  # such a run's plain solves all begin from no gains
             outliers = data.find_outliers(samples, samples["value"] - values, values)
             samples["weight"] *= outliers.of_gains
-        samples["weight"] *= nights.solving_factors(samples, data.weighting_of_solves)
+        mode = solving["calibration"]["mode"]
+        samples["weight"] *= nights.solving_factors(samples, data.weighting_of_solves, mode)
         right = nights.gains(samples, values, solving)
         info = self._reads(f"{path}/gains", name)[0]["answer"]
         for figure, value in nights.significances(samples, values, solving, right).items():

@@ -88,7 +88,7 @@ def work_as_if_vast() -> None:
     from skyfacet.planning import memory
     from skyfacet.service import sampling
 
-    memory.is_worth_sharding = lambda faceting, duties, resources: duties.planes > 1
+    memory.is_worth_sharding = lambda _, duties, nodes: min(duties.planes, nodes.facet_workers) > 1
     memory.term_copies = lambda _, duties, *rest: 1 + (duties.by_plane and duties.subtracting)
     slow_sums.FEW_GAINS = 0
     sampling.MANY_CHUNKS, sampling.SAMPLE_CHUNKS = 20, 12
