@@ -16,7 +16,8 @@ Round 1 followed the code as it changed. Round 2 was on e704ce1, with new seeds.
 [A second audit](#a-second-audit-steps-users-and-drains), below, covers what was built since,
 [a third](#a-third-audit-thinning-expiry-and-writing-behind) what came after that, and
 [a last round](#a-last-round-points-between-pixels) the changes since. [A fifth](#a-fifth-audit-spectra-chains-and-shifts) covers spectra and chains of gains.
-**[The sixth audit](#a-sixth-audit-a-hundred-faults-on-separate-machines) is the latest.**
+[The sixth](#a-sixth-audit-a-hundred-faults-on-separate-machines) ran on separate machines.
+**[The seventh audit](#a-seventh-audit-shards-errands-and-cubes) is the latest.**
 
 ## The promises
 
@@ -646,3 +647,67 @@ Afterwards all three members of etcd voted, and Ceph had every copy.
 Not checked: more than four nodes, or images of over 1,900 pixels, under these faults; an erasure code; drains on separate machines; an operator's mistakes; a predict that packs
 because a local disk is behind; exports of chains of gains, or of outliers, under faults; an upgrade from an earlier version; and every figure of speed or recovery time.
 Only two runs in seed 313 had saved work and outlived the loss of every node, so the promise that a run resumes rests mostly on the campaigns on one machine.
+
+## A seventh audit: shards, errands and cubes
+
+By someone who wrote none of the product, until the three fixes below. The promises are numbered as in [the last full list](promises-audit.md).
+No campaign lost data or gave a wrong answer. [The changes to tests](replaced-tests.md#shards-errands-cubes-and-the-native-kernels) were reviewed too.
+
+### What the harness needed
+
+Its runs were too small to be sharded or to be planned on a worker, and none was a cube.
+
+- `--vast` lowers the thresholds inside the nodes. Every pass with planes is then sharded, with two copies of its model, every run is admitted by a sample, and on Ceph workers check the predictions.
+  So the protocols are real, but the planner's own choice to shard is not tested. The verdict counts the sharded steps that were seen part saved, and the runs that were seen to wait for a plan.
+- `--cubers` adds users of dirty, corrected and cleaned cubes, snapshots, dynamic spectra and `--line-channels`. They read each plane as it finishes, and half of them lose or damage a scratch object.
+  The reference is the audit's direct sum, or ducc0 for a large model, with nothing of the product's.
+- The witness of saved progress reads shards' checkpoints and planes' records. It takes from the product which units can reach a shard.
+
+### The promises
+
+| promise | how it was checked | verdict |
+|---|---|---|
+| P1 to P10, P15, P17, P19, P20: right, counted once, durable, and never back | the campaigns and the simulation | kept |
+| P18 Every accepted run completes | likewise, and the largest record that is accepted | **broken**. Three causes are fixed, and one is a stated limit |
+| P16, P22 to P28, P31, P36: old disks, zombies, clocks, restarts, damaged checkpoints and drains | the campaigns' faults | kept |
+| P37 to P44, P48, P50 to P52, P56 to P58, P63 to P66: steps, weights, gains, selections, repeats, steering and deleting | the campaigns' users | kept |
+| P105 Planes and dynamic spectra are within 1e-6, whole or absent, with each sample once | every product at 100 pixels and the corners, and each plane's exact weight | kept. That a crash repeats only unfinished planes was not counted |
+| A dropped or doubled piece is found | each was planted. The run failed and named the plane. With that check taken out it completed, and `verify` and the judge both failed | kept |
+| P106 No result depends on where a shard is | sharded passes under kills, moves and drains | kept |
+| P107 Versions never make a wrong result together | a node of 111f88ec ran beside two new ones, which left the format alone. It was frozen through the upgrade and woke, had no workers, and a cleaned cube was right | kept, once, on SQLite |
+| A fence lasts one to two minutes, whoever leads | real nodes, with the coordinator killed every 12 s: a fence served at 55 s, and others were refused at 80, 100 and 125 | kept |
+
+Not checked: the bounds on memory and speed (P11 to P14), power cuts and syncing (P78), racks and backups (P82 to P84, P103), the user's files (P69 to P74) beyond the operators' exports, and security beyond tokens and owners (P88 to P95).
+Nor were `--fit-order`, `--common-beam`, a cube's single file, or admission at the true size. P101 is known not to hold there, since a sample does not prove that the whole fits. P104 is not built.
+
+### Findings
+
+Two came from `python -m tests.simulation --shards --vast` with new seeds. Each failed request cost a run 30 s, or twice the time of its try, which is minutes at the true size. With enough of them the run outlasted the simulation's patience.
+
+- **A read that failed during planning counted as a refusal** (seed 551001, episodes 5, 12 and 15). It is now repeated on the next worker, as for any errand.
+- **So did an error on one node**, such as a full temporary folder (seed 551011 with `--sick`, episode 0). Up to three nodes are now tried before a rest.
+
+`tests/simulation/test_planning.py` has a test of each, and those episodes now pass.
+
+Seeds 5516 and 5517 then showed three more.
+
+- **A cube failed if it had a limit in metres beside a taper or robust weights.** Its weights lay channel by channel, which the new native loop refuses. No fault was needed. It is fixed, with a test in `tests/cubes/test_planes.py`.
+- **A cleaned cube was accepted by its sample, and then failed for want of memory.** The harness had brought it to that edge, by sharding a plane on its one gridder, which the product never does. That hook is corrected, but the edge is real, and is a stated limit.
+- **The judge called tapered gains wrong**, by up to 6%. Solves had been given a milder taper, and the judge had not. With the documented widths, the same record is within 1e-6.
+
+Reading the code of shards, errands, pieces and uploads with one commit found no race.
+
+### The runs
+
+Each campaign had three cores of a busy machine, and each seed ran once. Requests are those of the audit's users.
+
+| seed | store, and what it stressed | faults | requests | sharded steps | worst error | outcome |
+|---|---|---|---|---|---|---|
+| 5511 | a folder, `--vast` | 18 | 12,806 | 13 | 1.5e-7 | no breach |
+| 5512 | Ceph, `--vast` | 31 | 17,446 | 13 | 1.6e-7 | no breach |
+| 5513 | a folder, `--vast`, four nodes, self-calibration | 43 | 59,940 | 80 | 1.8e-7 | no breach |
+| 5515 | a folder; uploads with one commit, under faults of etcd and the API | 43 | 14,950 | | 1.4e-7 | no breach |
+| 5516 | Ceph, `--vast`, cubes | 28 | 13,607 | 8 | 1.5e-7 | **four cubes failed** |
+| 5517 | a folder; self-calibration with the native kernels | 18 | 20,526 | | 2.0e-7 | no breach, once the judge was corrected |
+
+The simulation ran seeds 551001 to 551003, 551011 to 551014 and 551021 to 551023, with about 40,000 faults, and found only the two stalls. They had shards, planning on workers, cubes, sick nodes, late commands and spoilt writes.

@@ -5,7 +5,7 @@ The repairs were chosen with these seeds in view, so only [the new seeds](#new-s
 
 | seed | error in sigmas: cleaning alone, before, after, true gains | state |
 |---|---|---|
-| 33033 | 82.5, 28.9, 28.6, 22.1 | its flare is mended, and [its shift cannot be decided](#seed-33033s-shift) |
+| 33033 | 82.5, 28.9, 28.6, 22.1 | its flare is mended, and [its shift is not](#seed-33033s-shift) |
 | 60005 | 4.24, 4.49, 4.26, 4.02 | mended, also without a tenth of its rows |
 | 810006 | 19.0, 19.0, 19.0, 19.0 | had already been mended |
 | 800213 | 20.7, 22.0, 22.0, 21.1 | not mended: [the noise scatters the comparison](#seed-800213) |
@@ -46,7 +46,9 @@ Reaching the noise now excuses the power that the phases scatter, up to the 10% 
 **A branch lost its parent's survey.** One had been seen to end with 21 times its parent's residual, but its settings were not kept, so this cause is only a likely one. A branch that gave up its gains no longer subtracted the sources outside the image.
 Beside one of 1 Jy, its error was 5.8 sigmas, and is now 1.2. Its gains were also judged against that worse image. It now copies the parent's table of those sources. It still does not inherit a line or a flare.
 
-## What the data cannot decide
+## Two that are not mended
+
+Both were first put down to what the data cannot decide. [An independent review](replaced-tests.md#seeds-800213-and-33033) found that they could.
 
 ### Seed 800213
 
@@ -66,7 +68,7 @@ Only leaving the line out of the residual would remove these artefacts, and that
 
 ### Seed 33033's shift
 
-Its steady errors hold a shift of the sky, which is exactly a set of phases. Only delays could show it, and the band is 1% wide. This prints the trial of the case with no steady errors, and then with no flare:
+Its steady errors hold a shift of the sky, which in any one dump is exactly a set of phases. The run looks for it only in the delays, and the band is 1% wide. This prints the trial of the case with no steady errors, and then with no flare:
 
     python -c "
     from dataclasses import replace

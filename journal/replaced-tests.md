@@ -196,3 +196,48 @@ An independent review read these, and ran none of them. No fault test's limit, t
 | The greedy plan in `test_passes.py` has 12,500 MiB (83a27648) | As strict. It must exceed any default cap, which rose to 12,288 MiB. |
 | `test_adoption_window.py`, `sickness.py`, `hooks.py`, `test_restoring.py`, and four files of `tests/planning` | As strict. Names moved, and each flag became the matching need. No number changed. |
 | `test_a_thinned_run_with_few_dumps_keeps_its_diffuse_flux` shares its set-up with a new test | As strict, with the same seed, array and assertions. The six expected failures of 1e1430e3 and e676974f are new, strict, and mark open bugs. |
+
+## Shards, errands, cubes and the native kernels
+
+An independent review read every change to an existing test since 7da4e3db. No fault test's limit, timing or seed was changed. One workload grew, and four checks demand less than they did.
+
+| Change | Verdict |
+|---|---|
+| The audit's judge expects the edge's sources in a restored image | As strict. The promise already named them, so the judge had been wrong. It sums them by its own formula, from the run's chain and weights, at the same tolerance. |
+| The audit's judge applies `spared`, and reads from a run's statistics whether it still rejects outliers | **Looser, and put back.** A run could have rejected a line and passed. One that goes on rejecting must now have spared some sky, or have surveyed a line or a flare. The pixels were always checked. |
+| The audit's judge has the solves' milder taper | As strict. The review made this change itself, since the judge had been left behind. |
+| The audit takes only the outliers' limits from the product | Stricter, since it works out each sample's share itself. |
+| The simulation's judge checks that a step resumed when its result is held | As strict. The check is made once, at the commit that ends the pass, and against the same count. |
+| It also knows shards, and the receipts of planes | As strict for whole facets. It takes from the product which units can reach a shard, but a mistake there would spoil the image. |
+| Each simulated ingest sends three requests twice at once | Accepted. This changes a workload, but only adds to it, so that a planted bug is met by design. It shifts every seed's draws. |
+| `test_patrol.py`, `test_pausing.py`, `test_waiting.py`, `test_sick_nodes.py`, `test_wide_chunks.py`, `chains.py`, `bugs.py` and the inline workers | As strict. They follow new signatures, and in the first the workers misread too. |
+| The test that a planner dies with its coordinator was deleted | Accepted. Planners are now children of a `ForkServer`, and `test_a_caller_that_is_killed_leaves_nothing_running` has one that would not end by itself. |
+| The expiry of fences left `test_housekeeping.py` | Stricter. The simulation bounds their life on both sides, while leaders die. |
+| The corner case of the largest record was not changed, but its eight sub-bands became a cube | **Looser, and put back.** Its search no longer reached the limit. It now tries steps and planes, and fails if it finds no limit. `test_admission.py` still reaches the refusal. |
+| `subtract` with cleaning became `continue_from`; the limit of 256 sub-bands became 16,384 | As strict, for a change that the changelog gives with its upgrade step. |
+| Five expected failures were removed: three of interference, seed 898087 and diffuse flux | Stricter. Their seeds and assertions stay, and the last has more. |
+| `test_far_louder_interference_does_not_hide_a_source_among_the_outliers` | Stricter: 10% of the true flux, where it had 20% of a spoilt clean's. |
+| `test_outlier_image.py` went with its code, and `test_comparison.py` has the new statistic | Accepted. The cases of interference and of sky remain, and one of both is new. |
+| The expected failure of seed 800213 became a test of the steady image | **Looser.** Nothing bounded the final image. It may now have at most 15% more error than cleaning alone, and no harm to fluxes or positions. The trial's 5% is still missed. |
+| `test_a_unit_with_little_memory_gives_the_same_in_several_batches`, with lattices | **Looser**, from 1e-11 to 2e-7, since each batch now chooses its own lattices. Accepted, because only the 1e-6 is promised. |
+| `test_the_first_chunk_goes_through_a_lattice_and_the_second_along_rays` | **Looser**: some steps by each method, where it wanted most rows. It checks only that the audit's data meet both. |
+| `test_reserve.py`'s precondition, and the mending in `test_second_opinions.py` | As strict. Only their set-ups changed. |
+| The tests of planning, footprints, meters, `/plans/cube` and `test_outliers.py` | As strict or stricter. Names moved, and one bound became an equality. |
+
+### Seeds 800213 and 33033
+
+[The known misses](known-misses.md) said that the data cannot decide these. That is not so of either.
+
+**Seed 800213 is scatter, of the clean's own making.** Twelve new draws of the noise, 101 to 112, gave mean errors of 21.4 sigmas for cleaning alone, 21.0 for self-calibration and 21.9 without errors of gain.
+Self-calibration was over 5% above cleaning alone once, and the faultless data four times. So the gains do no harm, and that part of the claim stands.
+But nearly all of the error is the line's artefacts, since the steady image has 1.3 sigmas. The data allow a far better image, and not making it is a choice.
+
+**Seed 33033's shift can be decided.** The phases of a shift turn with the Earth, and steady errors do not. Its track lasts 9.2 hours. The review fitted a shift to the seed's true phases in two ways:
+
+| fit | shift in beams | its expected scatter |
+|---|---|---|
+| every phase independent, which is what keeping the gains small amounts to | 0.089 | 0.074 |
+| half of each antenna's variance steady, as it truly is | 0.008 | 0.025 |
+
+The first explains the run's 0.11 beams, and the second would all but remove it. It was not tried on solved gains, where the steady share would have to be estimated. The miss stays open.
+Without its flare the case also ends at 21.6 sigmas, where faultless data give 1.1, which the table of positions does not show.

@@ -1,6 +1,6 @@
 # Self-calibration can lower the residual and still give a worse image
 
-Scripts: none. State: fixed, but for what the data cannot decide.
+Scripts: none. State: fixed, but for [what is left](#what-is-left).
 
 Found by: the project's trials of self-calibration.
 
@@ -129,7 +129,7 @@ Having no directions inside the image mended most misses, but the trial has no t
 ## What is left
 
 Most misses had a bright source on the edge or outside, and no rule could tell their gains from good ones. [The survey](../sky-survey.md) puts such sources, and lines and flares, into the model before the first solve.
-[The known misses](../known-misses.md) that remained were then traced. Seeds 60005, 810006 and 820140 are mended, and so is the flare of 33033. The rest of that seed's miss is a shift that the data cannot show, and 800213's is the scatter of cleaning a line.
+[The known misses](../known-misses.md) that remained were then traced. Seeds 60005, 810006 and 820140 are mended, and so is the flare of 33033. The rest of that seed's miss is a shift that its long track could show, but which the run does not look for, and 800213's is the scatter of cleaning a line.
 
 - A flare that is a hundred times the steady sky, as in [seed 820061](../known-misses.md#seed-820061), is now placed rightly and keeps its gains.
 - Right gains alone cannot meet the aim. In seeds 61495 and 301557, cleaning the same sky with no errors at all leaves 25% more error than cleaning it with them, presumably since the errors dim a flare's artefacts.
