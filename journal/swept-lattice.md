@@ -38,8 +38,11 @@ The new code also has rows in single precision.
 | all of `wedge` | 17.2 / 15.0 | 13.6 / 10.5 | 1.3 / 1.4 |
 | of that, lattices and towers, which is this change alone | 7.7 / 6.1 | 5.1 / 4.3 | 1.5 / 1.4 |
 | a quarter of `standin` | 41.5 / 38.6 | 41.1 / 37.1 | none |
+| `wide` at 2,048 pixels | 96.4 / 91.2 | 91.2 / 82.6 | 1.1 / 1.1 |
 
 Before the rows changed, and before patches were charged for the layers that they add, `cored` and a snapshot were within 3% of their old times, and 32 channels took 4 to 6% longer. FFTs are most of those shapes' time.
+
+**Residual passes with a spectrum gained nothing that could be seen.** Eight true units with three terms took 43 to 862 ns with the lattice, and 47 to 1,004 before, in single runs at different times. Four were slower.
 
 The planner now prices a merged step at 7 ns and a lattice's point at 6, which were set by hand and not fitted. On eight units of the new true plan it foresaw the batches to within one, and images took at most 0.75 of their bound.
 Its whole estimates were 8 to 48 ns where the towers alone took 6 to 53. It takes a unit as merged or not, and said not of four that merged 52 to 87% of their steps.
@@ -55,6 +58,7 @@ A source in the corner, 5e6 samples, with the true run's kernels and with rows s
 
 The lattice's figures grow as the root of the logarithm of the count, as [the budget](accuracy-budget.md#the-budget-for-single-precision) expects. That line reaches 4.4e-7 at 5e13 samples, which is an extrapolation.
 With rows in single precision too, the rms is 8.4e-8, the worst of three kernels 3.9e-7, and the line reaches 5.2e-7.
+The fuzzer found no miss in 3,000 new cases, from seed 560385622. Its three worst all nearly cancel, and err as much with the old code.
 More than 96 rays on one node are summed in double precision.
 
 ## Why it is not at its roofline
