@@ -39,7 +39,7 @@ The other four:
 |---|---|
 | 910295 | [A bug, now fixed](bugs/interference-vouches-for-false-gains.md). It keeps 0.99. |
 | 910268 | Bursts cover 25% of the samples of the flare's dump, and are rightly rejected. It keeps 0.91 without them, and 0.67 with them even if the gains have no errors. |
-| 910226 | A flare of 43 Jy in one dump of five antennas, with errors of 30 degrees. Cleaning alone keeps no more. With true gains the run keeps 0.58, so the loss is in the gains of that dump, [which so few antennas cannot find](known-misses.md#seed-820061). |
+| 910226 | A flare of 43 Jy in one dump of five antennas, with errors of 30 degrees. Cleaning alone keeps no more. Since [a flare's dump keeps its gains](known-misses.md#seed-820061) it keeps 0.33, where the true gains keep 0.58. The error of its image is 28.7 sigmas, against 31.2 with those, and 33.9 by cleaning alone. |
 | 910304 | It has no reference, since a source on the edge spoils the clean without errors, whose error is 143 sigmas against 7.7. |
 
 **Not tried.** Restoring the survey's lines and flares as points, with their mean flux, would give the right peak and no artefacts. The image would then no longer be the model plus the residual of the data.
