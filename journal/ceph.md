@@ -134,3 +134,8 @@ machines under a code except on loopback, and the cost of `encrypt`.
   separate machines showed it.
 - Turning off only the audit channel of the cluster's log crashes the monitor too. The whole log is off, and the watcher
   reports changes in health.
+
+## A test that gave an object up too soon
+
+On a crowded machine, `test_one_bad_copy_is_passed_over_beside_an_object_with_no_sound_copy` once waited in vain for its group to become clean. The logs show the new primary trying the object's copies again in the second in which the test
+told it to give up its unfound objects. It had none yet, so the command did nothing. The test now waits until that primary lists the object, as an operator who reads `ceph health detail` does. It asserts what it did before.

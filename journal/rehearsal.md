@@ -53,6 +53,26 @@ These are estimates for 500 nodes of 8 cores and 64 GiB, with a flat spectrum, b
 
 In a solve, every unit sends 12 MB to the last facet. The coordinator then takes its host for a straggler, and moves that facet, to no purpose.
 
+## With shards, one sweep and two reads
+
+This is one rehearsal of the same cluster at `6f47c273`, now with 3 terms and 6 sub-bands. It was made while a whole test suite ran, so its units were timed on a crowded machine.
+The run was accepted in 1.1 s and planned in 129 s, and its estimate is 2.74 hours. Shards alone had given [7.6](shards.md#estimates). Exporting is left out, and the recorded run is the best case of [the schedule](../docs/selfcal.md).
+
+    estimated hours         steps      in all    roofline       cores       disks       links        host coordinator most/mean
+    planning                             0.04
+    Density                     2        0.25        0.24        0.16        0.23        0.10        0.22        0.14       1.4
+    thin Psf                    1        0.03        0.01        0.01        0.00        0.00        0.02        0.02       1.8
+    thin InvertAndSurvey        1        0.03        0.02        0.02        0.01        0.01        0.02        0.02       1.8
+    MinorCycle                  9        0.15        0.00        0.00        0.00        0.00        0.13        0.02       7.9
+    thin Solve                  1        0.07        0.03        0.03        0.01        0.01        0.06        0.02       1.3
+    thin ResidualAndSolve       6        0.56        0.23        0.23        0.04        0.09        0.50        0.24       1.4
+    thin MeasureOutliers        1        0.07        0.03        0.03        0.01        0.01        0.06        0.02       1.3
+    Restore                     2        0.05        0.00        0.00        0.00        0.00        0.04        0.01       7.9
+    Psf                         1        0.15        0.13        0.13        0.12        0.02        0.08        0.13       1.6
+    ResidualAndSolve            1        0.90        0.82        0.82        0.36        0.32        0.50        0.46       1.6
+    Residual                    1        0.45        0.40        0.40        0.36        0.06        0.26        0.26       1.4
+    all the steps              26        2.71        1.92        1.83        1.14        0.62        1.90        1.35       1.4
+
 ## Wrong turns
 
 - Replacing the whole process's monotonic clock hung the pool of processes that time the units. Only the coordinator's clock and its event loop are virtual now.

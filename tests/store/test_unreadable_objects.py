@@ -4,6 +4,7 @@ import os
 import re
 import threading
 from contextlib import nullcontext, suppress
+from functools import partial
 from types import SimpleNamespace
 from unittest import mock
 
@@ -207,7 +208,10 @@ def test_one_bad_copy_is_passed_over_beside_an_object_with_no_sound_copy(tmp_pat
 
         assert sorted(affinities()) == [0, 1, 1]
         primary = ceph.admin.monitor_command("osd map", pool=pool, object=stripe)["acting_primary"]
-        ceph.admin.osd(primary, "pg", pgid=place["pgid"], cmd="mark_unfound_lost", mulcmd="delete")
+        ask = partial(ceph.admin.osd, primary, "pg", pgid=place["pgid"])
+        # The new primary tries every copy again, and until then has nothing to give up.
+        wait_until(lambda: ask(cmd="list_unfound")["objects"])
+        ask(cmd="mark_unfound_lost", mulcmd="delete")
         wait_until(lambda: affinities() == [1, 1, 1])
         wait_until(lambda: read(store, second) == data)
 
