@@ -135,3 +135,19 @@ Their signal to noise fell from 200 to 0.1, and their gains were shrunk to the a
 | The final clean stops too soon, after 3 rounds where cleaning alone takes 10 | Going on while the noise fell by 3% gave 223, but broke seeds 9015 and 8187. How deeply a flare's artefacts are cleaned is a matter of chance |
 | The first cycle should not have been doubted | 288 |
 | Later surveys move the flare again | 304 with its place held |
+
+## A trial after the native sweep
+
+Seeds 840000 to 840299 were run once, on the code of `f386d3de`. Three came to a harm that the true gains do not do, two of 43 gave up good gains, and 286 were near the ideal.
+
+| seed | error in sigmas: cleaning alone, self-calibration, true gains | state |
+|---|---|---|
+| 840084 | 41.9, 57.6, 41.9 | mended, and now 41.9. It came with [sparing the outliers that are sky](sky-among-outliers.md) |
+| 840229 | 2.88, 3.68, 2.88 | **open**, and not traced. It has a line, and 37 Jy on the edge. It keeps gains of 0.04 degrees and 0.3%, where at `7da4e3db` it kept none, and all three had 3.53 |
+| 840098 | 24.4, 25.9, 25.6 | **open**, and as at `7da4e3db`. It has a flare, and is 1% above the true gains |
+| 840263 | 10.5, 10.5, 1.13 | gives up good gains, as at `7da4e3db` |
+| 840215 | 2.27, 2.26, 1.37 | gives up good gains |
+
+In seed 840084 only the line's own channel was spared, and the final clean rejected 14% of the data. A model with a spectrum spreads a line over its sub-band, so the channels beside it become outliers, and no later round could take that flux back.
+Residuals up to twice the line's mean over a sub-band are now spared in every channel. In this seed nothing is then rejected, so its interference stays too. We first blamed the levels that the solves had measured, but ignoring them changed nothing.
+The trial was not repeated after this repair.

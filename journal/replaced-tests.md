@@ -210,7 +210,8 @@ An independent review read every change to an existing test since 7da4e3db. No f
 | The simulation's judge checks that a step resumed when its result is held | As strict. The check is made once, at the commit that ends the pass, and against the same count. |
 | It also knows shards, and the receipts of planes | As strict for whole facets. It takes from the product which units can reach a shard, but a mistake there would spoil the image. |
 | Each simulated ingest sends three requests twice at once | Accepted. This changes a workload, but only adds to it, so that a planted bug is met by design. It shifts every seed's draws. |
-| `test_patrol.py`, `test_pausing.py`, `test_waiting.py`, `test_sick_nodes.py`, `test_wide_chunks.py`, `chains.py`, `bugs.py` and the inline workers | As strict. They follow new signatures, and in the first the workers misread too. |
+| `test_patrol.py`, `test_pausing.py`, `test_waiting.py`, `test_sick_nodes.py`, `test_wide_chunks.py`, `bugs.py` and the inline workers | As strict. They follow new signatures, and in the first the workers misread too. |
+| `chains.py` | **Slightly looser**: its oracle now uses the product's scaling, which `test_sweep.py` holds against double precision. |
 | The test that a planner dies with its coordinator was deleted | Accepted. Planners are now children of a `ForkServer`, and `test_a_caller_that_is_killed_leaves_nothing_running` has one that would not end by itself. |
 | The expiry of fences left `test_housekeeping.py` | Stricter. The simulation bounds their life on both sides, while leaders die. |
 | The corner case of the largest record was not changed, but its eight sub-bands became a cube | **Looser, and put back.** Its search no longer reached the limit. It now tries steps and planes, and fails if it finds no limit. `test_admission.py` still reaches the refusal. |
@@ -219,7 +220,7 @@ An independent review read every change to an existing test since 7da4e3db. No f
 | `test_far_louder_interference_does_not_hide_a_source_among_the_outliers` | Stricter: 10% of the true flux, where it had 20% of a spoilt clean's. |
 | `test_outlier_image.py` went with its code, and `test_comparison.py` has the new statistic | Accepted. The cases of interference and of sky remain, and one of both is new. |
 | The expected failure of seed 800213 became a test of the steady image | **Looser.** Nothing bounded the final image. It may now have at most 15% more error than cleaning alone, and no harm to fluxes or positions. The trial's 5% is still missed. |
-| `test_a_unit_with_little_memory_gives_the_same_in_several_batches`, with lattices | **Looser**, from 1e-11 to 2e-7, since each batch now chooses its own lattices. Accepted, because only the 1e-6 is promised. |
+| `test_a_unit_with_little_memory_gives_the_same_in_several_batches`, with lattices | **Looser**, from 1e-11 to 3e-8, since its sums are in single precision. The review measured 5.8e-9. Accepted, because only the 1e-6 is promised. |
 | `test_the_first_chunk_goes_through_a_lattice_and_the_second_along_rays` | **Looser**: some steps by each method, where it wanted most rows. It checks only that the audit's data meet both. |
 | `test_reserve.py`'s precondition, and the mending in `test_second_opinions.py` | As strict. Only their set-ups changed. |
 | The tests of planning, footprints, meters, `/plans/cube` and `test_outliers.py` | As strict or stricter. Names moved, and one bound became an equality. |

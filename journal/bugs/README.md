@@ -3,7 +3,7 @@
 Each page says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. The scripts that a page names came with the
 review of commit 30df955 or from later testers, and are not in this repository.
 
-Of 362 bugs, 335 are fixed, 11 went with their feature, 15 leave a stated limit, and 1 is only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
+Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit, and 2 are only partly fixed. [The known issues](../../README.md#known-issues) say what is left, and how to avoid it.
 [The audit](../promises-audit.md) has a verdict on each promise.
 
 ## Lost data
@@ -173,7 +173,7 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 15 leave a stated limit,
 | [A listed Gaussian far from the phase centre was too wide towards it](gaussian-not-foreshortened.md) | fixed |
 | [The new safeguards threw away the gains of data with large phase errors](large-phase-errors-left-uncorrected.md) | fixed |
 | [An error of the leader's machine, or one slow node, failed a sound run](leader-fails-a-run-on-its-own-word.md) | fixed |
-| [Self-calibration can lower the residual and still give a worse image](lower-residual-worse-image.md) | a stated limit remains |
+| [Self-calibration can lower the residual and still give a worse image](lower-residual-worse-image.md) | **partly fixed** |
 | [Ceph's manager outlived `serve`](manager-outlives-serve.md) | fixed |
 | [A longer clean made useless gains look good](more-rounds-pass-for-gains.md) | fixed |
 | [A residual failed if a chunk had only one or two samples](noise-of-a-tiny-chunk.md) | fixed |

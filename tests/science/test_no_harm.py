@@ -151,6 +151,19 @@ def test_the_dump_of_a_flare_that_outshines_the_sky_keeps_its_gains():
     assert not case.trial(case.service.selfcal(**case.request)).harms
 
 
+def test_the_channels_into_which_a_model_spreads_a_bright_line_are_not_rejected():
+    case = Case.random(840084)
+    run = case.service.selfcal(**case.request)
+    assert run.history.latest("image").statistics.get("rejected_fraction", 0) < 0.03
+    assert not case.trial(run).harms
+
+
+@open_bug("lower-residual-worse-image")
+def test_slight_gains_do_no_harm_beside_a_line_and_a_far_brighter_source_on_the_edge():
+    case = Case.random(840229)
+    assert not case.trial(case.service.selfcal(**case.request)).own_harms
+
+
 def test_the_delays_of_a_misplaced_flare_do_not_move_the_sky():
     case = Case.random(820140)
     assert case.errors(case.service.selfcal(**case.request)).position < 0.1

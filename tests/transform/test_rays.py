@@ -115,7 +115,7 @@ def test_a_unit_with_little_memory_gives_the_same_in_several_batches(method):
     for image, other in zip(images, wanted, strict=True):
         assert (
             np.abs(image - other).max()
-            <= (2e-7 if method == "lattices" else 1e-11) * np.abs(other).max()
+            <= (3e-8 if method == "lattices" else 1e-11) * np.abs(other).max()
         )
 
 

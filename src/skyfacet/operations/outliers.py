@@ -28,7 +28,7 @@ from skyfacet.science.calibration.chain import Floats
 from skyfacet.science.calibration.directions import Spared
 from skyfacet.science.calibration.outliers import spared_limits
 from skyfacet.science.calibration.samples import SAMPLE, SAMPLES, Indices, Samples, draw_sample
-from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of
+from skyfacet.science.calibration.sky_among_outliers import find_sky, noise_of, spread_by_model
 
 _DENSER = 16  # times as densely as a survey samples the data, since few of them are outliers
 _LEAST_LOST = 0.05  # of its residual, for a sample to count as an outlier
@@ -93,6 +93,7 @@ class MeasureOutliers(Residual):
         known = surveyed_sky(self.known, facet.store).transients if self.known else ()
         with ONE_FIT:
             spared, fluxes = find_sky(samples, facet.job.layout.image, coarse_image, known)
+        spared = *spared, *spread_by_model(known, self.band_edges)
         rate = min(SAMPLES / _count_for(facet.job), 1)  # short baselines have further samples
         even = samples["rank"] < rate
         limits = spared_limits(spared, samples["time"], samples["frequency"])
