@@ -26,7 +26,7 @@ Every count was exact. The times of `wedge`'s ingests were lost, since only the 
 
 Passes this short hide gains in the transform. Of each, 0.3 to 0.8 s is fixed, and the gridders of `wedge`'s predict were busy for only 33 to 39% of the time.
 
-The whole `standin` was not timed again. The guide had these seconds for it at 111f88ec: 18.2, 17.0 and 19.6 to generate and ingest, 11.1, 11.9 and 12.3 to invert, and 11.7, 10.8 and 10.8 to predict.
+The whole `standin` was not timed again. The guide had these seconds for it at ae45b422: 18.2, 17.0 and 19.6 to generate and ingest, 11.1, 11.9 and 12.3 to invert, and 11.7, 10.8 and 10.8 to predict.
 
 ## A self-calibration, at 43228be4
 
