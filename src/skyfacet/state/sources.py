@@ -18,6 +18,8 @@ from skyfacet.data.parts import ChunkOrPart, ChunkPart, HeldBytes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import (
+    WeightsLayout,
+    as_sent,
     decode_coordinates,
     decode_visibilities,
     decode_weights,
@@ -249,7 +251,7 @@ class OpenStoredChunk(OpenChunk):
     store: Store
     stored: StoredChunk
     sampling: Sampling
-    weight_columns: int
+    layout: WeightsLayout
     reader: RangeReader
 
     @classmethod
@@ -257,21 +259,22 @@ class OpenStoredChunk(OpenChunk):
         cls, store: Store, stored: StoredChunk, reader: RangeReader = read_ranges
     ) -> "OpenStoredChunk":
         [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES, reader)
-        sampling, weight_columns = decode_coordinates(section)
-        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns, reader)
+        sampling, layout = decode_coordinates(section)
+        return cls(store, stored, _with_shared_frequencies(sampling), layout, reader)
 
     def read(self, visibilities: bool = True) -> Chunk:
         last = Section.VISIBILITIES if visibilities else Section.WEIGHTS
         sections = self.stored.read(self.store, Section.WEIGHTS, last, self.reader)
         shape = self.sampling.shape
-        weights = decode_weights(sections[0], (shape[0], self.weight_columns))
+        weights = decode_weights(sections[0], self.layout)
         if visibilities:
             return Chunk(self.sampling, decode_visibilities(sections[1], shape), weights)
         return Chunk(self.sampling, np.broadcast_to(np.complex64(0), shape), weights)
 
     def max_bytes(self, visibilities: bool = True) -> int:
         sizes = self.stored.section_sizes
-        return sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
+        expanded = 0 if self.layout.uneven_rows is None else 4 * math.prod(self.sampling.shape)
+        return expanded + sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
 
     def is_in_memory(self) -> bool:
         return self.stored.is_in_memory(self.store)
@@ -326,7 +329,8 @@ class _StoredChunkSource(WholeSource):
 
     def encoded(self, index: int) -> list[Bytes]:
         sections = Section.COORDINATES, Section.VISIBILITIES
-        return [*self._use(index, lambda at: at.read(self._store, *sections))]
+        first, second, third = self._use(index, lambda at: at.read(self._store, *sections))
+        return list(as_sent((first, second, third)))
 
     def _use(self, index: int, use: Callable[[StoredChunk], T]) -> T:
         id = self._observation.id
