@@ -27,7 +27,7 @@ def test_the_first_section_alone_gives_the_sampling_and_says_which_rows_have_wei
     chunk = labelled(noise_chunk(2, rows=11))
     chunk.weights[[1, 9]], chunk.weights[2, 1:] = 0, 0
     section = split_sections(encoded(chunk))[0]
-    sampling, (_, weight_columns, _) = decode_coordinates(section)
+    sampling, weight_columns = decode_coordinates(section)
     weighted = ~np.isin(np.arange(11), [1, 9])
     np.testing.assert_equal(
         asdict(sampling), asdict(replace(chunk.sampling, weighted_rows=weighted))

@@ -46,7 +46,7 @@ class _Regrouping(Rewrite):
 
     def objects_of(self, receipt: Receipt, store: Store) -> list[Ref]:
         chunks = sorted_chunks(store, self.copy_id, receipt)
-        return [chunk.sections[0][0] for chunk in chunks if not chunk.offset]
+        return [chunk.ref for chunk in chunks if not chunk.offset]
 
     def _regrouper(self, unit: RewriteUnit) -> Regrouper:
         plan, scratch = unit.cached(self._read_plan), f"{folder(unit.job.run)}regrouping/"

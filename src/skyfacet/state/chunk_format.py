@@ -1,4 +1,4 @@
-"""A chunk as bytes, as it is sent over HTTP and as it is stored.
+"""A chunk as bytes, the same in the store and over HTTP.
 
 A chunk has three sections, so that a pass can read and check only those that it needs. Each is
 padded with zeros to a multiple of 64 bytes. Everything is little-endian.
@@ -20,12 +20,7 @@ padded with zeros to a multiple of 64 bytes. Everything is little-endian.
     weights             float32 [row, weight column]
     visibilities        complex64 [row, channel]
 
-A chunk is stored as it was sent, unless its weights have a compact form: see `compact_weights`.
-That is then the second section, the magic is "SKYFLAGS", and the number of uneven rows stands in
-place of the weight columns. `as_sent` gives back the very bytes that were sent.
-
-Decoding checks the layout, and copies no samples but compact weights.
-`Chunk.check` judges the values.
+Decoding checks the layout and copies no samples. `Chunk.check` judges the values.
 """
 
 import math
@@ -37,13 +32,12 @@ from numpy.typing import NDArray
 
 from skyfacet.data.chunks import LARGEST_CHUNK, Chunk, Sampling
 from skyfacet.errors import BadInputError
-from skyfacet.state import compact_weights
 from skyfacet.store import Bytes
 
 ALIGNMENT = 64
 """Every section of an encoded chunk starts at a multiple of this many bytes."""
 
-_MAGIC, _COMPACT_MAGIC = b"SKYCHUNK", b"SKYFLAGS"
+_MAGIC = b"SKYCHUNK"
 _HEADER = struct.Struct("<8sIIIIii")
 
 
@@ -54,30 +48,17 @@ class _Header(NamedTuple):
     labelled: int
     first_channel: int = 0
     window: int = 0
-    uneven_rows: int | None = None  # if its weights are compact
-
-    def packed(self) -> bytes:
-        if self.uneven_rows is None:
-            return _HEADER.pack(_MAGIC, *self[:-1])
-        return _HEADER.pack(_COMPACT_MAGIC, *self._replace(weight_columns=self.uneven_rows)[:-1])
 
     @property
     def section_sizes(self) -> tuple[int, int, int]:
         """The sizes in bytes of a chunk's coordinates, weights and visibilities, with padding."""
         per_row = 32 + 12 * self.labelled
         coordinates = _HEADER.size + 8 * self.channels + per_row * self.rows + (self.rows + 7) // 8
-        weights = 4 * self.rows * self.weight_columns
-        if self.uneven_rows is not None:
-            weights = compact_weights.compact_size(self.rows, self.channels, self.uneven_rows)
-        return _padded(coordinates), _padded(weights), _padded(8 * self.rows * self.channels)
-
-
-class WeightsLayout(NamedTuple):
-    """How a chunk's second section holds its weights."""
-
-    rows: int
-    columns: int
-    uneven_rows: int | None  # if they are compact
+        return (
+            _padded(coordinates),
+            _padded(4 * self.rows * self.weight_columns),
+            _padded(8 * self.rows * self.channels),
+        )
 
 
 def _padded(size: int) -> int:
@@ -113,42 +94,6 @@ def encode_chunk(chunk: Chunk) -> list[Bytes]:
     return parts
 
 
-Sections = tuple[Bytes, Bytes, Bytes]
-"""An encoded chunk's coordinates, weights and visibilities."""
-
-
-def as_stored(sent: Sections) -> Sections:
-    """Return the sections in which to store a chunk, which are `sent` unless others are smaller."""
-    coordinates, weights, visibilities = sent
-    header = _read_header(coordinates)
-    values = decode_weights(weights, WeightsLayout(header.rows, header.weight_columns, None))
-    if any(weights[values.nbytes :]) or not (found := compact_weights.compact(values)):
-        return sent
-    data, uneven_rows = found
-    if _padded(len(data)) >= len(weights):
-        return sent
-    start = header._replace(uneven_rows=uneven_rows).packed()
-    return start + coordinates[len(start) :], data + bytes(-len(data) % ALIGNMENT), visibilities
-
-
-def as_sent(stored: Sections) -> Sections:
-    """Undo `as_stored`."""
-    coordinates, weights, visibilities = stored
-    if (header := _read_header(coordinates)).uneven_rows is None:
-        return stored
-    layout = WeightsLayout(header.rows, header.weight_columns, header.uneven_rows)
-    data: Bytes = _bytes_of(decode_weights(weights, layout), "<f4")
-    if padding := -len(data) % ALIGNMENT:
-        data = b"".join([data, bytes(padding)])
-    start = header._replace(uneven_rows=None).packed()
-    return start + coordinates[len(start) :], data, visibilities
-
-
-def is_compact(data: Bytes) -> bool:
-    """Tell whether the chunk that begins with these bytes has compact weights."""
-    return bytes(data[:8]) == _COMPACT_MAGIC
-
-
 def split_chunks(data: Bytes, count: int | None = None) -> list[Bytes]:
     """Separate encoded chunks that lie end to end. Given a `count`, the last takes what is left."""
     rest, chunks = memoryview(data), list[Bytes]()
@@ -173,16 +118,18 @@ def split_sections(data: Bytes) -> tuple[memoryview, memoryview, memoryview]:
 
 
 def decode_chunk(data: Bytes) -> Chunk:
-    """Decode a whole chunk. Its visibilities, and any plain weights, are views of `data`."""
+    """Decode a whole chunk. Its weights and visibilities are views of `data`."""
     coordinates, weights, visibilities = split_sections(data)
-    sampling, layout = decode_coordinates(coordinates)
+    sampling, weight_columns = decode_coordinates(coordinates)
     return Chunk(
-        sampling, decode_visibilities(visibilities, sampling.shape), decode_weights(weights, layout)
+        sampling,
+        decode_visibilities(visibilities, sampling.shape),
+        decode_weights(weights, (sampling.shape[0], weight_columns)),
     )
 
 
-def decode_coordinates(section: Bytes) -> tuple[Sampling, WeightsLayout]:
-    """Decode a chunk's first section, as its sampling and the layout of its weights."""
+def decode_coordinates(section: Bytes) -> tuple[Sampling, int]:
+    """Decode a chunk's first section, as its sampling and the number of its columns of weights."""
     header = _read_header(section)
     if len(section) < header.section_sizes[0]:
         raise BadInputError("This chunk is cut short: send it again.")
@@ -195,17 +142,12 @@ def decode_coordinates(section: Bytes) -> tuple[Sampling, WeightsLayout]:
     weighted = np.unpackbits(bits, count=rows, bitorder="little").view(bool)
     place = header.first_channel, header.window
     sampling = Sampling(uvw, frequencies, numbers, *place, times, antennas, weighted)
-    return sampling, WeightsLayout(rows, header.weight_columns, header.uneven_rows)
+    return sampling, header.weight_columns
 
 
-def decode_weights(section: Bytes, layout: WeightsLayout) -> NDArray[np.float32]:
-    """Decode a chunk's second section as [row, weight column]."""
-    rows, columns, uneven_rows = layout
-    if uneven_rows is None:
-        return ArrayReader(section, 0).next("<f4", rows, columns)
-    if np.frombuffer(section, "<u4", uneven_rows, 4 * rows).max(initial=0) >= rows:
-        raise BadInputError("This chunk has weights for rows that it lacks: send it again.")
-    return compact_weights.expand(section, rows, columns, uneven_rows)
+def decode_weights(section: Bytes, shape: tuple[int, int]) -> NDArray[np.float32]:
+    """View a chunk's second section as [row, weight column]."""
+    return ArrayReader(section, 0).next("<f4", *shape)
 
 
 def decode_visibilities(section: Bytes, shape: tuple[int, int]) -> NDArray[np.complex64]:
@@ -214,11 +156,9 @@ def decode_visibilities(section: Bytes, shape: tuple[int, int]) -> NDArray[np.co
 
 
 def _read_header(data: Bytes) -> _Header:
-    if len(data) < _HEADER.size or bytes(data[:8]) not in (_MAGIC, _COMPACT_MAGIC):
+    if len(data) < _HEADER.size or bytes(data[:8]) != _MAGIC:
         raise BadInputError("These bytes are not a Skyfacet chunk: make them with encode_chunk.")
     header = _Header(*_HEADER.unpack_from(data)[1:])
-    if is_compact(data):
-        header = header._replace(weight_columns=header.channels, uneven_rows=header.weight_columns)
     if not 0 < header.rows * header.channels <= LARGEST_CHUNK:
         raise BadInputError(f"Put from 1 to {LARGEST_CHUNK} visibilities in each chunk.")
     if header.weight_columns not in (1, header.channels):

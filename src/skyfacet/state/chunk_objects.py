@@ -1,24 +1,22 @@
 """Chunks in the store: many to an object, each section read as a range with its own checksum.
 
-An object is some encoded chunks end to end, as one request brought them but for compact weights.
-Its key holds a digest of their indices and checksums, so two senders that disagree cannot overwrite
-each other, and neither can two forms of the same chunks.
+An object is some encoded chunks end to end, exactly as one request brought them. Its key holds a
+digest of their indices and checksums, so two senders that disagree cannot overwrite each other.
 An object is never written again with other bytes. When a damaged chunk is sent again, it is stored
 as an object of its own, a replacement, which readers try after the original has failed its check.
 """
 
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from enum import IntEnum
-from itertools import accumulate
 from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.errors import DamagedError, MissingObjectError, SuspectObjectError, UnavailableError
-from skyfacet.state.chunk_format import Sections, as_sent, as_stored, is_compact, split_sections
+from skyfacet.errors import DamagedError, MissingObjectError, SuspectObjectError
+from skyfacet.state.chunk_format import split_sections
 from skyfacet.store import (
     Bytes,
     RangeReader,
@@ -36,7 +34,7 @@ LOCATION = np.dtype(
         ("object_number", "<u4"),  # the index of the object's first chunk
         ("object_digest", "V16"),
         ("offset", "<u4"),  # of the chunk within the object, in bytes
-        ("checksum", "V16"),  # of the whole chunk, as it was sent
+        ("checksum", "V16"),  # of the whole chunk
         ("section_sizes", "<u4", 3),
         ("section_checksums", "V16", 3),
     ]
@@ -58,34 +56,25 @@ def folder(observation_id: str) -> str:
 
 
 def locate(chunks: Mapping[int, Bytes]) -> NDArray[np.void]:
-    """Like `locate_sections`, for chunks that are each in one piece."""
-    return locate_sections({index: split_sections(data) for index, data in chunks.items()})
-
-
-def locate_sections(chunks: Mapping[int, Sections]) -> NDArray[np.void]:
-    """Return the offset and checksums of each chunk, if they are stored in order as one object."""
+    """Return the offset and checksums of each encoded chunk, if they are stored in order as one
+    object.
+    """
     out, offset = np.zeros(len(chunks), LOCATION), 0
-    for location, sections in zip(out, chunks.values(), strict=True):
-        location["offset"], location["checksum"] = offset, _digest(*as_sent(sections))
+    for location, data in zip(out, chunks.values(), strict=True):
+        sections = split_sections(data)
+        location["offset"], location["checksum"] = offset, _digest(data)
         location["section_sizes"] = [len(section) for section in sections]
         location["section_checksums"] = [_digest(section) for section in sections]
-        offset += sum(map(len, sections))
+        offset += len(data)
     indices = np.array(list(chunks), "<u4")
     out["object_number"] = indices[0]
-    out["object_digest"] = object_digest(indices, out, [each[0] for each in chunks.values()])
+    out["object_digest"] = object_digest(indices, out)
     return out
 
 
-def object_digest(
-    indices: NDArray[np.integer], locations: NDArray[np.void], starts: Sequence[Bytes]
-) -> bytes:
-    """Return the digest in the key of an object that holds these chunks under these indices.
-
-    `starts` has the first bytes of each chunk, which say in what form it is.
-    """
-    compact = locations["section_checksums"][list(map(is_compact, starts))]
-    checksums = locations["checksum"].tobytes(), compact.tobytes()
-    return _digest(indices.astype("<u4").tobytes(), *checksums)
+def object_digest(indices: NDArray[np.integer], locations: NDArray[np.void]) -> bytes:
+    """Return the digest in the key of an object that holds these chunks under these indices."""
+    return _digest(indices.astype("<u4").tobytes() + locations["checksum"].tobytes())
 
 
 def objects_between(store: Store, observation_id: str, starts: range) -> Iterator[tuple[int, str]]:
@@ -102,7 +91,7 @@ class StoredChunk:
 
     key: str  # of the object that holds it
     offset: int
-    checksum: str  # of the chunk as it was sent
+    checksum: str
     section_sizes: list[int]
     section_checksums: list[str]
 
@@ -143,36 +132,20 @@ class StoredChunk:
         return is_in_memory(store, self.key, self.offset + 3 * sum(self.section_sizes) // 4)
 
     @property
-    def sections(self) -> list[tuple[Ref, int]]:
-        """Each section's bytes, and where they begin within the chunk."""
-        described = zip(self.section_sizes, self.section_checksums, strict=True)
-        refs = [Ref(self.key, size, expected) for size, expected in described]
-        return list(zip(refs, accumulate(self.section_sizes, initial=0), strict=False))
-
-    def is_in(self, data: memoryview) -> bool:
-        """Tell whether these bytes of its whole object hold the chunk intact."""
-        own = data[self.offset :]
-        return all(checksum(own[at:][: ref.size]) == ref.checksum for ref, at in self.sections)
+    def ref(self) -> Ref:
+        """The chunk's bytes, which begin at `offset` in the object."""
+        return Ref(self.key, sum(self.section_sizes), self.checksum)
 
     def damage(self, store: Store) -> str:
         """Return a sentence if neither the chunk nor a replacement is sound, or else ""."""
-        found = self._damage_at(store, self.key, self.offset)
-        return found if found and self._damage_at(store, self._replacement_key, 0) else ""
+        found = damage_to(store, self.ref, self.offset)
+        is_lost = found and damage_to(store, replace(self.ref, key=self._replacement_key))
+        return found if is_lost else ""
 
     def repair(self, store: Store, data: Bytes) -> None:
-        """Store a replacement if the chunk cannot be read. `data` is it, as sent or as stored."""
-        if not self.damage(store):
-            return
-        sections: Sections = split_sections(data)
-        if len(data) != sum(self.section_sizes):
-            sections = as_stored(sections)
-        if list(map(checksum, sections)) != self.section_checksums:
-            raise UnavailableError(f"{self.key} changed in memory: check this machine.", 5.0)
-        write(store, self._replacement_key, *sections)
-
-    def _damage_at(self, store: Store, key: str, offset: int) -> str:
-        found = (damage_to(store, replace(ref, key=key), offset + at) for ref, at in self.sections)
-        return next(filter(None, found), "")
+        """Store the chunk's encoded bytes as its replacement, if it cannot be read."""
+        if self.damage(store):
+            write(store, self._replacement_key, data)
 
     @property
     def _replacement_key(self) -> str:
@@ -208,5 +181,5 @@ def _keys(observation_id: str, numbers: list[int], digests: list[bytes]) -> list
     ]
 
 
-def _digest(*parts: Bytes) -> bytes:
-    return bytes.fromhex(checksum(*parts))
+def _digest(data: Bytes) -> bytes:
+    return bytes.fromhex(checksum(data))

@@ -186,8 +186,9 @@ def _by_object(pages: Iterable[list[StoredChunk]]) -> Iterator[list[StoredChunk]
 
 
 def _is_exactly(data: memoryview, chunks: list[StoredChunk]) -> bool:
-    is_covered = sum(sum(chunk.section_sizes) for chunk in chunks) == len(data)
-    return is_covered and all(chunk.is_in(data) for chunk in chunks)
+    parts = [data[chunk.offset :][: sum(chunk.section_sizes)] for chunk in chunks]
+    is_covered = sum(map(len, parts)) == len(data)
+    return is_covered and list(map(checksum, parts)) == [chunk.checksum for chunk in chunks]
 
 
 def _is_absent(store: Store, key: str) -> bool:

@@ -31,13 +31,7 @@ from skyfacet.errors import DamagedError
 from skyfacet.planning.regrouping import RegroupPlan
 from skyfacet.state import chunk_table
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.chunk_format import (
-    as_stored,
-    decode_chunk,
-    encode_chunk,
-    split_chunks,
-    split_sections,
-)
+from skyfacet.state.chunk_format import decode_chunk, encode_chunk, split_chunks
 from skyfacet.state.chunk_objects import StoredChunk, locate
 from skyfacet.state.chunk_table import ROW
 from skyfacet.state.records import decode
@@ -201,7 +195,7 @@ class Regrouper:
         plan = self.plan
         limits = plan.bands, plan.longest_baseline, plan.max_chunk_visibilities
         encoded = (
-            b"".join(as_stored(split_sections(b"".join(encode_chunk(chunk)))))
+            b"".join(encode_chunk(chunk))
             for batch in batches
             for merged in merge_chunks(batch)
             for chunk in cut_into_groups(merged, *limits)

@@ -18,8 +18,6 @@ from skyfacet.data.parts import ChunkOrPart, ChunkPart, HeldBytes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.state import chunk_table
 from skyfacet.state.chunk_format import (
-    WeightsLayout,
-    as_sent,
     decode_coordinates,
     decode_visibilities,
     decode_weights,
@@ -251,7 +249,7 @@ class OpenStoredChunk(OpenChunk):
     store: Store
     stored: StoredChunk
     sampling: Sampling
-    layout: WeightsLayout
+    weight_columns: int
     reader: RangeReader
 
     @classmethod
@@ -259,22 +257,21 @@ class OpenStoredChunk(OpenChunk):
         cls, store: Store, stored: StoredChunk, reader: RangeReader = read_ranges
     ) -> "OpenStoredChunk":
         [section] = stored.read(store, Section.COORDINATES, Section.COORDINATES, reader)
-        sampling, layout = decode_coordinates(section)
-        return cls(store, stored, _with_shared_frequencies(sampling), layout, reader)
+        sampling, weight_columns = decode_coordinates(section)
+        return cls(store, stored, _with_shared_frequencies(sampling), weight_columns, reader)
 
     def read(self, visibilities: bool = True) -> Chunk:
         last = Section.VISIBILITIES if visibilities else Section.WEIGHTS
         sections = self.stored.read(self.store, Section.WEIGHTS, last, self.reader)
         shape = self.sampling.shape
-        weights = decode_weights(sections[0], self.layout)
+        weights = decode_weights(sections[0], (shape[0], self.weight_columns))
         if visibilities:
             return Chunk(self.sampling, decode_visibilities(sections[1], shape), weights)
         return Chunk(self.sampling, np.broadcast_to(np.complex64(0), shape), weights)
 
     def max_bytes(self, visibilities: bool = True) -> int:
         sizes = self.stored.section_sizes
-        expanded = 0 if self.layout.uneven_rows is None else 4 * math.prod(self.sampling.shape)
-        return expanded + sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
+        return sizes[Section.WEIGHTS] + visibilities * sizes[Section.VISIBILITIES]
 
     def is_in_memory(self) -> bool:
         return self.stored.is_in_memory(self.store)
@@ -329,8 +326,7 @@ class _StoredChunkSource(WholeSource):
 
     def encoded(self, index: int) -> list[Bytes]:
         sections = Section.COORDINATES, Section.VISIBILITIES
-        first, second, third = self._use(index, lambda at: at.read(self._store, *sections))
-        return list(as_sent((first, second, third)))
+        return [*self._use(index, lambda at: at.read(self._store, *sections))]
 
     def _use(self, index: int, use: Callable[[StoredChunk], T]) -> T:
         id = self._observation.id

@@ -139,7 +139,7 @@ def _rows_of_object(store: Store, key: str, start: int) -> Iterator[tuple[int, n
     rows["location"] = locate(dict(enumerate(encoded)))
     chunks = list(map(decode_chunk, encoded))
     for offsets in _likely_offsets([chunk.sampling.first_channel for chunk in chunks]):
-        digest = object_digest(start + offsets, rows["location"], encoded)
+        digest = object_digest(start + offsets, rows["location"])
         if key.endswith(digest.hex()):
             rows["location"]["object_number"], rows["location"]["object_digest"] = start, digest
             rows["summary"] = [chunk_table.summarise(chunk) for chunk in chunks]

@@ -11,7 +11,6 @@ from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache
-from itertools import chain
 
 import numpy as np
 
@@ -25,14 +24,8 @@ from skyfacet.errors import (
     UnavailableError,
 )
 from skyfacet.state import chunk_table
-from skyfacet.state.chunk_format import (
-    as_stored,
-    decode_chunk,
-    is_compact,
-    split_chunks,
-    split_sections,
-)
-from skyfacet.state.chunk_objects import StoredChunk, locate_sections
+from skyfacet.state.chunk_format import decode_chunk, split_chunks
+from skyfacet.state.chunk_objects import StoredChunk, locate
 from skyfacet.state.chunk_table import ROW
 from skyfacet.state.observations.damage import Damage
 from skyfacet.state.observations.names import Names
@@ -102,24 +95,22 @@ class Accepting:
         chunks = dict(zip(indices, split_chunks(data, len(indices)), strict=True))
         if len(chunks) < len(indices):
             raise BadInputError("Give each chunk an index of its own.")
-        if any(map(is_compact, chunks.values())):
-            raise BadInputError("This chunk is in the store's own form: make it with encode_chunk.")
         observation, version = self._flowing.get(name, (None, 0))
         if observation is None or observation.id != observation_id:
-            return self._accept_after_reading(name, observation_id, by, chunks)
+            return self._accept_after_reading(name, observation_id, by, chunks, data)
         by.require(observation.owner, f"The observation {name}")
         try:
-            written = self._write(observation, chunks)
+            written = self._write(observation, chunks, [data])
         except (BadInputError, UnavailableError) as error:
             self._flowing.pop(name, None)  # a repeat need not pass today's checks, nor be stored
             if isinstance(error, UnavailableError):
                 raise
-            return self._accept_after_reading(name, observation_id, by, chunks)
+            return self._accept_after_reading(name, observation_id, by, chunks, data)
         if self._commit_tentatively(written, version):
             return self._store_full_pages(observation, version, _pages_to_probe(indices))
         self._flowing.pop(name, None)
         try:
-            self._accept_after_reading(name, observation_id, by, chunks, written)
+            self._accept_after_reading(name, observation_id, by, chunks, data, written)
         except (ConflictError, ForbiddenError, NotFoundError):
             self._delete_unless_named(written)
             raise
@@ -142,6 +133,7 @@ class Accepting:
         observation_id: str | None,
         by: User,
         chunks: dict[int, Bytes],
+        data: Bytes,
         written: _Written | None = None,
     ) -> None:
         """Accept those chunks that are new, and compare the rest. All may be `written` already."""
@@ -152,8 +144,9 @@ class Accepting:
         if is_open and (indices := self._rows.not_yet_accepted(observation.id, list(chunks))):
             # The others need only be the same, even if an earlier version let more through.
             if len(indices) < len(chunks):
-                written = self._write(observation, {index: chunks[index] for index in indices})
-            written = written or self._write(observation, chunks)
+                new = {index: chunks[index] for index in indices}
+                written = self._write(observation, new, list(new.values()))
+            written = written or self._write(observation, chunks, [data])
             if not (named := self._rows.commit(observation, version, written.rows)):
                 self._delete_unless_named(written)
             self._store_full_pages(observation, version, set(map(_page_of, named)))
@@ -163,19 +156,15 @@ class Accepting:
             self._flowing[name] = observation, version
         self._confirm_same_chunks(observation, {i: chunks[i] for i in chunks if i not in named})
 
-    def _write(self, observation: Observation, chunks: dict[int, Bytes]) -> _Written:
-        """Check chunks, and store them as one object."""
+    def _write(
+        self, observation: Observation, chunks: dict[int, Bytes], parts: list[Bytes]
+    ) -> _Written:
+        """Check chunks, and store them as one object. `parts` are their bytes, end to end."""
         rows = np.empty(len(chunks), ROW)
         rows["summary"] = list(self._summaries(observation, chunks).values())
-        stored = {index: as_stored(split_sections(data)) for index, data in chunks.items()}
-        rows["location"] = locate_sections(stored)
-        for (index, data), restored in zip(
-            chunks.items(), rows["location"]["checksum"].tolist(), strict=True
-        ):
-            if is_compact(stored[index][0]) and checksum(data) != restored.hex():
-                raise UnavailableError(f"Chunk {index} changed in memory: check this machine.", 5.0)
+        rows["location"] = locate(chunks)
         key = StoredChunk.at(observation.id, rows["location"][0]).key
-        write(self._store, key, *chain.from_iterable(stored.values()))
+        write(self._store, key, *parts)
         return _Written(observation, key, dict(zip(chunks, rows, strict=True)))
 
     def _commit_tentatively(self, written: _Written, version: int) -> bool:
