@@ -179,6 +179,7 @@ Of 362 bugs, 335 are fixed, 11 went with their feature, 14 leave a stated limit,
 | [A residual failed if a chunk had only one or two samples](noise-of-a-tiny-chunk.md) | fixed |
 | [An OSD could not start beside many others, and blamed its disk](osds-use-up-the-aio-slots.md) | fixed |
 | [The page of a run in sub-bands, or of one whose observation was deleted, answered 500](page-of-a-run-answers-500.md) | fixed |
+| [One plane without data kept spectral-cube from giving a cube's velocities](blank-plane-breaks-spectral-cube.md) | fixed |
 | [An export to a part of a joined set left the whole impossible to open](part-of-a-joined-set.md) | a stated limit remains |
 | [A leader that misread discarded sound checkpoints while the other nodes were drained](patrol-trusts-a-lone-leader.md) | fixed |
 | [What was peeled from Stokes V was written as Stokes I](peeled-as-stokes-i.md) | fixed |

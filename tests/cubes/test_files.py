@@ -36,7 +36,7 @@ def test_a_cube_has_true_frequencies_a_rest_frequency_and_each_beam(cluster, cli
         hertz = WCS(header).spectral.pixel_to_world_values(np.arange(5))
         np.testing.assert_allclose(hertz, SKY.frequencies.reshape(5, 4).mean(axis=1), rtol=1e-12)
         assert (header["RESTFRQ"], header["CASAMBM"]) == (1.42e9, True)
-        assert np.isnan(planes[0]).all() and beams["BMAJ"][0] == 0
+        assert np.isnan(planes[0]).all() and beams["BMAJ"][0] == beams["BMAJ"][1]
         for number, own in list(enumerate(parts(0, 20, 5)))[1:]:
             assert reference.error(planes[number], image_of(blocks_of(own))) <= 1e-6
             beam = client.manifest(run, f"{number:04}-psf").image.beam
@@ -106,7 +106,8 @@ def test_a_cube_that_no_file_could_hold_is_refused_and_another_is_planned(
         client.invert("sky", IMAGE, channels_out=7, cube=True)
     with pytest.raises(BadInputError, match="one axis"):
         client.invert("sky", IMAGE, channels_out=2, intervals_out=2, cube=True)
-    assert "FITS" in shell.refusal(f"invert sky {SIZE} --channels-out 2 --cube -o a.zarr")
+    (tmp_path / "a-cube-psf.zarr").mkdir()
+    assert "exists" in shell.refusal(f"invert sky {SIZE} --channels-out 2 --cube -o a.zarr")
     figures = json.loads(shell.run(f"plan sky {SIZE} --channels-out 10 --niter 5 --json"))
     assert (figures["planes"], figures["result_bytes"]) == (10, 10 * 5 * 4 * 64**2)
     assert figures["seconds"] > 0 and len(client.runs()) == before

@@ -164,7 +164,7 @@ def invert(
         require_waiting(detach, "--psf" if product == "psf" else "-o")
         outputs.check_image_output(path)
         if cube:
-            import_module("skyfacet.client.planes").require_fits(path)
+            outputs.check_cube_output(path, product, stokes, cleaned=bool(clean))
     hertz = None if rest_frequency is None else quantities.frequency(rest_frequency)
     written = [*places.values()]
     clash = psf and output and psf.resolve() == output.resolve()

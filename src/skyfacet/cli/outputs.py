@@ -25,7 +25,7 @@ PsfOutput = Annotated[
 ]
 Cube = Annotated[
     bool,
-    typer.Option("--cube", help="Write the planes as one file, such as IMAGE-cube-image.fits."),
+    typer.Option("--cube", help="Write the planes as IMAGE-cube-image.fits, or .zarr."),
 ]
 Product = Annotated[str | None, typer.Option(help="Which of its images or gains, such as psf.")]
 ToMs = Annotated[
@@ -65,6 +65,16 @@ def check_image_output(path: Path) -> None:
     from skyfacet.formats.output import check_destination, image_format
 
     check_destination(path, replace=image_format(path) != "zarr")
+
+
+def check_cube_output(path: Path, product: str, stokes: str | None, cleaned: bool) -> None:
+    """Check the places of the cubes that are to be named after `path`, the `image` or the `psf`."""
+    from skyfacet.client.planes import cube_paths
+
+    several = stokes.upper() if stokes and len(stokes) > 1 else ""
+    images = [f"{each}-image" for each in several] or ["image"]
+    images += ["dirty", "model", "residual"] * cleaned
+    cube_paths(path, [*images, "psf"] if product == "image" else ["psf"])
 
 
 def check_ms_output(

@@ -326,8 +326,9 @@ class Client(Jobs):
         kinds: Sequence[str] = ("image",),
         progress: Progress | None = None,
     ) -> list[Path]:
-        """Write all of a run's planes as one FITS file of each kind, such as OUT-cube-image.fits.
+        """Write all of a run's planes as one cube of each kind, such as OUT-cube-image.fits.
 
+        A `path` that ends in .zarr gives Zarr groups, and any other FITS files.
         It takes planes as `export_planes` does, holds only a few at once, and lists the files.
         """
         from skyfacet.client.planes import export_cube

@@ -3,9 +3,9 @@
 import threading
 import time
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +18,7 @@ from skyfacet.client.results import RemoteImage
 from skyfacet.client.wording import split_name
 from skyfacet.data.planes import PlaneNames, PlaneProduct
 from skyfacet.errors import BadInputError, ConflictError, UnavailableError
-from skyfacet.formats.output import ImageMetadata
+from skyfacet.formats.output import ImageMetadata, check_destination, image_format
 
 _FILES_AT_ONCE = 4
 _POLL_SECONDS = 0.1, 5.0  # the least and the most. Between them it is a fiftieth of the wait.
@@ -94,20 +94,33 @@ def export_planes(
     return sorted(reporting(in_threads(write, images, _FILES_AT_ONCE), total, progress))
 
 
+def cube_paths(path: Path, products: Sequence[str]) -> dict[str, Path]:
+    """Name each product's cube after `path`, or raise if one cannot be written there."""
+    stem, suffix = split_name(path)
+    paths = {each: path.with_name(f"{stem}-cube-{each}{suffix}") for each in products}
+    for each in paths.values():
+        check_destination(each, replace=image_format(path) != "zarr")
+    return paths
+
+
 def export_cube(
     api: Api, run: str, path: Path, kinds: Sequence[str], progress: Progress | None = None
 ) -> list[Path]:
-    """Write one FITS file for each product of these kinds, and return them: see `Client`."""
+    """Write one cube for each product of these kinds, and return their paths: see `Client`."""
     from skyfacet.formats.fits_cube import FitsCube, PlaneWriter  # astropy is slow to load
 
     status = api.status(run)
     rest_frequency = status.provenance.settings.get("rest_frequency")
-    names, products, (stem, suffix) = names_of(status), _products(status, kinds), split_name(path)
-    require_fits(path)
+    names, products = names_of(status), _products(status, kinds)
     (axes := api.planes(run).axes).require_one_file()
     if "psf" not in names.products:
         raise BadInputError(f"Run {run} fitted no beams, which a cube lists: invert with --cube.")
-    paths = {each: path.with_name(f"{stem}-cube-{each}{suffix}") for each in products}
+    paths = cube_paths(path, products)
+    writing: Callable[[FitsCube, Path], AbstractContextManager[PlaneWriter]] = FitsCube.writing
+    if image_format(path) == "zarr":
+        from skyfacet.formats import zarr
+
+        writing = zarr.writing_cube
     writers, opening = dict[str, PlaneWriter](), threading.Lock()
 
     def write(which: PlaneProduct) -> None:
@@ -117,7 +130,7 @@ def export_cube(
                 info, labels = image.info, {"run": run, "product": f"cube-{which.product}"}
                 label = ImageMetadata(None, labels | status.provenance.model_dump(), info.unit)
                 cube = FitsCube(info.geometry, info.pointing, axes, label, rest_frequency)
-                writers[which.product] = files.enter_context(cube.writing(paths[which.product]))
+                writers[which.product] = files.enter_context(writing(cube, paths[which.product]))
         writers[which.product](which.plane, image.pieces(), image.info.beam)
 
     # The threads end before the files are closed, even after an error.
@@ -155,7 +168,7 @@ def export_dynamic_spectra(api: Api, run: str, path: Path) -> None:
 
 def require_fits(path: Path) -> None:
     if split_name(path)[1].lower() != ".fits":
-        raise BadInputError("A cube or a set of spectra is one FITS file: give -o NAME.fits.")
+        raise BadInputError("A set of spectra is one FITS file: give -o NAME.fits.")
 
 
 def _products(status: RunStatus, kinds: Sequence[str]) -> list[str]:

@@ -10,6 +10,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
@@ -67,7 +68,7 @@ class FitsCube:
         return header
 
     def tables(self, beams: Sequence[Beam | None]) -> bytes:
-        """Return what follows the last pixel: the padding and the tables. A missing beam is 0."""
+        """Return what follows the last pixel: the padding and the tables."""
         tables = [_beam_table(beams)] if self.lists_beams else []
         if (cells := self.axes.intervals) and not even_step(cells):
             seconds = np.array([each.middle for each in cells]) - cells[0].middle
@@ -79,21 +80,24 @@ class FitsCube:
         padding = -self.axes.count * self._plane_bytes % _RECORD_BYTES
         return bytes(padding) + file.getvalue()[_RECORD_BYTES:]
 
-    @contextmanager
-    def writing(self, path: str | Path) -> Iterator[PlaneWriter]:
-        """Yield a function that writes each plane, in any order. The file appears only when whole.
+    def pieces_of_plane(self, pieces: Iterable[Piece], beam: Beam | None) -> Iterator[Piece]:
+        """Yield a plane's pieces as the cube holds them.
 
         A plane that lacks a beam had no data. In an image in Jy/beam it is NaN.
         """
+        is_blank = beam is None and self.lists_beams
+        for y, x, pixels in checked_pieces(self.geometry, pieces):
+            yield y, x, np.full_like(pixels, np.nan) if is_blank else pixels
+
+    @contextmanager
+    def writing(self, path: str | Path) -> Iterator[PlaneWriter]:
+        """Yield a function that writes each plane, in any order. The file appears once whole."""
         head, beams = self.header().tostring().encode("ascii"), dict[int, Beam | None]()
         width, count = self.geometry.sides[1], self.axes.count
 
         def write_plane(plane: int, pieces: Iterable[Piece], beam: Beam | None) -> None:
-            for y, x, pixels in checked_pieces(self.geometry, pieces):
-                is_blank = beam is None and self.lists_beams
-                stored = (
-                    np.full(pixels.shape, np.nan, _PIXEL) if is_blank else pixels.astype(_PIXEL)
-                )
+            for y, x, pixels in self.pieces_of_plane(pieces, beam):
+                stored = pixels.astype(_PIXEL)
                 start = len(head) + plane * self._plane_bytes + _PIXEL.itemsize * (y * width + x)
                 for row, values in enumerate([stored] if stored.shape[1] == width else stored):
                     _write_at(
@@ -127,9 +131,13 @@ class FitsCube:
 
 
 def _beam_table(beams: Sequence[Beam | None]) -> fits.BinTableHDU:
-    major, minor, angle = np.transpose(
-        [(b.major, b.minor, b.angle) if b else (0, 0, 0) for b in beams]
-    )
+    """Make CASA's table. A blank plane takes the beam before it, or else the first that there is.
+
+    Given one beam of 0, spectral-cube cannot so much as turn a cube's frequencies into velocities.
+    """
+    first = next(filter(None, beams), Beam(0.0, 0.0, 0.0))
+    _, *filled = accumulate(beams, lambda before, own: own or before, initial=first)
+    major, minor, angle = np.transpose([(each.major, each.minor, each.angle) for each in filled])
     columns = [
         fits.Column("BMAJ", "1E", "arcsec", array=major * _ARCSECONDS),
         fits.Column("BMIN", "1E", "arcsec", array=minor * _ARCSECONDS),
