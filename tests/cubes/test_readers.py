@@ -91,6 +91,15 @@ def test_xarray_finds_in_zarr_all_that_the_fits_files_have(client, cleaned):
         client.export_cube(run, folder / "a.zarr")
 
 
+def test_a_pixels_spectrum_is_that_of_the_file_for_every_product(client, cleaned):
+    run, folder = cleaned
+    for product in PRODUCTS:
+        planes = fits.getdata(folder / f"a-cube-{product}.fits")[0, 1:]
+        _, y, x = np.unravel_index(planes.argmax(), planes.shape)
+        wanted = [np.nan, *planes[:, y, x]]
+        assert np.array_equal(client.spectrum(run, x, y, product), wanted, equal_nan=True)
+
+
 def test_uneven_times_go_to_their_places_and_a_cube_that_lacks_a_plane_never_appears(tmp_path):
     times, geometry = 5e9 + np.array([0, 10, 500.0]), ImageGeometry.rectangle(32, 48, 1e-4)
     axes = PlaneAxes((), tuple(AxisCell(each, each, 10) for each in times))

@@ -29,6 +29,7 @@ from skyfacet.api.schemas import (
     NewStreamedObservation,
     NodeInfo,
     ObservationInfo,
+    PixelSpectrum,
     PixelType,
     PlanesInfo,
     PlanRequest,
@@ -298,6 +299,13 @@ class Api:
     def tile(self, run: str, index: int, product: str = "image") -> bytes:
         path = f"{_run_path(run)}/tiles/{index}?product={escape(product)}"
         return self._request("GET", path, BULK).content
+
+    def spectrum_part(self, run: str, x: int, y: int, product: str, planes: range) -> PixelSpectrum:
+        """Fetch a pixel of the first of these planes, and of as many more as one answer holds."""
+        query = f"x={x}&y={y}&product={escape(product)}"
+        query += f"&start={planes.start}&stop={planes.stop}&step={planes.step}"
+        answer = self._request("GET", f"{_run_path(run)}/spectrum?{query}", BULK)
+        return PixelSpectrum(**answer.json())
 
     def spectra_of_dump(self, run: str, dump: int) -> bytes:
         return self._request("GET", f"{_run_path(run)}/spectra/{dump}", BULK).content

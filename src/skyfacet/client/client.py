@@ -298,6 +298,23 @@ class Client(Jobs):
 
         return export_planes(self, run, Path(path), kinds, progress)
 
+    def spectrum(self, run: str, x: int, y: int, product: str = "image") -> NDArray[np.floating]:
+        """Download a pixel's spectrum or light curve, without the rest of the run's planes.
+
+        Args:
+            run: One that was given `channels_out` or `intervals_out`.
+            x: The pixel's column in `image`, from 0.
+            y: Its row.
+            product: Such as "psf" or "Q-image". "MFS-image" gives each interval's mean.
+
+        Returns:
+            Its value in each plane, or [interval, sub-band] if the run has both. It is NaN where a
+            plane is unfinished or has no data. `planes` gives the frequencies and the times.
+        """
+        from skyfacet.client.planes import pixel_spectrum
+
+        return pixel_spectrum(self, run, x, y, product)
+
     def dynamic_spectra(self, run: str) -> NDArray[np.floating]:
         """Download a complete run's spectra, as [place, dump, channel] in Jy/beam.
 

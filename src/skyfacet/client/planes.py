@@ -1,5 +1,6 @@
 """Writing the planes of a cube to files, each as soon as the cluster has finished it."""
 
+import math
 import threading
 import time
 from collections import deque
@@ -11,7 +12,7 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.api.schemas import RunStatus
+from skyfacet.api.schemas import SPECTRUM_PLANES, RunStatus
 from skyfacet.client.api import Api
 from skyfacet.client.parallel import Progress, in_threads, reporting
 from skyfacet.client.results import RemoteImage
@@ -141,6 +142,23 @@ def export_cube(
         )
         deque(reporting(done, len(products) * names.count, progress), maxlen=0)
     return list(paths.values())
+
+
+def pixel_spectrum(api: Api, run: str, x: int, y: int, product: str) -> NDArray[np.float64]:
+    """Download one pixel of every plane: see `Client.spectrum`."""
+    names = api.planes(run).names
+    shape = names.intervals, 1 if product.startswith("MFS-") else names.channels
+    values = np.empty(math.prod(shape))
+
+    def fetch(first: int) -> None:
+        rest = range(len(values))[first : first + SPECTRUM_PLANES]
+        while rest:
+            found = np.array(api.spectrum_part(run, x, y, product, rest).values, float)
+            values[rest.start : rest.start + len(found)] = found
+            rest = rest[len(found) :]
+
+    deque(in_threads(fetch, range(0, len(values), SPECTRUM_PLANES), _FILES_AT_ONCE), maxlen=0)
+    return values.reshape(shape) if min(shape) > 1 else values
 
 
 def spectra_by_dump(api: Api, run: str) -> Iterator[NDArray[np.float32]]:

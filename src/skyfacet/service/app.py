@@ -23,6 +23,7 @@ from skyfacet.service.routes import (
     observations,
     results,
     runs,
+    spectrum,
     users,
 )
 from skyfacet.service.second_opinions import SecondOpinions
@@ -95,7 +96,8 @@ def create_app(
         app.include_router(router)
     for router in (page.router, maps.router, viewer.router, extents.router, fences.router):
         app.include_router(router)
-    app.include_router(results.opinions_router)
+    for router in (spectrum.router, results.opinions_router):
+        app.include_router(router)
     app.state.opinions = SecondOpinions(catalog, token, node)
     answer_errors_with_problems(app)
     app.state.callers = Authenticator(Users(catalog), store, token, start_secret)

@@ -27,6 +27,8 @@ class PlaneRecord:
     sums: tuple[SampleSums, ...] = ()  # for each Stokes parameter
     statistics: dict[str, dict[str, float]] = field(default_factory=dict)  # by product
     arrays: tuple[Ref, ...] = ()  # in place of images, from a step that works towards others
+    blocks: dict[str, bytes] = field(default_factory=dict)
+    """The checksums of the blocks of each tile, by the tile's own: see `state.pixels`."""
 
 
 def read_plane(store: Store, record: Ref) -> PlaneRecord:

@@ -58,7 +58,14 @@ from skyfacet.api.schemas.requests import (
     RunOptions,
     SelfcalPlanRequest,
 )
-from skyfacet.api.schemas.results import GainsInfo, ManifestInfo, PlanesInfo, VerificationResult
+from skyfacet.api.schemas.results import (
+    SPECTRUM_PLANES,
+    GainsInfo,
+    ManifestInfo,
+    PixelSpectrum,
+    PlanesInfo,
+    VerificationResult,
+)
 from skyfacet.api.schemas.status import (
     CycleInfo,
     LiveInfo,
@@ -77,6 +84,7 @@ __all__ = [
     "MAX_PLACES",
     "MAX_PORTIONS",
     "MAX_SENDERS",
+    "SPECTRUM_PLANES",
     "AbsentError",
     "BusyError",
     "Checksum",
@@ -110,6 +118,7 @@ __all__ = [
     "ObservationInfo",
     "Owner",
     "Parent",
+    "PixelSpectrum",
     "PixelType",
     "PlanRequest",
     "PlanesInfo",

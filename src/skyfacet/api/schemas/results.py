@@ -35,6 +35,17 @@ class PlanesInfo(ResponseBody):
     finished: list[int] = Field(description="The planes that can be read by now.")
 
 
+SPECTRUM_PLANES = 256
+"""The most planes in one answer for a pixel's spectrum."""
+
+
+class PixelSpectrum(ResponseBody):
+    values: list[float | None] = Field(
+        description="In the images' unit. A plane that is unfinished, or has no data, gives null."
+    )
+    next: int | None = Field(description="The `start` of the rest, if there are more.")
+
+
 class GainsInfo(ResponseBody):
     product: str = Field(description="The step that solved for them.")
     solving: GainSolveSetup

@@ -28,7 +28,7 @@ from skyfacet.api.schemas import (
 from skyfacet.data.chunks import Chunk
 from skyfacet.data.directions import PhaseShift
 from skyfacet.data.parts import ChunkPart
-from skyfacet.data.planes import PlaneAxes, PlaneProduct
+from skyfacet.data.planes import PlaneProduct
 from skyfacet.errors import ConflictError, DamagedError, NotFoundError
 from skyfacet.formats.output import ImageMetadata
 from skyfacet.operations.base import Input
@@ -36,13 +36,13 @@ from skyfacet.science.deconvolution.sources import SOURCE, with_columns
 from skyfacet.service import second_opinions
 from skyfacet.service.context import Context, Shared
 from skyfacet.service.limits import REQUESTER
+from skyfacet.service.planes import Planes
 from skyfacet.service.transfers import BINARY_RESPONSE, CHUNK_COST, Download
 from skyfacet.service.views import manifest_info, run_status
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.chunk_format import encode_chunk
-from skyfacet.state.records import decode
 from skyfacet.state.views import parts_of_member
-from skyfacet.store import Bytes, Ref, certain_damage_to, read
+from skyfacet.store import Bytes, certain_damage_to, read
 
 router = APIRouter(prefix="/runs/{id}", tags=["results"])
 opinions_router = APIRouter(include_in_schema=False)
@@ -91,11 +91,8 @@ def get_planes(context: Shared, id: Identifier) -> PlanesInfo:
 
     Each of those can be read even while the run is going, or after it was cancelled.
     """
-    run = context.runs.get(id)
-    if (names := run.agenda.planes) is None:
-        raise NotFoundError(f"Run {id} makes no cube: see its products.")
-    axes = decode(PlaneAxes, read(context.store, Ref(**run.step.operation["axes"])))
-    return PlanesInfo(names=names, axes=axes, finished=context.runs.finished_planes(run))
+    planes = Planes(context.runs, context.runs.get(id))
+    return PlanesInfo(names=planes.names, axes=planes.axes(), finished=planes.finished())
 
 
 class FitsHeader(ResponseBody):

@@ -10,6 +10,7 @@ from skyfacet.api.schemas import CHECKSUM_HEADER, Identifier, Index, ResponseBod
 from skyfacet.data.sky import Beam, ImageGeometry, Pointing
 from skyfacet.errors import NotFoundError
 from skyfacet.service.context import Context, Shared
+from skyfacet.service.planes import plane_names
 from skyfacet.service.routes.results import (
     Product,
     expired_as_not_found,
@@ -36,6 +37,7 @@ class PyramidInfo(ResponseBody):
     unit: str
     side: int = Field(description="Of every tile, in cells.")
     coarsest: int = Field(description="The last level, which is one tile.")
+    is_plane: bool = Field(description="Whether it is an image of the run's `/planes`.")
 
 
 class TileNotReady(ResponseBody):
@@ -49,7 +51,9 @@ def get_pyramid(context: Shared, id: Identifier, product: Product = "image") -> 
     name = step_named(context, id, product)
     image = _image(context, id, name)
     levels = {"side": SIDE, "coarsest": coarsest_level(image.geometry.size)}
-    return PyramidInfo.model_validate(vars(image) | levels | {"product": name})
+    names = plane_names(context.runs.get(id))
+    place = {"product": name, "is_plane": bool(names and names.find(name))}
+    return PyramidInfo.model_validate(vars(image) | levels | place)
 
 
 @router.get(

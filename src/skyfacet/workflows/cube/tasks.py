@@ -36,6 +36,7 @@ from skyfacet.science.common_beam import common_beam, smoothed
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
 from skyfacet.state.pieces import LostPieceError, PieceFinder, SampleSums, Scratch
+from skyfacet.state.pixels import block_checksums
 from skyfacet.state.planes import (
     MEANS,
     PLANES,
@@ -144,6 +145,9 @@ class _ImageTasks(_PlaneTasks):
         for (name, manifest), image in zip(record.images.items(), images, strict=True):
             moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
             manifests[name] = replace(manifest, image=moved, counted=manifest.counted[:1])
+        new = {t.checksum: block_checksums(held.get(t.key)) for t in tiles if t.key in held.objects}
+        known = record.blocks | new
+        blocks = {t.checksum: known[t.checksum] for t in tiles if t.checksum in known}
         counted = manifests[self.recipe.images[0]].counted[0]
         figures = {name: 1.0 for name in REMEDIES if any(f"--{name}" in each for each in warnings)}
         worst = max(each.accuracy or 0 for each in manifests.values())
@@ -153,7 +157,7 @@ class _ImageTasks(_PlaneTasks):
             figures |= dict(zip(_BEAM, astuple(beam), strict=True))
         return Receipt(
             Tally(visibilities=counted.visibilities, off_grid=counted.off_grid),
-            written(encode(replace(record, images=manifests))),
+            written(encode(replace(record, images=manifests, blocks=blocks))),
             encode(figures).decode() if figures else "",
         )
 

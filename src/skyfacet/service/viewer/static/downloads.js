@@ -16,7 +16,7 @@ export function downloads(run, size) {
   const button = (name) =>
     h("button", { "data-download": name, "data-run": run.id }, `Download ${name}`);
   const options = [
-    images.length && "-o IMAGE.fits",
+    (images.length || run.planes) && "-o IMAGE.fits",
     run.chief_gains && "--gains GAINS.h5",
     run.kind === "predict" && "--to-ms OBS.ms",
   ];

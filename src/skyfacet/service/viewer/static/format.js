@@ -27,6 +27,14 @@ export function duration(seconds) {
 const MOMENT = { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" };
 export const moment = (time) => new Date(1000 * time).toLocaleString("en-GB", MOMENT);
 
+const MJD_OF_1970 = 40587;
+
+/** From seconds since MJD 0. */
+export function utc(seconds) {
+  const date = new Date(Math.round(1000 * (seconds - 86400 * MJD_OF_1970)));
+  return date.toISOString().replace("T", " ").replace(/(\.000)?Z/, " UTC");
+}
+
 export const degrees = (radians) => (radians * 180) / Math.PI;
 
 export function angle(radians) {

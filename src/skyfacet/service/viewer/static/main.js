@@ -53,6 +53,10 @@ function showSignIn() {
   });
 }
 
+function showTrail(id, product) {
+  update(trail, id && h("a", { href: `#/runs/${id}` }, id), product && h("span", product));
+}
+
 function route() {
   takeTokenFromLink();
   view.abort();
@@ -61,7 +65,7 @@ function route() {
   main.replaceChildren();
   trouble.hidden = true;
   leave.hidden = !token();
-  update(trail, id && h("a", { href: `#/runs/${id}` }, id), product && h("span", product));
+  showTrail(id, product);
   who.textContent = "";
   if (token()) show(view.signal, id, product).catch(report);
   else showSignIn();
@@ -71,7 +75,12 @@ async function show(signal, id, product) {
   await staySignedIn(signal);
   const user = await get("whoami", signal);
   const repeat = (seconds, step) => poll(step, seconds, signal, report);
-  const frame = { main, signal, report, repeat, user };
+  const nowShowing = (name) => {
+    if (signal.aborted) return;
+    history.replaceState(null, "", `#/runs/${id}/${name}`);
+    showTrail(id, name);
+  };
+  const frame = { main, signal, report, repeat, user, nowShowing };
   who.textContent = user.name;
   if (product) await showViewer(frame, id, product);
   else if (id) showRun(frame, id);

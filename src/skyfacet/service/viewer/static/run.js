@@ -7,6 +7,7 @@ import { downloads } from "./downloads.js";
 import { angle, count, digits, duration, moment, percent, si } from "./format.js";
 import { drawCoverage, facetMap, uvLegend } from "./maps.js";
 import { CyclePictures } from "./pictures.js";
+import { planeLinks } from "./planes.js";
 import { actions, holdUp, isActive, progress, rate } from "./status.js";
 import { saved, state, streamed, timeLeft } from "./status.js";
 
@@ -20,7 +21,8 @@ export function showRun({ main, signal, repeat, user }, id) {
     card("Facets", facets),
     card("uv coverage", coverage, legend),
   );
-  main.append(top, results, pictures.element, maps, bottom);
+  const planes = h("div.stack", { hidden: "" });
+  main.append(top, planes, results, pictures.element, maps, bottom);
   let [outline, outlined, samples, ended] = [null, null, null, false];
   repeat(1, async () => {
     if (ended) return;
@@ -37,6 +39,12 @@ export function showRun({ main, signal, repeat, user }, id) {
       run.cycles.length ? cycles(run) : steps(run),
     );
     update(bottom, settings(run), statistics(run));
+    const hasBegunPlanes = run.steps.some(({ kind, progress }) => kind === "planes" && progress);
+    if (planes.hidden && hasBegunPlanes && run.planes?.products.length) {
+      const links = await planeLinks(id, signal);
+      update(planes, card("Planes", h("p.products", links)));
+      planes.hidden = !links.length;
+    }
     if (outlined !== activity.step) outline = await get(`runs/${id}/outline`, signal);
     outlined = outline.step;
     if (outlined !== activity.step) return; // the run has just moved on

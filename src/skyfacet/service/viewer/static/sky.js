@@ -15,7 +15,7 @@ export class Sky {
   keep = "peaks";
   stretch = null;
 
-  /** `on` has: failed(error), moved() and settled(isStillAtRest). */
+  /** `on` has: failed(error), moved(), settled(isStillAtRest) and clicked(pixel). */
   constructor(element, pyramid, signal, on) {
     Object.assign(this, { element, pyramid, signal, on });
     this.square = pyramid.side * 2 ** pyramid.coarsest;
@@ -44,13 +44,17 @@ export class Sky {
     this.viewer.addHandler("canvas-key", (event) => {
       event.preventDefaultAction ||= TURNING_KEYS.includes(event.originalEvent.key.toLowerCase());
     });
+    this.viewer.addHandler("canvas-click", ({ quick, originalEvent }) => {
+      const pixel = quick && this.pixelAt(originalEvent);
+      if (pixel) on.clicked(pixel);
+    });
     let moved = false;
-    for (const name of ["open", "animation", "resize"]) {
-      this.viewer.addHandler(name, () => {
-        moved = true;
-        on.moved();
-      });
-    }
+    const noteMotion = () => {
+      moved = true;
+      on.moved();
+    };
+    for (const name of ["open", "animation", "resize"]) this.viewer.addHandler(name, noteMotion);
+    this.viewer.world.addHandler("add-item", noteMotion);
     // No one event says that both the motion and the loading are over.
     const watch = setInterval(() => {
       if (!moved || !this.viewer.getFullyLoaded() || this.viewer.isAnimating()) return;
@@ -65,9 +69,19 @@ export class Sky {
 
   show(keep) {
     this.keep = keep;
-    const { size } = this.pyramid.geometry;
-    const clip = new OpenSeadragon.Rect(0, this.square - size, size, size);
-    this.viewer.open({ tileSource: this.#source(keep), clip });
+    this.viewer.open(this.#layer());
+  }
+
+  /** Shows another image with the same pixels. The last stays until then, so nothing flickers. */
+  async replace(pyramid) {
+    const { viewer, signal } = this;
+    this.pyramid = pyramid;
+    const { item } = await new Promise((success) =>
+      viewer.addTiledImage({ ...this.#layer(), success }),
+    );
+    const place = () => (signal.aborted ? -1 : viewer.world.getIndexOfItem(item));
+    while (place() >= 0 && !item.getFullyLoaded()) await new Promise(requestAnimationFrame);
+    while (place() > 0) viewer.world.removeItem(viewer.world.getItemAt(0));
   }
 
   restretch(stretch) {
@@ -108,26 +122,32 @@ export class Sky {
     return this.pyramid.within(level, this.box, this.keep, this.signal);
   }
 
-  #source(keep) {
-    const { coarsest, side } = this.pyramid;
+  #layer() {
+    const { size } = this.pyramid.geometry;
+    const clip = new OpenSeadragon.Rect(0, this.square - size, size, size);
+    return { tileSource: this.#source(this.pyramid, this.keep), clip };
+  }
+
+  #source(pyramid, keep) {
+    const { coarsest, side } = pyramid;
     const own = (level, x, y) => [coarsest - level, 2 ** level - 1 - y, x];
     return {
       width: this.square,
       height: this.square,
       tileSize: side,
       maxLevel: coarsest,
-      tileExists: (...tile) => this.pyramid.has(...own(...tile)),
-      getTileUrl: (...tile) => `${keep}/${own(...tile)}`,
+      tileExists: (...tile) => pyramid.has(...own(...tile)),
+      getTileUrl: (...tile) => `${pyramid.product}/${keep}/${own(...tile)}`,
       hasTransparency: () => false,
       downloadTileStart: (job) =>
-        this.#download(job, own(job.tile.level, job.tile.x, job.tile.y), keep),
+        this.#download(job, pyramid, own(job.tile.level, job.tile.x, job.tile.y), keep),
       downloadTileAbort: () => {},
     };
   }
 
-  async #download(job, place, keep) {
+  async #download(job, pyramid, place, keep) {
     try {
-      job.finish({ cells: await this.pyramid.tile(...place, keep, this.signal) }, null, CELLS);
+      job.finish({ cells: await pyramid.tile(...place, keep, this.signal) }, null, CELLS);
     } catch (error) {
       if (this.signal.aborted) return;
       this.on.failed(error);

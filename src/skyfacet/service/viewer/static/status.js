@@ -41,7 +41,8 @@ export function holdUp(run) {
 export function actions(run, user) {
   const allowed = isActive(run) && (user.admin || user.name === run.owner);
   const button = (action) => h("button", { "data-action": action, "data-run": run.id }, action);
-  const main = run.products.includes("image") ? "image" : run.products.at(-1);
+  const hasImage = run.products.includes("image") || run.planes?.products.length;
+  const main = hasImage ? "image" : run.products.at(-1);
   return h(
     "div.actions",
     allowed && [run.paused ? "resume" : "pause", "cancel"].map(button),

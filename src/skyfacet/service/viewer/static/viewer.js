@@ -2,22 +2,47 @@
 
 import { bar, facts, h, template, update } from "./dom.js";
 import { angle, declination, degrees, digits, rightAscension, si } from "./format.js";
+import { Planes } from "./planes.js";
 import { Pyramid } from "./pyramid.js";
 import { Sky } from "./sky.js";
 import { COLOURS, CURVES, Stretch, drawHistogram, fittedLimits, sample } from "./stretch.js";
 import { skyPosition } from "./wcs.js";
 
 const DWELL = 100; // ms that the cursor rests on a pixel before its value is fetched
+const UNFINISHED = 409;
 const LONGEST_BAR = 160; // pixels
 const ROUND_ARCSECONDS = [
   ...[1e-3, 1e-2, 0.1].flatMap((unit) => [unit, 2 * unit, 5 * unit]),
   ...[1, 60, 3600].flatMap((unit) => [1, 2, 5, 10, 30].map((count) => count * unit)),
 ];
 
-export async function showViewer({ main, signal, report }, run, product) {
+export async function showViewer(frame, run, product) {
+  const { main, signal, report } = frame;
   const pyramid = await Pyramid.open(run, product, signal);
   main.replaceChildren(template("viewer"));
   const find = (selector) => main.querySelector(selector);
+  const showPlane = async (name) => {
+    try {
+      await opened;
+      const plane = await Pyramid.open(run, name, signal);
+      await prepare(plane, sky.keep);
+      await sky.replace(plane);
+      signal.throwIfAborted();
+      find(".viewer").classList.remove("lacking");
+      describe(find(".about"), plane);
+      readValueAgain();
+      frame.nowShowing(name);
+    } catch (error) {
+      if (signal.aborted) return;
+      find(".viewer").classList.add("lacking"); // or the last plane would pass for this one
+      if (error.status !== UNFINISHED) throw error;
+      update(find(".preparing"), h("p", "This plane is not finished."));
+    }
+  };
+  // Its sliders take room, so they come before the sky is fitted to what is left.
+  const planes = pyramid.is_plane
+    ? await Planes.open(find(".planes"), frame, run, pyramid, showPlane)
+    : null;
   const sky = new Sky(find(".sky"), pyramid, signal, {
     failed: report,
     moved: () => {
@@ -25,20 +50,24 @@ export async function showViewer({ main, signal, report }, run, product) {
       drawScaleBar(find(".scale-bar"), pyramid.geometry.pixel / sky.magnification);
     },
     settled: (isStillAtRest) => controls.follow(isStillAtRest).catch(report),
+    clicked: (pixel) => planes?.choose(pixel),
   });
   const controls = new Controls(find(".controls"), sky);
-  const show = async (keep) => {
+  const prepare = async (image, keep) => {
     const notice = find(".preparing");
-    const overview = await pyramid.prepare(keep, signal, (share) => {
+    const overview = await image.prepare(keep, signal, (share) => {
       update(notice, h("p", "Preparing the image for its first viewing"), bar(share));
     });
     update(notice);
-    controls.fit([overview]);
+    return overview;
+  };
+  const show = async (keep) => {
+    controls.fit([await prepare(sky.pyramid, keep)]);
     sky.show(keep);
   };
   controls.fields.keep.addEventListener("change", ({ target }) => show(target.value).catch(report));
   describe(find(".about"), pyramid);
-  followCursor(find(".readout"), sky, pyramid.unit, report);
+  const readValueAgain = followCursor(find(".readout"), sky, pyramid.unit, report);
   const zooms = {
     in: () => (sky.magnification *= 2),
     out: () => (sky.magnification /= 2),
@@ -46,7 +75,8 @@ export async function showViewer({ main, signal, report }, run, product) {
     actual: () => (sky.magnification = 1),
   };
   find(".zoom").addEventListener("click", ({ target }) => zooms[target.name]?.());
-  await show("peaks");
+  const opened = show("peaks");
+  await opened;
 }
 
 class Controls {
@@ -87,13 +117,16 @@ class Controls {
   }
 }
 
-/** The value is always the pixel's own, even when the screen shows the peak of many. */
+/**
+ * The value is always the pixel's own, even when the screen shows the peak of many.
+ * Returns a function that reads it again, for when the image has changed.
+ */
 function followCursor(readout, sky, unit, report) {
   const [ra, dec, place, value] = readout.querySelectorAll("dd");
   let latest;
-  sky.element.addEventListener("pointermove", (event) => {
-    const pixel = (latest = sky.pixelAt(event));
+  const read = (pixel) => {
     if (!pixel) return;
+    latest = pixel;
     const position = skyPosition(sky.pyramid, ...pixel);
     ra.textContent = rightAscension(position[0]);
     dec.textContent = declination(position[1]);
@@ -104,7 +137,9 @@ function followCursor(readout, sky, unit, report) {
       if (pixel === latest) value.textContent = si(found, unit, 5);
     };
     setTimeout(() => pixel === latest && fetchValue().catch(report), DWELL);
-  });
+  };
+  sky.element.addEventListener("pointermove", (event) => read(sky.pixelAt(event)));
+  return () => read(latest && [...latest]);
 }
 
 function drawScaleBar(line, radiansPerPixel) {
