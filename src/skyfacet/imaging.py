@@ -196,14 +196,9 @@ class _ChunkSlices:
         )
 
 
-def compact_chunks(
-    whole: Chunk, image: ImageGeometry, sorts: bool = False
-) -> tuple[list[Chunk], NDArray[np.void]]:
-    """Cut samples into chunks that a pass over this image can take, each with its footprint.
-
-    With `sorts` their rows are sorted even for a small image, which then needs less memory.
-    """
-    pieces, footprints = _cut(whole.sampling, image, whole, sorts)
+def compact_chunks(whole: Chunk, image: ImageGeometry) -> tuple[list[Chunk], NDArray[np.void]]:
+    """Cut samples into chunks that a pass over this image can take, each with its footprint."""
+    pieces, footprints = _cut(whole.sampling, image, whole)
     return [each.chunk(whole) for each in pieces], footprints
 
 
@@ -213,12 +208,12 @@ def _sampling(uvw: ArrayLike, frequencies: ArrayLike) -> Sampling:
 
 
 def _cut(
-    whole: Sampling, image: ImageGeometry, data: Chunk | None = None, sorts: bool = False
+    whole: Sampling, image: ImageGeometry, data: Chunk | None = None
 ) -> tuple[list[_ChunkSlices], NDArray[np.void]]:
     """Cut the samples into chunks, and find their footprints."""
     blocks = ordering.channel_blocks(whole.frequencies)
     bands = [whole.frequencies[block] for block in blocks]
-    sorts = sorts or image.size > _SORTED_PIXELS
+    sorts = image.size > _SORTED_PIXELS
     groups = list(_row_groups(whole, sorts, max(len(band) for band in bands)))
     footprints = np.concatenate([chunks.footprints(whole.uvw[rows], bands) for rows in groups])
     pieces = [_ChunkSlices(rows, block) for rows in groups for block in blocks]

@@ -8,25 +8,34 @@ import numpy as np
 import pytest
 
 from skyfacet import reference
-from skyfacet.data import ordering
 from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.planes import AxisCell, PlaneAxes, PlaneNames
+from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import ConflictError
+from skyfacet.operations import in_process
 from skyfacet.operations.base import Input, Job, Precision, RewriteUnit
 from skyfacet.planning import task_plan
+from skyfacet.planning.faceting import FINE_KERNELS
+from skyfacet.planning.memory import SLACK, spectrum_bytes
 from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import Weighting
-from skyfacet.state import pieces
 from skyfacet.state.artifacts import Manifest
 from skyfacet.state.images import read_region
-from skyfacet.state.planes import read_plane
+from skyfacet.state.pieces import PieceReader, PieceWriter
+from skyfacet.state.planes import read_plane, tiles_of_plane
 from skyfacet.state.records import Observation, encode
 from skyfacet.state.runs import write_document
+from skyfacet.state.scratch import LostPieceError, Scratch, ScratchObject
 from skyfacet.store.memory import MemoryStore
+from skyfacet.system.machine import memory_caps
+from skyfacet.workflows.cube.memory import FINENESSES, PlaneMemory
 from skyfacet.workflows.cube.plane import PlaneRecipe
+from skyfacet.workflows.cube.samples import PlaneSamples
 from skyfacet.workflows.cube.tasks import ImagePlanes
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, weighted
 
+FOLDER = "runs/a/pieces/"
 AXES = PlaneAxes(tuple(AxisCell(each, each, 1.0) for each in SKY.frequencies[::4].tolist()))
 RECIPE = PlaneRecipe(
     image=IMAGE,
@@ -37,25 +46,40 @@ RECIPE = PlaneRecipe(
 )
 
 
-@pytest.fixture
-def scattered(monkeypatch):
-    """A store with an object for each dump. Their channels are in three different orders."""
-    monkeypatch.setattr(pieces, "OBJECT_BYTES", 1)
-    writer = pieces.PieceWriter(store := MemoryStore(), "runs/a/pieces/", AXES)
-    orders = [np.arange(20), np.arange(20)[::-1], np.random.default_rng(0).permutation(20)]
-    for order, (uvw, band, values, weights) in zip(orders * 2, blocks_of(), strict=True):
-        sampling = Sampling(uvw, band[order], np.arange(len(uvw)))
-        writer.add(Chunk(sampling, values[:, order], weights[:, order]))
+def scatter(chunks):
+    """Return a store with an object for each chunk, and the table of those."""
+    writer = PieceWriter(store := MemoryStore(), FOLDER, AXES, most_waiting=1)
+    for each in chunks:
+        writer.add(each)
     return store, writer.finish()
 
 
-def make(store, scratch, plane, is_last_try=False):
+@pytest.fixture
+def scattered():
+    """An object for each dump. Their channels are in three different orders."""
+    orders = [np.arange(20), np.arange(20)[::-1], np.random.default_rng(0).permutation(20)]
+    return scatter(
+        Chunk(Sampling(uvw, band[order], np.arange(len(uvw))), values[:, order], weights[:, order])
+        for order, (uvw, band, values, weights) in zip(orders * 2, blocks_of(), strict=True)
+    )
+
+
+def objects_in(table):
+    return [ScratchObject(*row) for row in table.as_array()[5:].astype(int).tolist()]
+
+
+def listed(store, table):
+    pages = table.write_pages(5, lambda *parts: write_document(store, "a", "list", b"".join(parts)))
+    return Scratch.of(5, pages, table.sums)
+
+
+def make(store, table, plane, is_last_try=False, recipe=RECIPE):
     def stored(value):
         return write_document(store, "a", "document", encode(value))
 
-    listing = Input(None, stored(Manifest(Tally(), (), scattered=(stored(scratch),))))
+    listing = Input(None, stored(Manifest(Tally(), (), scattered=(stored(listed(store, table)),))))
     settings = {"scattered": (listing,), "stokes": ("I",), "is_last_try": is_last_try}
-    operation = ImagePlanes(axes=stored(AXES), recipe=RECIPE, plane_count=5, **settings)
+    operation = ImagePlanes(axes=stored(AXES), recipe=recipe, plane_count=5, **settings)
     observation = Observation("sky", "sky", "me", SKY.pointing, "sky")
     layout = task_plan(np.ones(5, int), np.ones(5), 0).layout
     job = Job("job", "a", observation, layout, 1, 5, 0, 0, operation)
@@ -63,34 +87,55 @@ def make(store, scratch, plane, is_last_try=False):
         return operation.rewrite(RewriteUnit(job, plane, store, None, threads, lambda: None, {}))
 
 
+def pixels_of(store, receipt, product="image"):
+    image = read_plane(store, receipt.index).images[product].image
+    return read_region(store, image, slice(None), slice(None))
+
+
+def error_of_third_plane(store, table):
+    true = image_of(weighted(blocks_of(slice(8, 12)), "uniform"))
+    return reference.error(pixels_of(store, make(store, table, 2)), true)
+
+
 @pytest.mark.parametrize("load_bytes", [10**9, 20_000, 1])
 def test_a_plane_is_right_in_however_many_loads_it_is_read(scattered, monkeypatch, load_bytes):
     monkeypatch.setattr(PlaneRecipe, "load_bytes", load_bytes)
-    store, scratch = scattered
-    image = read_plane(store, make(store, scratch, 2).index).images["image"].image
-    true = image_of(weighted(blocks_of(slice(8, 12)), "uniform"))
-    assert reference.error(read_region(store, image, slice(None), slice(None)), true) <= 1e-6
+    assert error_of_third_plane(*scattered) <= 1e-6
 
 
 @pytest.mark.parametrize("chosen", [[0, 1, 2, 3, 4], [0, 1, 2, 3, 4, 5, 5], [0, 1, 2, 3, 4, 4]])
 def test_a_dropped_or_doubled_piece_makes_no_plane(scattered, chosen):
-    store, scratch = scattered
-    objects = [scratch.objects[each] for each in chosen]
+    store, table = scattered
+    objects = [objects_in(table)[each] for each in chosen]
     if len(set(chosen)) < len(chosen):  # under a key of its own, as a unit done twice would be
-        directory = objects[-1].directory
-        store.put("runs/a/pieces/again", store.get(directory.key))
-        objects[-1] = objects[-1]._replace(directory=replace(directory, key="runs/a/pieces/again"))
+        first, objects[-1] = objects[-1], objects[-1]._replace(name_start=0)
+        store.put(FOLDER + objects[-1].name, store.get(FOLDER + first.name))
     with pytest.raises(ConflictError, match="Plane 1 counted"):
-        make(store, replace(scratch, objects=objects), 1)
+        make(store, replace(table, objects=bytearray(np.array(objects, float).tobytes())), 1)
 
 
-def test_a_plane_whose_piece_is_damaged_is_left_for_the_next_try(scattered):
-    store, scratch = scattered
-    key = scratch.objects[3].directory.key
-    store.put(key, b"x", store.get(key, None, 1))
-    assert make(store, scratch, 0).index is None
-    with pytest.raises(pieces.LostPieceError):
-        make(store, scratch, 0, is_last_try=True)
+@pytest.mark.parametrize("place", [0, 24, 28, 600, 2800])  # in the entry, baselines and samples
+def test_a_plane_whose_piece_is_damaged_is_left_for_the_next_try(scattered, place):
+    store, table = scattered
+    data = bytearray(store.get(key := FOLDER + objects_in(table)[3].name))
+    data[place] = not data[place]
+    store.put(key, data)
+    assert make(store, table, 0).index is None
+    with pytest.raises(LostPieceError):
+        make(store, table, 0, is_last_try=True)
+
+
+def test_a_plane_reads_nothing_of_the_list_of_other_planes_objects():
+    uvw, band, values, weights = blocks_of()[0]
+    whole = Chunk(Sampling(uvw, band, np.arange(len(uvw))), values, weights)
+    others = [whole.take(slice(5), slice(4, 20))] * 300
+    store, table = scatter([*others, whole.take(slice(5), slice(4))])
+    scratch, watched = listed(store, table), Mock(wraps=store)
+    with ThreadPoolExecutor(2) as threads:
+        [piece] = PieceReader(watched, FOLDER, scratch, threads).pieces_of(0)
+
+    assert (piece["rows"], piece["channels"]) == (5, 4)
+    assert sum(call.args[1] for call in watched.get.call_args_list) < 200
 
 
 @pytest.mark.parametrize("shape", [(1, 12_000), (3, 1), (2, 3), (1, 1)])
@@ -109,17 +154,65 @@ def test_every_name_leads_back_to_its_image_and_no_other_does(shape):
         assert names.find(wrong) is None
 
 
-def test_a_plane_whose_unsorted_rows_need_too_much_memory_sorts_them(scattered, monkeypatch):
-    plan, sort = PlaneRecipe.plan, Mock(wraps=ordering.group_rows)
-    monkeypatch.setattr(ordering, "group_rows", sort)
+def test_a_plane_whose_chunks_need_too_much_memory_cuts_them(scattered, monkeypatch):
+    plan = PlaneRecipe.plan
 
-    def refuse_unsorted(recipe, footprints, kernel):
-        if not sort.called:
+    def refuse_large_chunks(recipe, footprints, kernel):
+        if footprints["rows"].max() > 50:
             raise TooLittleMemoryError("No room.")
         return plan(recipe, footprints, kernel)
 
-    monkeypatch.setattr(PlaneRecipe, "plan", refuse_unsorted)
-    store, scratch = scattered
-    image = read_plane(store, make(store, scratch, 2).index).images["image"].image
-    true = image_of(weighted(blocks_of(slice(8, 12)), "uniform"))
-    assert reference.error(read_region(store, image, slice(None), slice(None)), true) <= 1e-6
+    def too_large(memory, chunks, fineness):
+        return chunks["rows"] > 50 + 1000 * fineness
+
+    monkeypatch.setattr(PlaneRecipe, "plan", refuse_large_chunks)
+    monkeypatch.setattr(PlaneMemory, "too_large", too_large)
+    assert error_of_third_plane(*scattered) <= 1e-6
+
+
+def test_a_plane_is_cleaned_in_strips_with_its_images_in_the_store(scattered, monkeypatch):
+    image = ImageGeometry(512, IMAGE.pixel)
+    recipe = replace(RECIPE, image=image, cleaning=Cleaning(niter=100, nmiter=2))
+    monkeypatch.setattr(PlaneMemory, "_for_spectra", 20 * image.size**2)
+    monkeypatch.setattr(PlaneMemory, "for_images", 5 * image.size**2)
+    monkeypatch.setattr(in_process, "FacetModel", models := Mock(wraps=in_process.FacetModel))
+    store, table = scattered
+    receipt = make(store, table, 2, recipe=recipe)
+
+    assert len({call.args[0].low for call in models.call_args_list}) > 2
+    blocks = weighted(blocks_of(slice(8, 12)), "uniform", image)
+    dirty, model = image_of(blocks, image), pixels_of(store, receipt, "model")
+    left = image_of(reference.minus_model(blocks, model, image.pixel), image)
+    assert model.any() and reference.error(pixels_of(store, receipt, "dirty"), dirty) <= 1e-6
+    assert abs(pixels_of(store, receipt, "residual") - left).max() <= 1e-6 * dirty.max()
+    named = {each.key for each in (receipt.index, *tiles_of_plane(store, receipt.index))}
+    assert set(store.keys("runs/a/planes/")) == named
+
+
+def test_a_default_gridder_of_the_true_run_has_room_to_clean_its_planes():
+    image, cleaning = ImageGeometry(8192, 7e-6), Cleaning(niter=10**6, multiscale=True)
+    room = int(SLACK * memory_caps(64 * 2**30, 8)[0])
+    replace(RECIPE, image=image, cleaning=cleaning, gridder_bytes=room).require_room()
+
+
+@pytest.mark.parametrize(
+    ("size", "degrees", "depth", "mebibytes"), [(1024, 30, 1, 700), (2048, 8, 3, 940)]
+)
+def test_a_small_gridder_that_is_accepted_has_room_for_scattered_rows(
+    size, degrees, depth, mebibytes
+):
+    image, dice = ImageGeometry(size, np.radians(degrees) / size), np.random.default_rng(size)
+    recipe = replace(RECIPE, image=image, cleaning=Cleaning(niter=1), gridder_bytes=mebibytes << 20)
+    recipe.require_room()
+    band, ones = SKY.frequencies[-1] * np.linspace(1, 2, 4), np.ones((3000, 4), np.float32)
+    uvw = dice.uniform(-0.5, 0.5, (3000, 3)) * [1, 1, depth] * 3e8 / band[0] / image.pixel
+    store, table = scatter([Chunk(Sampling(uvw, band, np.arange(3000)), ones + 0j, ones)])
+
+    with ThreadPoolExecutor(2) as threads:
+        reader = PieceReader(store, FOLDER, listed(store, table), threads)
+        samples = PlaneSamples(reader, 4, recipe.memory, recipe.load_bytes, FINENESSES[-1])
+    for kernel in 1e-6, min(FINE_KERNELS):
+        units = list(samples.units(recipe.plan(samples.footprints, kernel)))
+        assert sum(chunk.weights.size for each in units for chunk in each.chunks) == ones.size
+        spectra = (e.slots * e.layout.facet_count * spectrum_bytes(e.layout) for e in units)
+        assert 2 * max(spectra) <= 1.01 * recipe.memory._for_spectra

@@ -25,6 +25,8 @@ from skyfacet.state.deletion import Deletion
 from skyfacet.state.planes import read_plane
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import Runs, folder, receipt_key, write_document
+from skyfacet.state.scratch import Scratch
+from skyfacet.store import read
 from skyfacet.workflows import Cube
 from tests.cubes.truth import IMAGE, SKY, blocks_of, image_of, parts, push_blocks, weighted
 from tests.support.commands import Shell
@@ -151,6 +153,21 @@ def test_flagged_planes_are_blank_and_planes_of_noise_are_not_cleaned(client):
     assert not any(client.image(run.id, each).any() for each in run.products[:10])
     assert not client.image(run.id, "0003-model").any()
     assert np.array_equal(*(client.image(run.id, f"0003-{each}") for each in ("image", "dirty")))
+
+
+def test_chunks_off_the_planes_grid_are_counted_but_take_no_scratch(cluster, client):
+    blocks = [(u * (1, 1e4)[k % 2], *rest) for k, (u, *rest) in enumerate(blocks_of())]
+    push_blocks(client, "long", SKY, blocks)
+    run, runs = finished(client, client.invert("long", IMAGE, channels_out=5)), runs_of(cluster)
+    alone = client.wait(client.invert("long", IMAGE, selection=Selection(channels=(4, 8))).id)
+
+    [plane], whole = client.manifest(run.id, "0001-image").counted, client.manifest(alone.id)
+    assert plane.off_grid == whole.counted[0].off_grid > 0
+    assert plane.weight_sum == pytest.approx(sum(w[:, 4:8].sum() for *_, w in blocks))
+    assert reference.error(client.image(run.id, "0001-image"), client.image(alone.id)) <= 2e-6
+    [scattered] = runs.manifest(runs.get(run.id), "pieces").scattered
+    sent = decode(Scratch, read(runs.store, scattered)).sums[1]
+    assert sent.samples == sum(4 * w.any(axis=1).sum() for *_, w in blocks[::2])
 
 
 def test_verify_finds_a_plane_with_other_samples_or_none(cluster, client):

@@ -14,6 +14,7 @@ from skyfacet import reference
 from skyfacet.api.schemas import NewRun, RunStatus
 from skyfacet.science.weighting import Weighting
 from skyfacet.state.pieces import PieceWriter
+from skyfacet.state.scratch import ScratchObject
 from skyfacet.workflows.cube import TRIES
 from tests.faults.data import FREQUENCIES
 from tests.simulation import users
@@ -76,7 +77,8 @@ def lose_some_scratch() -> None:
         scratch, folder = finish(writer), writer._folder
         if scratch.objects and robbed[folder] < TRIES - 1 and "cleaned" not in folder:
             robbed[folder] += 1
-            writer._store.delete(scratch.objects[0].directory.key)
+            first = scratch.as_array()[len(scratch.sums)].astype(int).tolist()
+            writer._store.delete(folder + ScratchObject(*first).name)
         return scratch
 
     PieceWriter.finish = finish_and_lose

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.catalog import Catalog
-from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.chunks import Chunk, Sampling, Tally
 from skyfacet.data.listed import ListedSource
 from skyfacet.data.spectra import TaylorTerms
 from skyfacet.planning.faceting import FINEST_ACCURACY
@@ -329,6 +329,8 @@ class Unit(Protocol):
     job: Job
     chunks: Iterator[Chunk]
     """The unit's chunks as they are stored. Each can be taken only once."""
+    samplings: list[Sampling]
+    """Their coordinates, which are known before any is read."""
     bundles: Sequence[int]
     """The bundle of each chunk, as in `planning.bundles`. Without any, each chunk is alone."""
 

@@ -1,20 +1,23 @@
 """Carrying out a whole reduction or a per-facet operation in one process, on samples at hand.
 
 It gives an operation what the workers do, with function calls for their messages. Nothing is
-checkpointed, and whatever is written stays in memory.
+checkpointed, and whatever is written stays in memory while there is room.
 """
 
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import count
-from typing import Any, Literal, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
 import numpy as np
 
-from skyfacet.data.chunks import Chunk, Tally
-from skyfacet.errors import BadInputError
+from skyfacet.data.chunks import Chunk, Sampling, Tally
+from skyfacet.errors import BadInputError, UnavailableError
 from skyfacet.operations.base import (
+    Accumulator,
     CachedAs,
     ContributionMessage,
     Gridding,
@@ -31,7 +34,14 @@ from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.images import Region, padded, read_region
 from skyfacet.store import Bytes, Ref, Store, ref_to
 from skyfacet.store.memory import MemoryStore
-from skyfacet.transform import FacetModel, Unit, Workspace, cut_contributions, join_contributions
+from skyfacet.transform import (
+    FacetModel,
+    Layout,
+    Unit,
+    Workspace,
+    cut_contributions,
+    join_contributions,
+)
 from skyfacet.transform.facets import Spread
 
 T = TypeVar("T")
@@ -39,11 +49,22 @@ U = TypeVar("U")
 
 
 class OverlayStore(MemoryStore):
-    """A store that keeps new objects in memory, and reads any others from the one below it."""
+    """A store that keeps new objects in memory, and reads any others from the one below it.
 
-    def __init__(self, below: Store) -> None:
+    Args:
+        room: The bytes that it may hold.
+        spill: Writes an object for which that leaves no room to the store below, under a new key.
+
+    Attributes:
+        spilled: The keys of such objects, until they are deleted.
+    """
+
+    def __init__(
+        self, below: Store, room: float = math.inf, spill: Callable[..., Ref] | None = None
+    ) -> None:
         super().__init__()
-        self._below, self._numbers = below, count()
+        self._below, self._numbers, self._room, self._spill = below, count(), room, spill
+        self.spilled = set[str]()
 
     def get(self, key: str, length: int | None = None, start: int = 0) -> memoryview:
         if key in self.objects:
@@ -52,8 +73,30 @@ class OverlayStore(MemoryStore):
 
     def keep(self, *parts: Bytes) -> Ref:
         """Hold a new object. Memory needs no reading back."""
+        if self._spill and sum(map(len, (*parts, *list(self.objects.values())))) > self._room:
+            self.spilled.add((ref := self._spill(*parts)).key)
+            return ref
         self.put(key := f"in-memory/{next(self._numbers)}", *parts)
         return ref_to(key, *parts)
+
+    def delete(self, key: str) -> None:
+        super().delete(key)
+        if key in self.spilled:
+            self.spilled.remove(key)
+            with suppress(UnavailableError):  # the sweep will find it
+                self._below.delete(key)
+
+    def clear(self) -> None:
+        for key in [*self.objects, *self.spilled]:
+            self.delete(key)
+
+
+class UnitInStrip(NamedTuple):
+    """A unit's chunks, with a layout that is cut down to a strip of the uv plane around them."""
+
+    chunks: Sequence[Chunk]
+    layout: Layout
+    slots: int  # the w-planes of that strip that each facet has room for
 
 
 @dataclass(frozen=True)
@@ -65,15 +108,26 @@ class InProcess:
     check: Callable[[], None]  # raises once the work is no longer wanted
     remainders: dict[Ref | None, Ref] | None = None  # if given, gets what each tile's rounding lost
 
-    def reduce(self, job: Job, units: Iterable[Sequence[Chunk]]) -> Result:
-        """Do a job's reduction. Each unit's chunks must suit the job's layout, as a plan's do."""
-        operation, facets = job.operation, self._facets(job)
+    def reduce(self, job: Job, units: Iterable[UnitInStrip]) -> Result:
+        """Do a job's reduction.
+
+        Facets hold the spectra of one strip at a time. To go on to another, they take a snapshot
+        and start again from it, as after a fault.
+        """
+        operation, everyone = job.operation, range(job.layout.facet_count)
         assert isinstance(operation, Reduce) and not operation.band_edges
-        sums = [operation.accumulator(facet, None) for facet in facets]
-        model, everyone = self._model(job, operation), range(len(facets))
+        sums, model = list[Accumulator](), list[FacetModel]()
         tally, cache = Tally(), dict[str, Any]()
-        for chunks in units:
+        for chunks, layout, slots in units:
             self.check()
+            if not sums or layout != job.layout:
+                model.clear()
+                job, earlier = replace(job, layout=layout, slots=slots), sums
+                sums = [
+                    operation.accumulator(facet, earlier.pop(0).snapshot() if earlier else None)
+                    for facet in self._facets(job)
+                ]
+                model = self._model(job, operation)
             gridding = operation.grid(_Unit(self, job, chunks, model, cache))
             tally, start, is_last = tally + gridding.tally, 0, False
             while not is_last:
@@ -81,7 +135,7 @@ class InProcess:
                 for place, each in enumerate(sums):
                     each.add(message.subgrids, [stack[place] for stack in message.contributions])
                 start, is_last = start + len(message.subgrids), message.last
-            del gridding
+            del gridding, chunks
         del model
         parts = [sums.pop(0).finish(tally) for _ in everyone]
         return operation.conclude(PassResults(job, self.store, parts, [], (tally,) * len(parts)))
@@ -162,9 +216,10 @@ class _Unit:
     cache: dict[str, Any]
     bundles: Sequence[int] = ()
     chunks: Iterator[Chunk] = field(init=False)
+    samplings: list[Sampling] = field(init=False)
 
     def __post_init__(self) -> None:
-        self.chunks = iter(self.members)
+        self.chunks, self.samplings = iter(self.members), [each.sampling for each in self.members]
 
     def cached(self, make: Callable[[Job, Store], T]) -> T:
         if (name := make.__qualname__) not in self.cache:
@@ -196,7 +251,7 @@ class _Unit:
     @cached_property
     def _transform(self) -> Unit:
         direction: Literal["both", "invert"] = "both" if self.model else "invert"
-        samplings, job, means = (each.sampling for each in self.members), self.job, self.means
+        samplings, job, means = self.samplings, self.job, self.means
         return Unit(
             job.layout, samplings, direction, means.workspace, job.sample_bytes, means.check
         )

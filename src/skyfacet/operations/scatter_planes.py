@@ -1,20 +1,22 @@
 """ScatterPlanes: correct the data, subtract a model, and sort what is left into a cube's planes.
 
 It is a reduction, so that facets can hold a model of any size, and their ledgers count each unit
-once. What they add up is the list of the scratch objects that the gridders have written.
+once. What each adds up is its share of the list of scratch objects that the gridders have written.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import partial, reduce
+from itertools import chain
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.chunks import Chunk, Tally
+from skyfacet.data.chunks import Sampling, Tally
 from skyfacet.data.directions import PhaseShift
-from skyfacet.data.planes import PlaneAxes
-from skyfacet.data.sky import Direction, ImageGeometry
+from skyfacet.data.planes import MAX_PLANES, PlaneAxes
+from skyfacet.data.sky import SPEED_OF_LIGHT, Direction, ImageGeometry
 from skyfacet.operations.base import (
     Accumulator,
     Dataset,
@@ -30,14 +32,19 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import gain_table
 from skyfacet.planning.request import LargestChunk, OperationMemory
 from skyfacet.science.calibration.subtraction import Subtraction
-from skyfacet.state.pieces import OBJECT_BYTES, PieceWriter, Scratch
+from skyfacet.state.pieces import PieceWriter
 from skyfacet.state.records import decode, encode
-from skyfacet.state.runs import folder
+from skyfacet.state.runs import folder, write_document
+from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
 
 _SECONDS_PER_VISIBILITY = 2e-8
-_OBJECT_RECORD_BYTES, _PLANE_SUMS_BYTES = 250, 100
+_BEYOND_ROUNDING = 1 + 1e-9
+
+
+def pieces_folder(run: str) -> str:
+    return f"{folder(run)}pieces/"
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -48,8 +55,10 @@ class ScatterPlanes(Reduce):
     MAKES = ()
 
     axes: Ref  # the encoded `PlaneAxes`
+    object_bytes: int  # of samples, from which a gridder writes an object
     gains: Input | None = None
     centre: Direction | None = None  # of the planes, if the data are read at another: the model's
+    pixel: float = 0.0  # of the planes, in radians. Chunks that are off their grid are only counted
 
     def effort(self, data: Dataset) -> float:
         copying = _SECONDS_PER_VISIBILITY * data.observation.accepted.visibilities
@@ -60,30 +69,42 @@ class ScatterPlanes(Reduce):
 
     def grid(self, unit: Unit) -> Gridding:
         store, axes = unit.cached(self._store_and_axes)
-        writer, tally = PieceWriter(store, f"{folder(unit.job.run)}pieces/", axes), Tally()
-        for stored, residuals in self._residuals(unit):
-            tally += stored
-            writer.add(residuals)
-        scratch = writer.finish()
-        size = _OBJECT_RECORD_BYTES * len(scratch.objects) + _PLANE_SUMS_BYTES * len(scratch.sums)
-        return Gridding.empty(tally).with_terms(
-            lambda facet: None if facet else scratch, size, size
-        )
+        writer = PieceWriter(store, pieces_folder(unit.job.run), axes, self.object_bytes)
+        own, tally = unit.job.observation.pointing.direction, Tally()
+        shift = PhaseShift(own, self.centre) if self.centre else None
+        wanted = [self._reaches_grid(each, shift) for each in unit.samplings]
+        subtraction = unit.cached(self._subtraction)
+        subtracts = self.model and any(wanted)
+        chunks = unit.with_model() if subtracts else ((each, None) for each in unit.chunks)
+        for (stored, model), is_wanted in zip(chunks, wanted, strict=True):
+            tally += stored.tally
+            if is_wanted:
+                chunk = subtraction.residuals(stored, model).chunk.with_gain_factors_applied()
+                writer.add(shift.chunk(chunk) if shift else chunk)
+            else:
+                writer.count_off_grid(stored)
+        # Every attempt at a unit must choose the same facet, whose ledger then takes only one.
+        table, keeper = writer.finish(), int(unit.samplings[0].lot * unit.job.layout.facet_count)
+        size = table.sums.nbytes + len(table.objects)
+        return Gridding.empty(tally).with_terms({keeper: table}.get, size, size)
 
     def accumulator(self, facet: Facet, sums: NDArray[np.float64] | None) -> Accumulator:
+        _, axes = self._store_and_axes(facet.job, facet.store)
         if sums is None:
-            return _ScratchList(facet, Scratch([], {}))
-        return _ScratchList(facet, decode(Scratch, sums.astype("<u4").tobytes()))
+            return _ScratchList(facet, axes.band_count, ScratchTable.empty(axes.count))
+        return _ScratchList(facet, axes.band_count, ScratchTable.from_array(axes.count, sums))
 
     def result(self, gathered: PassResults) -> Result:
-        return Result(gathered.manifest(scattered=(gathered.parts[0],)), {})
+        store, axes = self._store_and_axes(gathered.job, gathered.store)
+        pages, sums = zip(*gathered.parts, strict=True)
+        scratch = Scratch.of(axes.band_count, [*chain(*pages)], reduce(np.add, sums))
+        stored = write_document(store, gathered.job.run, "scratch", encode(scratch))
+        return Result(gathered.manifest(scattered=(stored,)), {})
 
-    def _residuals(self, unit: Unit) -> Iterator[tuple[Tally, Chunk]]:
-        subtraction, own = unit.cached(self._subtraction), unit.job.observation.pointing.direction
-        shift = PhaseShift(own, self.centre) if self.centre else None
-        for stored, model in unit.with_model() if self.model else ((c, None) for c in unit.chunks):
-            chunk = subtraction.residuals(stored, model).chunk.with_gain_factors_applied()
-            yield stored.tally, shift.chunk(chunk) if shift else chunk
+    def _reaches_grid(self, sampling: Sampling, shift: PhaseShift | None) -> bool:
+        u, v, _ = np.abs(shift.uvw(sampling.uvw) if shift else sampling.uvw).T
+        shortest = np.maximum(u, v).min() * sampling.frequencies.min() / SPEED_OF_LIGHT
+        return bool(shortest * self.pixel < 0.5 * _BEYOND_ROUNDING)
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
         return Subtraction(job.layout.image, gain_table(self.gains, job, store))
@@ -92,30 +113,40 @@ class ScatterPlanes(Reduce):
         return store, decode(PlaneAxes, read(store, self.axes))
 
 
+@dataclass(frozen=True)
 class ScatteringMemory(OperationMemory):
-    """The memory for one object's samples: as they came, joined, and in the order of planes."""
+    """The memory for one object's samples: as they came, joined, and in the order of planes.
+
+    Facets hold the list of objects, which are no more than the `chunks`.
+    """
 
     SHARE_OF_ROOM = 0.1
 
+    object_bytes: int
+    chunks: float
+
     def gridder_bytes(self, image: ImageGeometry, chunk: LargestChunk) -> int:
-        return 3 * (OBJECT_BYTES + 12 * chunk.samples + 48 * min(chunk.rows, chunk.samples))
+        return 3 * (self.object_bytes + 12 * chunk.samples + 48 * min(chunk.rows, chunk.samples))
+
+    def shard_bytes(self, facets: int) -> int:
+        return ROW_BYTES * (MAX_PLANES + int(self.chunks / facets))
 
 
 @dataclass(frozen=True)
 class _ScratchList:
-    """The scratch of the units so far. Only the first facet is sent any."""
+    """The scratch of those units so far that have chosen this facet."""
 
     facet: Facet
-    scratch: Scratch
+    band_count: int
+    table: ScratchTable
 
     def add(self, subgrids: Sequence[Subgrid], contributions: Sequence[Any]) -> None:
         for each in filter(None, contributions):
-            self.scratch.add(each)
+            self.table.add(each)
 
     def snapshot(self) -> NDArray[np.float64]:
-        """Return the list's JSON, with four bytes in each number."""
-        text = encode(self.scratch)
-        return np.frombuffer(text + b" " * (-len(text) % 4), "<u4").astype(np.float64)[None]
+        return self.table.as_array()
 
-    def finish(self, tally: Tally) -> Ref | None:
-        return None if self.facet.index else self.facet.write("scratch", encode(self.scratch))
+    def finish(self, tally: Tally) -> tuple[list[Page], NDArray[np.float64]]:
+        write = partial(self.facet.write, "pieces")
+        return self.table.write_pages(self.band_count, write), self.table.sums

@@ -165,7 +165,7 @@ def most_slots(layout: Layout, duties: ExtraPassWork, room: float) -> float:
     if duties.by_plane:
         return (room - 16 * layout.facet_size**2) // spectrum_bytes(layout)
     bare, one = (facet_bytes(layout, slots, duties) for slots in (0, 1))
-    return (room - bare) // (one - bare)
+    return (room - bare) // max(one - bare, 1)
 
 
 def term_copies(

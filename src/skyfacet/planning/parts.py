@@ -302,8 +302,9 @@ class SplitChunks:
                 indices = [first_chunk + each for each in wide[first : first + _CHUNKS_AT_ONCE]]
                 wholes = map(Piece.whole, readers.map(sampling, indices))
                 roots = list(zip(indices, wholes, strict=True))
-                nodes, found = zip(*_halve_until_small(roots, too_large, image), strict=True)
-                tables.append(np.array(list(nodes), PART))
+                small = halve_until_small(roots, too_large, image)
+                owners, nodes, found = zip(*small, strict=True)
+                tables.append(np.array(list(map(_as_part, owners, nodes)), PART))
                 outlines.append(np.array(found))
                 count += len(nodes)
                 expected = count * in_all // (first + len(indices))
@@ -400,10 +401,10 @@ def _as_part(chunk: int, piece: Piece) -> tuple[object, ...]:
     return chunk, False, rows, channels, points.min(axis=0), points.max(axis=0)
 
 
-def _halve_until_small(
-    nodes: list[tuple[int, Piece]], too_large: TooLarge, image: ImageGeometry | None
-) -> Iterator[tuple[tuple[object, ...], np.void]]:
-    """Halve pieces of these chunks until none is too large, and yield each `PART` and footprint.
+def halve_until_small(
+    nodes: list[tuple[int, Piece]], too_large: TooLarge, image: ImageGeometry | None = None
+) -> Iterator[tuple[int, Piece, np.void]]:
+    """Halve pieces of these chunks until none is too large, and yield each with its footprint.
 
     It goes a level at a time, so that many footprints are judged at once.
     """
@@ -414,4 +415,4 @@ def _halve_until_small(
             if cut and not (image and piece.is_neighbourhood(image)) and (halves := piece.halves()):
                 nodes += [(chunk, half) for half in halves]
             else:
-                yield _as_part(chunk, piece), footprint
+                yield chunk, piece, footprint

@@ -37,7 +37,7 @@ from skyfacet.transform._native import TILE
 from skyfacet.transform.layout import Faceting, Layout
 
 _SUBGRID_TILES = (8, 12, 16, 24, 32, 48, 64)
-_PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
+PLANE_SLABS = (9, 17, 33, 49, 73, 97, 145, 257)
 _TRIAL_CHUNKS = 4000
 _TRIAL_UNITS, _SWEPT_UNITS = 300, 10_000  # by which a layout's gridding is judged, and its folding
 _MAX_CUTS = 3
@@ -412,7 +412,7 @@ class _LayoutSearch:
         if self._subgrids is not None:
             side = _side_of(self._subgrids)
             widths = (math.ceil(self._faceting.grid_cells_across / side / TILE),)
-        for planes in sorted({math.ceil(slabs / thickness) for thickness in _PLANE_SLABS}):
+        for planes in sorted({math.ceil(slabs / thickness) for thickness in PLANE_SLABS}):
             for tiles in widths:
                 yield Layout(
                     **shared,

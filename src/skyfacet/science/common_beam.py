@@ -38,11 +38,11 @@ def smoothed(
     extra, size = (_squared_widths(wanted) - _squared_widths(own)) / pixel**2, len(pixels)
     margin = min(math.ceil(_REACH * math.sqrt(max(extra.trace(), 0))), size)
     side = scipy.fft.next_fast_len(size + margin, real=True)
-    north, east = np.fft.fftfreq(side)[:, None], -np.fft.rfftfreq(side)
-    form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
-    gain = wanted.major * wanted.minor / (own.major * own.minor)
+    east, gain = -np.fft.rfftfreq(side), wanted.major * wanted.minor / (own.major * own.minor)
     spectrum = scipy.fft.rfft2(pixels, (side, side))
-    spectrum *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
+    for row, north in zip(spectrum, np.fft.fftfreq(side), strict=True):  # which spares memory
+        form = extra[0, 0] * north**2 + 2 * extra[0, 1] * north * east + extra[1, 1] * east**2
+        row *= gain * np.exp(form * (-(np.pi**2) / HALF_POWER))
     return np.ascontiguousarray(scipy.fft.irfft2(spectrum, (side, side))[:size, :size], np.float32)
 
 

@@ -1,93 +1,58 @@
 """Pieces: the samples of a cube, laid out in scratch objects so that each plane can read its own.
 
-An object holds blocks of baselines, the pieces of many planes, and last a directory of them all.
-A piece is one plane's samples of one block: its frequencies, then its visibilities and weights,
-each as [channel, row]. No record leads to these objects, so they go when their run is swept.
+An object has rows with the same channels. It begins with an entry for each plane in some ranges of
+intervals and sub-bands, which says where that plane's piece is. Each interval's baselines follow,
+and its pieces. A piece is its frequencies, then its visibilities and weights as [channel, row].
+No record leads to these objects, so they go when their run is swept.
 
 As the pieces are cut, each plane's samples are counted and their identities are summed. The plane
 must find the same two numbers in what it reads, so a piece can be neither dropped nor doubled.
 """
 
-import secrets
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from functools import partial
 from itertools import pairwise
-from typing import Any, NamedTuple, Self
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.planes import AxisCell, PlaneAxes
-from skyfacet.errors import DamagedError
-from skyfacet.store import Bytes, Ref, Store, checksum, read, ref_to
+from skyfacet.state.scratch import (
+    LostPieceError,
+    SampleSums,
+    Scratch,
+    ScratchObject,
+    ScratchTable,
+    read_scratch,
+    sum_of_hashes,
+)
+from skyfacet.store import Bytes, Ref, Store, checksum, read_unchecked
 
-OBJECT_BYTES = 32 * 2**20
-"""About how many bytes of samples go into one object."""
-
-_ENTRY = np.dtype(
+PIECE = np.dtype(
     [
-        ("plane", "<u4"),
-        ("rows", "<u4"),
+        ("name", "S24"),  # of its object
+        ("rows", "<u4"),  # 0 if the object has nothing for this plane
         ("channels", "<u4"),
         ("weight_columns", "<u4"),  # 1 if a row has one weight
         ("baselines_start", "<u8"),
-        ("baselines_checksum", "S32"),
+        ("baselines_checksum", "V16"),
         ("start", "<u8"),
-        ("checksum", "S32"),
+        ("checksum", "V16"),
+        ("u", "<f4"),  # metres: about the middle of its rows, once those are mirrored to v >= 0
+        ("v", "<f4"),
     ]
 )
-_MODULUS = 2**64
-_ODD = np.array([0x9E3779B97F4A7C15, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9], np.uint64)
+"""The record of where one plane's samples are in one object."""
 
-
-class LostPieceError(DamagedError):
-    """The store has lost or damaged some scratch, which can be made again."""
-
-
-class SampleSums(NamedTuple):
-    """How many samples there are, and the sum of a hash of each one's baseline and frequency."""
-
-    samples: int = 0
-    digest: int = 0
-
-    @classmethod
-    def of(cls, sampling: Sampling) -> Self:
-        digest = _sum_of_hashes(sampling.uvw) * _sum_of_hashes(sampling.frequencies[:, None])
-        return cls(len(sampling.uvw) * len(sampling.frequencies), digest % _MODULUS)
-
-    def plus(self, other: "SampleSums") -> "SampleSums":
-        return SampleSums(self.samples + other.samples, (self.digest + other.digest) % _MODULUS)
-
-
-class ScratchObject(NamedTuple):
-    """Where an object's directory is, and the first and last plane that it has pieces of."""
-
-    directory: Ref
-    start: int
-    first: int
-    last: int
-
-
-@dataclass
-class Scratch:
-    """Some scratch objects, with the sums of each plane's samples in them."""
-
-    objects: list[ScratchObject]
-    sums: dict[int, SampleSums]  # by plane; one that is absent has no samples
-
-    def add(self, other: "Scratch") -> None:
-        self.objects += other.objects
-        for plane, sums in other.sums.items():
-            self.count(plane, sums)
-
-    def count(self, plane: int, sums: SampleSums) -> None:
-        self.sums[plane] = self.sums_of(plane).plus(sums)
-
-    def sums_of(self, plane: int) -> SampleSums:
-        return self.sums.get(plane, SampleSums())
+_ENTRY = np.dtype([("piece", PIECE), ("checksum", "V16")])
+_READS_AT_ONCE = 1024
+_PYTHON_BYTES = 4096  # of the objects around a piece that is being read
+_Channels = tuple[bytes, int]  # their frequencies, and how many weights a row has
 
 
 class PieceWriter:
@@ -95,59 +60,75 @@ class PieceWriter:
 
     Args:
         folder: The prefix of the objects' keys.
+        most_waiting: The bytes of samples from which an object is written.
     """
 
-    def __init__(self, store: Store, folder: str, axes: PlaneAxes) -> None:
+    def __init__(self, store: Store, folder: str, axes: PlaneAxes, most_waiting: int) -> None:
         self._store, self._folder, self._band_count = store, folder, axes.band_count
         self._band_edges, self._time_edges = _inner_edges(axes.bands), _inner_edges(axes.intervals)
-        self._waiting = defaultdict[tuple[bytes, int], list[Chunk]](list)
-        self._waiting_bytes = 0
-        self._written = Scratch([], {})
+        self._waiting = defaultdict[_Channels, list[Chunk]](list)
+        self._sizes, self._most_waiting = Counter[_Channels](), most_waiting
+        self._written = ScratchTable.empty(axes.count)
 
     def add(self, chunk: Chunk) -> None:
         """Take a chunk, whose arrays must stay as they are until `finish` has returned."""
         if not (weighted := chunk.weighted_rows).any():
             return
         chunk = chunk if weighted.all() else chunk.take(np.flatnonzero(weighted))
-        self._waiting[chunk.sampling.frequencies.tobytes(), chunk.weights.shape[1]].append(chunk)
-        self._waiting_bytes += 12 * chunk.visibilities.size + 48 * len(chunk.visibilities)
-        if self._waiting_bytes >= OBJECT_BYTES:
-            self._write_object()
+        channels = chunk.sampling.frequencies.tobytes(), chunk.weights.shape[1]
+        self._waiting[channels].append(chunk)
+        self._sizes[channels] += 12 * chunk.visibilities.size + 48 * len(chunk.visibilities)
+        while self._sizes.total() >= self._most_waiting:
+            self._write_largest()
 
-    def finish(self) -> Scratch:
-        if self._waiting:
-            self._write_object()
+    def count_off_grid(self, chunk: Chunk) -> None:
+        """Only count a chunk, since all its baselines are too long for the planes' pixels."""
+        bands = self._band_edges.searchsorted(chunk.sampling.frequencies, side="right")
+        for interval, block in self._by_interval([chunk]):
+            planes = interval * self._band_count + bands
+            self._written.count_off_grid(planes, len(block.weights), block.channel_weights())
+
+    def finish(self) -> ScratchTable:
+        while self._waiting:
+            self._write_largest()
         return self._written
 
-    def _write_object(self) -> None:
-        parts, entries, size = list[Bytes](), [], 0
+    def _write_largest(self) -> None:
+        [(channels, _)] = self._sizes.most_common(1)
+        del self._sizes[channels]
+        blocks = [
+            (interval, block.sampling.uvw, dict(self._by_band(block)))
+            for interval, block in self._by_interval(self._waiting.pop(channels))
+        ]
+        bands = [band for *_, own in blocks for band in own]
+        place = ScratchObject.new((blocks[0][0], blocks[-1][0]), (min(bands), max(bands)))
+        entries, parts = np.zeros(place.entry_count, _ENTRY), list[Bytes]()
+        pieces, size = entries["piece"], entries.nbytes
 
-        def append(*arrays: NDArray[np.generic]) -> tuple[int, str]:
+        def append(*arrays: NDArray[np.generic]) -> tuple[int, bytes]:
             nonlocal size
             own, start = [np.ascontiguousarray(each).data.cast("B") for each in arrays], size
             parts.extend(own)
             size += sum(map(len, own))
-            return start, checksum(*own)
+            return start, _digest(*own)
 
-        while self._waiting:
-            for interval, block in self._by_interval(self._waiting.popitem()[1]):
-                uvw, bands = block.sampling.uvw, self._by_band(block)
-                baselines, row_hashes = append(uvw), _sum_of_hashes(uvw)
-                for band, (frequencies, values, weights) in bands:
-                    plane, shape = interval * self._band_count + band, values.shape[::-1]
-                    place = append(frequencies, values, weights)
-                    entries.append((plane, *shape, len(weights), *baselines, *place))
-                    digest = row_hashes * _sum_of_hashes(frequencies[:, None])
-                    self._written.count(plane, SampleSums(values.size, digest))
-        directory, key = np.array(entries, _ENTRY), self._folder + secrets.token_hex(12)
-        listing, planes = directory.tobytes(), directory["plane"]
-        self._store.put(key, *parts, listing)  # not read back: its reader checks every byte
-        ends = int(planes.min()), int(planes.max())
-        self._written.objects.append(ScratchObject(ref_to(key, listing), size, *ends))
-        self._waiting_bytes = 0
+        for interval, uvw, own in blocks:
+            baselines, row_hashes = append(uvw), sum_of_hashes(uvw)
+            middle = np.median(mirror_to_positive_v(uvw[:: len(uvw) // 64 + 1])[:, :2], axis=0)
+            for band, (frequencies, values, weights) in own.items():
+                shape, samples = (*values.shape[::-1], len(weights)), append(*own[band])
+                piece = place.name, *shape, *baselines, *samples, *middle
+                pieces[place.entry_of(interval, band)] = piece
+                digest = row_hashes * sum_of_hashes(frequencies[:, None])
+                plane = interval * self._band_count + band
+                self._written.count(plane, SampleSums(values.size, digest))
+        entries["checksum"] = [_digest(each.tobytes()) for each in pieces]
+        # It is not read back, since its readers check every byte.
+        self._store.put(self._folder + place.name, entries.tobytes(), *parts)
+        self._written.list_object(place)
 
     def _by_interval(self, chunks: list[Chunk]) -> Iterator[tuple[int, Chunk]]:
-        whole = joined(chunks)
+        whole = joined(chunks) if chunks[1:] else chunks[0]
         if not len(self._time_edges):
             yield 0, whole
             return
@@ -166,26 +147,44 @@ class PieceWriter:
             )
 
 
-class Piece(NamedTuple):
-    """The place of one plane's samples of one block of baselines."""
+class PieceReader:
+    """A reader of one scatter's pieces, which reads nothing of other planes' but a part of a list.
 
-    key: str
-    entry: np.void
+    Args:
+        folder: The prefix of the objects' keys.
+    """
 
-    @property
-    def size(self) -> int:
-        """The bytes that it takes once it has been read, with its baselines."""
-        rows, channels, columns = (
-            int(self.entry[x]) for x in ("rows", "channels", "weight_columns")
-        )
-        return rows * (32 + 8 * channels + 4 * columns)
+    def __init__(self, store: Store, folder: str, scratch: Scratch, threads: Executor) -> None:
+        self._store, self._folder, self._scratch, self._threads = store, folder, scratch, threads
 
-    def read(self, store: Store) -> Chunk:
-        fields: Any = self.entry.item()
-        _, rows, channels, columns, at, uvw_sum, start, own_sum = fields
-        uvw = _read(store, Ref(self.key, 24 * rows, uvw_sum.decode()), at)
-        first, second = 8 * channels, 8 * channels * (1 + rows)
-        data = _read(store, Ref(self.key, second + 4 * rows * columns, own_sum.decode()), start)
+    def pieces_of(self, plane: int) -> NDArray[np.void]:
+        """List a plane's pieces as [piece] of `PIECE`, always in the same order."""
+        entry = partial(self._entry, *divmod(plane, self._scratch.band_count))
+        found = bytearray()
+        for objects in self._scratch.objects_with(self._store, plane):
+            for first in range(0, len(objects), _READS_AT_ONCE):
+                found += b"".join(self._threads.map(entry, objects[first : first + _READS_AT_ONCE]))
+        pieces = np.frombuffer(found, PIECE)
+        return pieces[pieces["rows"] > 0]
+
+    def read(self, pieces: NDArray[np.void]) -> Iterator[Chunk]:
+        """Begin to read some pieces at once, and return an iterator that waits for each."""
+        return self._threads.map(self._piece, pieces.tolist())
+
+    def _entry(self, interval: int, band: int, place: ScratchObject) -> bytes:
+        key, size = self._folder + place.name, _ENTRY.itemsize
+        with LostPieceError.for_damage_to(key):
+            entry = read_unchecked(self._store, key, size * place.entry_of(interval, band), size)
+        if _digest(piece := entry[: PIECE.itemsize]) != entry[PIECE.itemsize :]:
+            raise LostPieceError.of(key)
+        return bytes(piece)
+
+    def _piece(self, fields: tuple[Any, ...]) -> Chunk:
+        name, rows, channels, columns, at, uvw_sum, start, own_sum, *_ = fields
+        key, first, second = self._folder + name.decode(), 8 * channels, 8 * channels * (1 + rows)
+        uvw = read_scratch(self._store, Ref(key, 24 * rows, uvw_sum.hex()), at)
+        samples = Ref(key, second + 4 * rows * columns, own_sum.hex())
+        data = read_scratch(self._store, samples, start)
         sampling = Sampling(
             np.frombuffer(uvw, "<f8").reshape(rows, 3),
             np.frombuffer(data[:first], "<f8"),
@@ -195,28 +194,10 @@ class Piece(NamedTuple):
         return Chunk(sampling, values.T, np.frombuffer(data[second:], "<f4").reshape(-1, rows).T)
 
 
-class PieceFinder:
-    """A reader of the scratch's directories, which keeps those of the last plane for the next."""
-
-    def __init__(self, scratch: Scratch) -> None:
-        self.scratch = scratch
-        self._directories: dict[ScratchObject, NDArray[np.void]] = {}
-
-    def pieces(self, store: Store, plane: int, threads: Executor) -> list[Piece]:
-        """List a plane's pieces, always in the same order."""
-
-        def directory(place: ScratchObject) -> NDArray[np.void]:
-            return np.frombuffer(_read(store, place.directory, place.start), _ENTRY)
-
-        wanted = [each for each in self.scratch.objects if each.first <= plane <= each.last]
-        unread = [each for each in wanted if each not in self._directories]
-        known = self._directories | dict(zip(unread, threads.map(directory, unread), strict=True))
-        self._directories = {each: known[each] for each in wanted}
-        return [
-            Piece(place.directory.key, entry)
-            for place, entries in self._directories.items()
-            for entry in entries[entries["plane"] == plane]
-        ]
+def bytes_in_memory(pieces: NDArray[np.void]) -> NDArray[np.int64]:
+    """Return what each of some pieces takes once it has been read, with its baselines."""
+    row = 32 + 8 * pieces["channels"].astype(np.int64) + 4 * pieces["weight_columns"]
+    return pieces["rows"] * row + _PYTHON_BYTES
 
 
 def joined(chunks: Sequence[Chunk]) -> Chunk:
@@ -229,13 +210,8 @@ def joined(chunks: Sequence[Chunk]) -> Chunk:
     )
 
 
-def _read(store: Store, ref: Ref, start: int) -> memoryview:
-    try:
-        return read(store, ref, start)
-    except DamagedError as error:
-        raise LostPieceError(
-            f"The store has lost or damaged {ref.key}: check its disks."
-        ) from error
+def _digest(*parts: Bytes) -> bytes:
+    return bytes.fromhex(checksum(*parts))
 
 
 def _inner_edges(cells: Sequence[AxisCell]) -> NDArray[np.float64]:
@@ -257,12 +233,3 @@ def _transposed(array: NDArray[np.generic]) -> NDArray[np.generic]:
     for first in range(0, len(array), step):
         out[:, first : first + step] = array[first : first + step].T
     return out
-
-
-def _sum_of_hashes(rows: NDArray[Any]) -> int:
-    """Hash the bits of each row of up to three numbers, and add those up, modulo 2^64."""
-    bits, mixed = np.ascontiguousarray(rows).view(np.uint64), np.ones(len(rows), np.uint64)
-    for column, factor in zip(bits.T, _ODD, strict=False):
-        mixed = (mixed ^ column) * factor
-        mixed ^= mixed >> np.uint64(32)
-    return int(mixed.sum(dtype=np.uint64))

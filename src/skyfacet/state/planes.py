@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 
 from skyfacet.errors import DamagedError
 from skyfacet.state.artifacts import Manifest, Receipt, StoredPlanes, refs_in
-from skyfacet.state.pieces import SampleSums, Scratch
 from skyfacet.state.predictions import indexed_objects
 from skyfacet.state.records import decode
+from skyfacet.state.scratch import SampleSums, Scratch
 from skyfacet.store import Ref, Store, read
 
 PLANES, MEANS = "planes", "means"
@@ -72,7 +72,7 @@ def plane_problems(
         index = receipts[plane].index if plane in receipts else None
         if index and scattered:
             with suppress(DamagedError):
-                sent = [each.sums_of(plane) for each in scattered]
+                sent = [each.sums[plane] for each in scattered]
                 yield from sample_mismatches(plane, read_plane(store, index).sums, sent)
         if plane not in receipts or index not in (None, record):
             yield f"Plane {plane} lacks its receipt."

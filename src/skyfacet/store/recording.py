@@ -6,7 +6,7 @@ from skyfacet.store import Bytes, Health, Store
 
 
 class RecordingStore:
-    """A wrapper for a store, which lists in `written` the key of each object that is put."""
+    """A wrapper for a store, which lists in `written` the key of each object that it has added."""
 
     def __init__(self, store: Store) -> None:
         self.written: list[str] = []
@@ -28,6 +28,7 @@ class RecordingStore:
 
     def delete(self, key: str) -> None:
         self._store.delete(key)
+        self.written = [each for each in self.written if each != key]
 
     def health(self) -> Health:
         return self._store.health()

@@ -3,22 +3,26 @@
 import math
 from bisect import bisect
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
+from skyfacet.data.ordering import MAX_CHUNK_ROWS, channel_blocks
 from skyfacet.data.planes import PlaneAxes, PlaneNames
 from skyfacet.data.sky import Direction, ImageGeometry, Stokes, same_centre
 from skyfacet.errors import BadInputError
 from skyfacet.operations import ScatterPlanes
-from skyfacet.operations.base import Dataset, Input, Precision
+from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Precision
 from skyfacet.operations.scatter_planes import ScatteringMemory
 from skyfacet.planning import ExtraPassWork, Plan, WorkerResources, task_plan
-from skyfacet.planning.faceting import FINE_KERNELS, accuracy_on_offer
+from skyfacet.planning.faceting import accuracy_on_offer
+from skyfacet.planning.groups import MIN_GROUPS
 from skyfacet.planning.memory import MIB, PROCESS_BYTES, SLACK
 from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.science.continuum import MAX_BINS
 from skyfacet.service.inputs import ImageData, InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
@@ -33,7 +37,11 @@ FEW_SUB_BANDS = 4
 """So many take no more steps by passes of their own, and those use every core."""
 
 _STEP_SECONDS = 0.5  # that a step takes however little it does
-_TRIAL_SHARE = 0.9  # of the memory, since no plane has quite the chunks of the trial
+_OBJECT_BYTES, _VAST_OBJECT_BYTES = 32 * MIB, 128 * MIB
+_MOST_BLOCKS = 16  # of channels, that a vast scatter keeps in different units
+_TRIAL_CHUNKS, _AMPLE_BYTES = 512, 2**40  # of a plane, from which its time is estimated
+_ROW_SECONDS, _SAMPLE_SECONDS = 4e-7, 1e-7  # of a pass over more than those
+_MEAN_PIXEL_BYTES, _SMOOTHING_PIXEL_BYTES = 28, 48  # besides the images that they have made
 _ONE_STEP_MEAN = 64  # planes, beyond which their mean takes two steps
 _NARROW = 2.0**-12  # times the image's field: one so small that no chunk is too wide for a unit
 _TASK_SECONDS, _PIXEL_SECONDS = 0.05, 5e-9  # for any plane, and to read or write a pixel of it
@@ -50,7 +58,7 @@ _LACKS_THE_MODEL = (
 
 @dataclass(frozen=True)
 class _PlaneTrial:
-    """A recipe in whose memory the band's highest plane fits, with what that plane would take."""
+    """A recipe for which gridders have room, with the time that a plane would take."""
 
     recipe: PlaneRecipe
     seconds: float  # of one core
@@ -88,8 +96,9 @@ def cube_workflow(
         axes.require_one_file()
     scatter = plan_scatter(builder, new, inputs, duties, gains)
     resources = scatter.resources
+    has_means = new.channels_out > 1 and not (new.cleaning or is_for_lines)
     try:
-        trial = _fit_plane(builder, new, inputs, axes, resources)
+        trial = _fit_plane(builder, new, inputs, resources, has_means)
     except TooLittleMemoryError:
         if could_pass:
             return None
@@ -100,10 +109,10 @@ def cube_workflow(
     if stored and new.cleaning:
         builder.warnings.append(_LACKS_THE_MODEL)
     recipe = trial.recipe
-    has_means = new.channels_out > 1 and not (new.cleaning or is_for_lines)
     names = PlaneNames(new.intervals_out, new.channels_out, recipe.products, has_means)
     smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
-    operation, data = scatter.register(builder, axes)
+    operation, data = scatter.register(builder, axes, new.image.pixel)
+    spilled = recipe.spilled_bytes * min(count, resources.gridders)
     return Cube(
         names=names,
         axes=operation.axes,
@@ -116,7 +125,7 @@ def cube_workflow(
         if new.common_beam
         else None,
         fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
-        scratch_bytes=scratch_bytes(inputs.whole),
+        scratch_bytes=scratch_bytes(inputs.whole, new.image.pixel) + spilled,
     )
 
 
@@ -129,14 +138,22 @@ class PlannedScatter:
     centre: Direction | None
     plans: dict[Stokes, tuple[ImageData, Plan]]
     resources: WorkerResources
+    object_bytes: int
 
     def register(
-        self, builder: WorkflowBuilder, axes: PlaneAxes
+        self, builder: WorkflowBuilder, axes: PlaneAxes, pixel: float = 0.0
     ) -> tuple[ScatterPlanes, dict[Stokes, Dataset]]:
         """Make its inputs the run's, and return the operation with its data."""
         documents, model = builder.documents, builder.refer_to(self.model)
-        stored = documents.add("axes", encode(axes))
-        return ScatterPlanes(axes=stored, model=model, gains=self.gains, centre=self.centre), {
+        operation = ScatterPlanes(
+            axes=documents.add("axes", encode(axes)),
+            object_bytes=self.object_bytes,
+            model=model,
+            gains=self.gains,
+            centre=self.centre,
+            pixel=pixel,
+        )
+        return operation, {
             stokes: documents.dataset(portion.observation, plan, portion.picks)
             for stokes, (portion, plan) in self.plans.items()
         }
@@ -158,13 +175,35 @@ def plan_scatter(
     portions = {each: inputs.data_for_stokes(each, selection) for each in inputs.stokes}
     first, plans = portions[inputs.stokes[0]], {}
     model = _model_for(builder, new, first, stored.geometry) if stored else None
-    duties = replace(duties, antialiasing=False, terms=term_count(model))
-    duties = builder.fine_enough(duties.needing(ScatteringMemory()), model, first, new.options)
+    # Among thousands of sub-bands, pieces are worth reading only if a large object has few of them.
+    is_cut_finely = first.chunks > MIN_GROUPS and new.channels_out > _MOST_BLOCKS
+    size = _VAST_OBJECT_BYTES if is_cut_finely else _OBJECT_BYTES
+    edges = _block_edges(builder, new) if is_cut_finely else ()
+    duties = replace(duties, antialiasing=False, imaging=False)
+    duties = duties.with_spectrum(term_count(model), edges, by_sub_band=True)
+    duties = duties.needing(ScatteringMemory(size, first.chunks))
+    duties = builder.fine_enough(duties, model, first, new.options)
     field = model.geometry if model else ImageGeometry(new.image.size, _NARROW * new.image.pixel)
     for stokes, portion in portions.items():
         plan, resources = builder.planner(portion.source, field, duties, None)
         plans[stokes] = portion, plan
-    return PlannedScatter(model, gains, centre, plans, resources)
+    return PlannedScatter(model, gains, centre, plans, resources, size)
+
+
+def _block_edges(builder: WorkflowBuilder, new: NewInvert) -> tuple[float, ...]:
+    """Divide the band where its chunks are divided, as nearly as a few edges in Hz can."""
+    contents = builder.contents()
+    windows = [window for each in contents for window in each.windows]
+    channels = _channels(builder, new)
+    blocks = sum(len(channel_blocks(np.array(each.frequencies))) for each in windows)
+    count = min(math.ceil(blocks / len(contents)), _MOST_BLOCKS)
+    edges = np.quantile(channels, np.linspace(0, 1, count + 1))
+    return between_blocks(edges.tolist(), windows, channels)
+
+
+def _channels(builder: WorkflowBuilder, new: NewInvert) -> NDArray[np.float64]:
+    chosen = map(new.selection.channels_of, builder.contents())
+    return np.unique([hertz for each in chosen for hertz, _ in each])
 
 
 def _is_centred(model: StoredImage, inputs: InvertInputs) -> bool:
@@ -189,8 +228,8 @@ def _fit_plane(
     builder: WorkflowBuilder,
     new: NewInvert,
     inputs: InvertInputs,
-    axes: PlaneAxes,
     resources: WorkerResources,
+    has_means: bool,
 ) -> _PlaneTrial:
     """Give a plane all of a gridder's memory, or raise `TooLittleMemoryError`."""
     options, stokes = new.options, inputs.stokes
@@ -209,37 +248,54 @@ def _fit_plane(
         subgrids=options.subgrids,
         gridder_bytes=int(SLACK * resources.gridder_memory),
     )
-    footprints = np.concatenate(list(_footprints_of_a_plane(new, inputs, axes)))
-    smaller = replace(recipe, gridder_bytes=int(_TRIAL_SHARE * recipe.gridder_bytes))
-    return _PlaneTrial(recipe, _plane_seconds(smaller, footprints))
+    fullest = replace(recipe, precision=replace(recipe.precision, keeps_remainder=has_means))
+    whole = max(
+        has_means * (_MEAN_PIXEL_BYTES + PIXEL_BYTES * fullest.stored_images),
+        new.common_beam * (_SMOOTHING_PIXEL_BYTES + PIXEL_BYTES * len(stokes)),
+    )
+    if whole * new.image.size**2 > recipe.gridder_bytes - PROCESS_BYTES:
+        raise TooLittleMemoryError("A gridder has no room to average or smooth these planes.")
+    fullest.require_room()
+    channels = math.inf
+    if new.channels_out > 1:
+        channels = len(_channels(builder, new)) / new.channels_out
+    return _PlaneTrial(recipe, _plane_seconds(recipe, new, inputs, channels))
 
 
-def _plane_seconds(recipe: PlaneRecipe, footprints: NDArray[np.void]) -> float:
-    """Plan a plane, also as it would be repeated, and estimate how long it takes."""
-    plan = recipe.plan(footprints, recipe.precision.kernel)
-    finest = replace(recipe.precision, keeps_remainder=not recipe.cleaning)
-    replace(recipe, precision=finest).plan(footprints, min(FINE_KERNELS))
-    if recipe.cleaning:
-        recipe.cleaning_plan(plan, footprints)
+def _plane_seconds(
+    recipe: PlaneRecipe, new: NewInvert, inputs: InvertInputs, channels: float
+) -> float:
+    """Estimate the time of a plane of so many channels, from its grid and its samples."""
+    source = inputs.data_for_stokes(inputs.stokes[0], inputs.selection).source
+    pages, samples, seconds = [], 0.0, 0.0
+    for page in (_on_grid(each, new.image.pixel) for each in source.footprint_pages()):
+        samples += source.stands_for * (page["rows"] @ page["channels"].astype(float))
+        pages.append(_some_of(page))
+    if not len(some := _some_of(np.concatenate(pages))):
+        return _TASK_SECONDS
+    channels = min(channels, float(some["channels"].mean()))
+    rows = samples / new.plane_count / channels
+    some["rows"] = np.clip(rows / len(some), 1, MAX_CHUNK_ROWS)
+    some["channels"], some["track"] = 1, 0
+    # Stored chunks may be broader than a plane's, which are cut to fit.
+    roomy = replace(recipe, gridder_bytes=_AMPLE_BYTES)
+    with suppress(BadInputError):  # a flagged row may have a wild w, which no plane will see
+        plan = roomy.plan(some, recipe.precision.kernel)
+        seconds = float(plan.costs.sum()) + plan.fold_seconds
+    seconds += rows * (_ROW_SECONDS + _SAMPLE_SECONDS * math.sqrt(channels * min(channels, 16)))
     passes = _CLEANING_PASSES if recipe.cleaning else len(recipe.products)
     writing = _PIXEL_SECONDS * recipe.image.size**2 * len(recipe.products)
-    return _TASK_SECONDS + writing + passes * (float(plan.costs.sum()) + plan.fold_seconds)
+    return _TASK_SECONDS + writing + passes * seconds
 
 
-def _footprints_of_a_plane(
-    new: NewInvert, inputs: InvertInputs, axes: PlaneAxes
-) -> Iterator[NDArray[np.void]]:
-    """Yield the footprints of the highest sub-band, with the rows of a usual interval."""
-    data = inputs.data_for_stokes(inputs.stokes[0], inputs.selection)
-    if axes.bands:
-        top = axes.bands[-1]
-        highest = (new.selection.frequencies or (0, top.first + top.width))[1]
-        selection = replace(inputs.selection, frequencies=(top.first, highest))
-        band = inputs.data_for_stokes(inputs.stokes[0], selection)
-        data = band if band.observation.accepted.chunks else data
-    for page in map(np.copy, data.source.footprint_pages()):
-        page["rows"] = -(-page["rows"].astype(int) // new.intervals_out)
-        yield page
+def _some_of(footprints: NDArray[np.void]) -> NDArray[np.void]:
+    count = len(footprints)
+    return footprints[np.random.default_rng(0).choice(count, min(count, _TRIAL_CHUNKS), False)]
+
+
+def _on_grid(footprints: NDArray[np.void], pixel: float) -> NDArray[np.void]:
+    nearest = np.maximum(footprints["low"], -footprints["high"])
+    return footprints[np.maximum(nearest[:, 0], nearest[:, 1]) * pixel < 0.5]
 
 
 def _passes_are_quicker(new: NewInvert, trial: _PlaneTrial, resources: WorkerResources) -> bool:
@@ -314,8 +370,8 @@ def tasks_of(
     return builder.documents.dataset(whole.observation, plan, whole.picks)
 
 
-def scratch_bytes(whole: ImageData) -> int:
-    pages = whole.source.footprint_pages()
+def scratch_bytes(whole: ImageData, pixel: float = 0.0) -> int:
+    pages = (_on_grid(each, pixel) for each in whole.source.footprint_pages())
     size = sum(int(each["rows"] @ (24 + 12 * each["channels"].astype(int))) for each in pages)
     return round(whole.source.stands_for * size)
 

@@ -9,7 +9,6 @@ from skyfacet.planning.memory import IO_BYTES, PROCESS_BYTES
 from skyfacet.service.inputs import InvertInputs
 from skyfacet.service.workflows.builder import WorkflowBuilder, duties_of
 from skyfacet.service.workflows.cube import plan_scatter, scratch_bytes, tasks_of
-from skyfacet.state.pieces import OBJECT_BYTES
 from skyfacet.state.records import encode
 from skyfacet.workflows.cube.dynspec import DynamicSpectra, Places, SumPlaces
 
@@ -29,7 +28,7 @@ def dynspec_workflow(builder: WorkflowBuilder, new: NewDynspec) -> DynamicSpectr
     scatter = plan_scatter(builder, reading, inputs, duties, gains)
     count, values = len(axes.intervals), (len(new.places) + 1) * len(axes.bands)
     sums = whole.observation.accepted.visibilities * (len(new.places) + 10) / count
-    memory = PROCESS_BYTES + IO_BYTES + 4 * OBJECT_BYTES + _VALUE_BYTES * values
+    memory = PROCESS_BYTES + IO_BYTES + 4 * scatter.object_bytes + _VALUE_BYTES * values
     operation, data = scatter.register(builder, replace(axes, bands=()))
     return DynamicSpectra(
         scatter=operation,

@@ -12,9 +12,9 @@ from skyfacet.operations import OPERATIONS, ScatterPlanes
 from skyfacet.operations.base import PIXEL_BYTES, Dataset, RewriteUnit
 from skyfacet.science.dynamic_spectra import sums_at_places
 from skyfacet.state.artifacts import Receipt
-from skyfacet.state.pieces import SampleSums
 from skyfacet.state.planes import PlaneRecord
 from skyfacet.state.records import decode, encode
+from skyfacet.state.scratch import SampleSums
 from skyfacet.store import Ref, read
 from skyfacet.workflows.base import StepHistory, StepOutcome, Workflow
 from skyfacet.workflows.cube import from_pieces
@@ -49,10 +49,10 @@ class SumPlaces(FromPieces):
         )
         starts = np.array([each.first for each in unit.cached(self._read_axes).bands])
         sums, found = np.zeros((places.shape[1] + 1, len(starts))), SampleSums()
-        [finder] = unit.cached(self._finders)
-        for piece in finder.pieces(unit.store, unit.index, unit.threads):
+        [reader] = self._readers(unit)
+        for piece in reader.pieces_of(unit.index)[:, None]:
             unit.check()
-            chunk = piece.read(unit.store)
+            [chunk] = reader.read(piece)
             found = found.plus(SampleSums.of(chunk.sampling))
             weights = np.broadcast_to(chunk.weights, chunk.sampling.shape).sum(axis=0, dtype=float)
             channels = starts.searchsorted(chunk.sampling.frequencies, side="right") - 1

@@ -15,9 +15,9 @@ from skyfacet.operations.base import PIXEL_BYTES, Dataset, Input, Job, Operation
 from skyfacet.operations.cleaning_memory import for_cleaning
 from skyfacet.operations.density import NOTHING_TO_IMAGE, WeighingMemory
 from skyfacet.operations.in_process import InProcess
-from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, WorkerResources, make_plan, memory
+from skyfacet.planning import ExtraPassWork, Plan, PlanOptions, make_plan
 from skyfacet.planning.faceting import FINE_KERNELS
-from skyfacet.planning.request import TooLittleMemoryError
+from skyfacet.planning.planner import PLANE_SLABS
 from skyfacet.science.deconvolution import Cleaning
 from skyfacet.science.weighting import NATURAL, Weighting
 from skyfacet.state.artifacts import Manifest, StoredImage, refs_in
@@ -29,6 +29,7 @@ from skyfacet.system import allocator
 from skyfacet.transform.layout import FACET_QUANTA
 from skyfacet.workflows.base import StepHistory, StepOutcome
 from skyfacet.workflows.clean import Clean
+from skyfacet.workflows.cube.memory import PlaneMemory
 from skyfacet.workflows.cube.samples import PlaneSamples
 from skyfacet.workflows.image import Band, Image
 
@@ -39,7 +40,6 @@ REMAINDER = "-remainder"
 """Ends the name of the image of what rounding has taken from another, where that is kept."""
 
 _KEPT_STEPS = 8  # four major cycles, which is further than one that diverges goes back
-_LOAD_SHARE = 1 / 8  # of the room. A load takes three times that while it is being sorted.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -67,65 +67,47 @@ class PlaneRecipe:
         return len(self.products) + len(self.images) * self.precision.keeps_remainder
 
     @property
+    def memory(self) -> PlaneMemory:
+        held = 2 * self.stored_images + 1 + _KEPT_STEPS * bool(self.cleaning)
+        return PlaneMemory(self.image, self.gridder_bytes, held, bool(self.cleaning))
+
+    @property
     def load_bytes(self) -> int:
         """The most that one Stokes parameter's samples take in memory."""
-        return int(_LOAD_SHARE * self._room / len(self.images))
+        return self.memory.for_load // len(self.images)
+
+    @property
+    def spilled_bytes(self) -> int:
+        """The most that a plane has in the store for a while, besides its products."""
+        passing = 2 + _KEPT_STEPS * bool(self.cleaning)
+        held = PIXEL_BYTES * self.image.size**2 * (passing + self.stored_images)
+        return max(held - self.memory.for_images, 0)
+
+    def require_room(self) -> None:
+        """Raise `TooLittleMemoryError` unless a plane can be made, whatever its samples are."""
+        for kernel in self.precision.kernel, min(FINE_KERNELS):
+            plan = self.plan(self.memory.hardest_chunks(), kernel)
+            self.memory.require_strips(replace(plan.layout, plane_slabs=max(PLANE_SLABS)))
+        if self.cleaning:
+            self.cleaning_plan(plan)
 
     def plan(self, footprints: NDArray[np.void], kernel: float) -> Plan:
-        """Plan a plane's passes, or raise `TooLittleMemoryError`.
-
-        This process is both a gridder and a facet worker, which halve its room if that will do.
-        """
+        """Plan a plane's passes, or raise `TooLittleMemoryError`."""
         duties = ExtraPassWork(
             subtracting=bool(self.cleaning), antialiasing=True, finer_accuracy=kernel
         ).needing(WeighingMemory() if self.weighting != NATURAL else None)
-        options = PlanOptions(self.precision.wanted, self.facets, self.subgrids, duties)
-        halves = _resources(half := self._room_beside(footprints) / 2, half)
-        try:
-            return make_plan(self.image, footprints, halves, options)
-        except TooLittleMemoryError as refusal:
-            if not refusal.enough:
-                raise
-            more = memory.SLACK * (refusal.enough.gridder_memory - halves.gridder_memory)
-            less = memory.SLACK * (refusal.enough.facet_memory - halves.facet_memory)
-            shift = min(more, half) if more > 0 else -min(less, half)
-        return make_plan(self.image, footprints, _resources(half + shift, half - shift), options)
+        wishes = self.precision.wanted, self.facets, self.subgrids
+        options = PlanOptions(*wishes, duties, may_refold=True)
+        return make_plan(self.image, footprints, self.memory.of_pass, options)
 
-    def cleaning_plan(self, plan: Plan, footprints: NDArray[np.void]) -> Plan:
-        """Likewise for minor cycles, which have all the room that the samples leave."""
+    def cleaning_plan(self, plan: Plan) -> Plan:
+        """Likewise for minor cycles."""
         assert self.cleaning
         multiscale, tile = bool(self.cleaning.multiscale), PIXEL_BYTES * self.image.size**2
         # One facet has the fewest boxes, each of which is padded and has margins.
         quantum = math.ceil(self.image.size / FACET_QUANTA)
         whole = replace(plan, layout=replace(plan.layout, facets_per_axis=1, quantum=quantum))
-        return for_cleaning(
-            whole, _resources(0, self._room_beside(footprints, 1)), multiscale, tile
-        )
-
-    @property
-    def _room(self) -> int:
-        """The bytes that are left for samples and for the transform."""
-        held = self.stored_images + 1 + _KEPT_STEPS * bool(self.cleaning)
-        fixed = memory.PROCESS_BYTES + memory.IO_BYTES + held * PIXEL_BYTES * self.image.size**2
-        return max(self.gridder_bytes - fixed, 0)
-
-    def _room_beside(self, footprints: NDArray[np.void], copies: int = 3) -> int:
-        """Return what these samples leave of it. A load has three `copies` while it is sorted."""
-        rows, channels = (
-            footprints["rows"].astype(np.int64),
-            footprints["channels"].astype(np.int64),
-        )
-        return self._room - copies * len(self.images) * min(
-            int(rows @ (32 + 12 * channels)), self.load_bytes
-        )
-
-
-def _resources(for_units: float, for_facets: float) -> WorkerResources:
-    gridder = memory.PROCESS_BYTES + memory.IO_BYTES + for_units
-    facets = memory.PROCESS_BYTES + for_facets
-    return WorkerResources(
-        1, 1, math.ceil(gridder / memory.SLACK), math.ceil(facets / memory.SLACK)
-    )
+        return for_cleaning(whole, self.memory.of_minor_cycle, multiscale, tile)
 
 
 def make_plane(
@@ -241,9 +223,10 @@ class _PlaneSteps(StepHistory):
             self._plans[data.plan] = self._recipe.plan(samples.footprints, kernel)
         plan, means = self._plans[data.plan], self._means
         if not isinstance(operation, Reduce):
-            plan = self._recipe.cleaning_plan(plan, samples.footprints)
+            plan = self._recipe.cleaning_plan(plan)
             allocator.drop_pages(means.workspace.scratch(0))  # that plan counts on their room
             allocator.drop_pages(means.workspace.store(0))
+            allocator.return_memory()
         job = replace(
             self._job,
             observation=data.observation,

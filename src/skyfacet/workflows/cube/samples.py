@@ -1,26 +1,33 @@
 """One plane's samples, read from scratch and cut into chunks and units."""
 
+import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from concurrent.futures import Executor
+from collections.abc import Iterator
 from functools import partial, reduce
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling, Tally
-from skyfacet.data.sky import ImageGeometry
+from skyfacet.data.neighbourhoods import Piece
 from skyfacet.imaging import compact_chunks
+from skyfacet.operations.in_process import UnitInStrip
 from skyfacet.planning import Plan
-from skyfacet.state.pieces import Piece, SampleSums, joined
-from skyfacet.store import Store
+from skyfacet.planning.parts import halve_until_small
+from skyfacet.planning.strays import trim_outlier_rows
+from skyfacet.state.pieces import PieceReader, bytes_in_memory, joined
+from skyfacet.state.scratch import SampleSums
+from skyfacet.workflows.cube.memory import PlaneMemory
+
+Chunks = tuple[list[Chunk], NDArray[np.void]]
+"""Some chunks, and their footprints."""
 
 
 class PlaneSamples:
     """The samples of one plane and one Stokes parameter, in loads of up to `load_bytes`.
 
-    If there is one load, it stays in memory. Otherwise every pass reads each of them again.
-    `sorts` is as for `compact_chunks`.
+    If they are one such load, it stays in memory. Otherwise every pass reads each of them again.
+    `fineness` is as for `PlaneMemory.too_large`.
 
     Attributes:
         sums: Of all that the pieces hold.
@@ -29,57 +36,71 @@ class PlaneSamples:
     """
 
     def __init__(
-        self,
-        store: Store,
-        threads: Executor,
-        pieces: Sequence[Piece],
-        image: ImageGeometry,
-        load_bytes: int,
-        sorts: bool = False,
+        self, reader: PieceReader, plane: int, memory: PlaneMemory, load_bytes: int, fineness: float
     ) -> None:
-        self._store, self._threads, self._cut = (
-            store,
-            threads,
-            partial(compact_chunks, image=image, sorts=sorts),
-        )
+        self._reader, self._memory, pieces = reader, memory, reader.pieces_of(plane)
+        self._too_large = partial(memory.too_large, fineness=fineness)
         self._loads, self._kept = list(_in_loads(pieces, load_bytes)), list[Chunk]()
         self.sums, self.tally, self._starts, footprints = SampleSums(), Tally(), [0], []
-        for load in self._loads:
+        for load in self._read_loads():
             self._kept = []
-            self._kept, own, sums = self._read(load)
+            (self._kept, own), sums = self._sort(load)
             self.sums = self.sums.plus(sums)
             self.tally = sum((each.tally for each in self._kept), self.tally)
             self._starts.append(self._starts[-1] + len(own))
             footprints.append(own)
         self.footprints = np.concatenate(footprints)
-        if self._loads[1:]:
+        if bytes_in_memory(pieces).sum() > load_bytes:
             self._kept = []
 
-    def units(self, plan: Plan) -> Iterator[list[Chunk]]:
-        """Yield the chunks of each unit of a plan. One that spans loads is a unit in each."""
-        for load, start in zip(self._loads, self._starts, strict=False):
-            chunks = self._kept or self._read(load)[0]
-            for unit in map(plan.unit, range(plan.unit_count)):
-                if own := [
-                    chunks[i - start] for i in unit.tolist() if 0 <= i - start < len(chunks)
-                ]:
-                    yield own
-            del chunks, own
+    def units(self, plan: Plan) -> Iterator[UnitInStrip]:
+        """Yield each unit of a plan. One that spans loads or strips is a unit in each."""
+        strips = self._memory.strips(plan.layout, self.footprints)
+        places = np.argsort(plan.chunks)
+        units = plan.edges.searchsorted(places, side="right")
+        loads = self._read_loads()
+        for start in self._starts[:-1]:
+            chunks = self._kept or self._sort(next(loads))[0][0]
+            order = start + np.argsort(places[start : start + len(chunks)])
+            for layout, inside in strips.over(order):
+                for own in np.split(inside - start, np.flatnonzero(np.diff(units[inside])) + 1):
+                    yield UnitInStrip([chunks[each] for each in own], layout, strips.slots)
+            del chunks
 
-    def _read(self, load: Sequence[Piece]) -> tuple[list[Chunk], NDArray[np.void], SampleSums]:
-        alike, sums = defaultdict[tuple[bytes, int], list[Chunk]](list), []
-        for each in self._threads.map(lambda piece: piece.read(self._store), load):
+    def _read_loads(self) -> Iterator[Iterator[Chunk]]:
+        """Yield the pieces of each load, while those of the next are being read."""
+        reading = self._reader.read(self._loads[0])
+        for load in self._loads[1:]:
+            current, reading = reading, self._reader.read(load)
+            yield current
+        yield reading
+
+    def _sort(self, load: Iterator[Chunk]) -> tuple[Chunks, SampleSums]:
+        alike, sums, cut = defaultdict[tuple[bytes, int], list[Chunk]](list), [], list[Chunks]()
+        for each in load:
             alike[each.sampling.frequencies.tobytes(), each.weights.shape[1]].append(each)
-        cut = []
         while alike:
             whole = joined(alike.popitem()[1])
             sums.append(SampleSums.of(whole.sampling))
             if (weighted := whole.weighted_rows).any():
                 whole = whole if weighted.all() else whole.take(np.flatnonzero(weighted))
-                cut.append(self._cut(whole))
-        chunks, footprints = zip(*cut or [self._cut(_nothing())], strict=True)
+                cut += self._cut(whole)
+        chunks, footprints = zip(*cut or self._cut(_nothing()), strict=True)
         total = reduce(SampleSums.plus, sums, SampleSums())
-        return [each for own in chunks for each in own], np.concatenate(footprints), total
+        return ([each for own in chunks for each in own], np.concatenate(footprints)), total
+
+    def _cut(self, whole: Chunk) -> Iterator[Chunks]:
+        chunks, footprints = compact_chunks(whole, self._memory.image)
+        is_large = self._too_large(footprints)
+        for place in np.flatnonzero(is_large)[::-1]:
+            yield self._halved(chunks.pop(place))
+        yield chunks, footprints[~is_large]
+
+    def _halved(self, chunk: Chunk) -> Chunks:
+        found = list(halve_until_small([(0, Piece.whole(chunk.sampling))], self._too_large))
+        parts = [chunk.take(e.rows, slice(e.channels.start, e.channels.stop)) for _, e, _ in found]
+        footprints = np.array([each for *_, each in found])
+        return parts, trim_outlier_rows(self._memory.image, footprints, lambda i: parts[i].sampling)
 
 
 def _nothing() -> Chunk:
@@ -88,12 +109,20 @@ def _nothing() -> Chunk:
     return Chunk(where, np.zeros((1, 1), np.complex64), np.zeros((1, 1), np.float32))
 
 
-def _in_loads(pieces: Sequence[Piece], most: int) -> Iterator[list[Piece]]:
-    load, size = list[Piece](), 0
-    for piece in pieces:
-        if load and size + piece.size > most:
-            yield load
-            load, size = [], 0
-        load.append(piece)
-        size += piece.size
-    yield load
+def _in_loads(pieces: NDArray[np.void], most: int) -> Iterator[NDArray[np.void]]:
+    """Deal pieces into loads that lie together on the uv plane, in rows of loads that ascend in v.
+
+    Each load transforms the part of the grid that it reaches, so broad ones would be slow.
+    """
+    pieces = pieces[np.argsort(pieces["v"], kind="stable")]
+    ends = bytes_in_memory(pieces).cumsum()
+    total = max(int(ends.max(initial=0)), most)
+    rows = (ends - 1) // (most * math.ceil(math.sqrt(total / most)))
+    pieces = pieces[np.lexsort((pieces["u"] * (-1) ** rows, rows))]
+    start, size = 0, 0
+    for place, own in enumerate(bytes_in_memory(pieces).tolist()):
+        if size and size + own > most:
+            yield pieces[start:place]
+            start, size = place, 0
+        size += own
+    yield pieces[start:]

@@ -16,7 +16,7 @@ from skyfacet.data.amplitudes import ImageError
 from skyfacet.data.chunks import Tally
 from skyfacet.data.planes import PlaneAxes
 from skyfacet.data.sky import Beam, Stokes
-from skyfacet.errors import BadInputError, ConflictError
+from skyfacet.errors import BadInputError, ConflictError, DamagedError
 from skyfacet.operations.base import (
     PIXEL_BYTES,
     Dataset,
@@ -30,12 +30,13 @@ from skyfacet.operations.base import (
 from skyfacet.operations.density import NOTHING_TO_IMAGE
 from skyfacet.operations.in_process import InProcess, OverlayStore
 from skyfacet.operations.invert import fitted_beam
+from skyfacet.operations.scatter_planes import pieces_folder
 from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.science.amplitudes import error_of_mean
 from skyfacet.science.common_beam import common_beam, smoothed
 from skyfacet.state.artifacts import ArtifactKind, Manifest, Receipt, StoredImage, StoredPlanes
 from skyfacet.state.images import read_region
-from skyfacet.state.pieces import LostPieceError, PieceFinder, SampleSums, Scratch
+from skyfacet.state.pieces import PieceReader
 from skyfacet.state.pixels import block_checksums
 from skyfacet.state.planes import (
     MEANS,
@@ -49,8 +50,10 @@ from skyfacet.state.planes import (
 )
 from skyfacet.state.records import decode, encode
 from skyfacet.state.runs import folder, write_document
+from skyfacet.state.scratch import LostPieceError, SampleSums, Scratch
 from skyfacet.store import Bytes, Ref, Store, read, write_new
 from skyfacet.transform import Workspace
+from skyfacet.workflows.cube.memory import FINENESSES
 from skyfacet.workflows.cube.plane import REMAINDER, PlaneRecipe, make_plane
 from skyfacet.workflows.cube.samples import PlaneSamples
 
@@ -88,9 +91,9 @@ class _PlaneTasks(Rewrite):
     def _read_axes(self, job: Job, store: Store) -> PlaneAxes:
         return decode(PlaneAxes, read(store, self.axes))
 
-    def _written(self, unit: RewriteUnit, data: Bytes) -> Ref:
+    def _written(self, unit: RewriteUnit, *parts: Bytes) -> Ref:
         key = f"{folder(unit.job.run)}planes/{unit.index // 1000}/{secrets.token_hex(12)}"
-        return write_new(unit.store, [key], data)[0]
+        return write_new(unit.store, [key], *parts)[0]
 
     def _result(
         self,
@@ -146,8 +149,10 @@ class _ImageTasks(_PlaneTasks):
             moved = replace(image, tiles=tuple(map(stored.get, image.tiles)), band_weights=())
             manifests[name] = replace(manifest, image=moved, counted=manifest.counted[:1])
         new = {t.checksum: block_checksums(held.get(t.key)) for t in tiles if t.key in held.objects}
+        new |= {t.checksum: block_checksums(read(held, t)) for t in tiles if t.key in held.spilled}
         known = record.blocks | new
         blocks = {t.checksum: known[t.checksum] for t in tiles if t.checksum in known}
+        held.spilled -= {each.key for each in tiles}  # which are now the plane's
         counted = manifests[self.recipe.images[0]].counted[0]
         figures = {name: 1.0 for name in REMEDIES if any(f"--{name}" in each for each in warnings)}
         worst = max(each.accuracy or 0 for each in manifests.values())
@@ -199,13 +204,17 @@ class FromPieces(_PlaneTasks):
         return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
 
     def _require_all_samples(self, unit: RewriteUnit, found: list[SampleSums]) -> None:
-        sent = (each.scratch.sums_of(unit.index) for each in unit.cached(self._finders))
+        sent = (each.sums[unit.index] for each in unit.cached(self._scratch))
         for problem in sample_mismatches(unit.index, found, sent):
             raise ConflictError(problem)
 
-    def _finders(self, job: Job, store: Store) -> list[PieceFinder]:
+    def _readers(self, unit: RewriteUnit) -> list[PieceReader]:
+        where = unit.store, pieces_folder(unit.job.run)
+        return [PieceReader(*where, each, unit.threads) for each in unit.cached(self._scratch)]
+
+    def _scratch(self, job: Job, store: Store) -> list[Scratch]:
         lists = (each.read(store).scattered[0] for each in self.scattered)
-        return [PieceFinder(decode(Scratch, read(store, each))) for each in lists]
+        return [decode(Scratch, read(store, each)) for each in lists]
 
     def _earlier_records(self, job: Job, store: Store) -> list[Ref | None]:
         assert self.earlier
@@ -219,33 +228,42 @@ class ImagePlanes(FromPieces, _ImageTasks):
     stokes: tuple[Stokes, ...]
 
     def make(self, unit: RewriteUnit) -> Receipt:
-        held = OverlayStore(unit.store)
+        held = OverlayStore(unit.store, self.recipe.memory.for_images, partial(self._written, unit))
         try:
             return self._store_plane(unit, held, *self._make(unit, held))
+        except DamagedError as error:
+            if error.ref and error.ref.key in held.spilled:
+                raise LostPieceError.of(error.ref.key) from error
+            raise
         finally:
-            held.objects.clear()
+            held.clear()
 
     def _make(self, unit: RewriteUnit, held: OverlayStore) -> tuple[PlaneRecord, list[str]]:
-        with suppress(TooLittleMemoryError):
-            return self._make_from_rows(unit, held, sorts=False)
-        held.objects.clear()  # the run was accepted by a trial on sorted rows
-        return self._make_from_rows(unit, held, sorts=True)
+        """Make the plane, from smaller chunks if need be. The run has room for the smallest."""
+        for fineness in FINENESSES[:-1]:
+            with suppress(TooLittleMemoryError):
+                return self._make_from_chunks(unit, held, fineness)
+            held.clear()
+        return self._make_from_chunks(unit, held, FINENESSES[-1])
 
-    def _make_from_rows(
-        self, unit: RewriteUnit, held: OverlayStore, sorts: bool
+    def _make_from_chunks(
+        self, unit: RewriteUnit, held: OverlayStore, fineness: float
     ) -> tuple[PlaneRecord, list[str]]:
-        recipe, plane, finders = self.recipe, unit.index, unit.cached(self._finders)
-        pieces = (each.pieces(unit.store, plane, unit.threads) for each in finders)
+        recipe, plane = self.recipe, unit.index
         samples = [
-            PlaneSamples(unit.store, unit.threads, own, recipe.image, recipe.load_bytes, sorts)
-            for own in pieces
+            PlaneSamples(each, plane, recipe.memory, recipe.load_bytes, fineness)
+            for each in self._readers(unit)
         ]
         self._require_all_samples(unit, [each.sums for each in samples])
         where = unit.cached(self._read_axes).pointing_of(plane, unit.job.observation.pointing)
         pointings = [replace(where, stokes=each) for each in self.stokes]
         remainders = dict[Ref | None, Ref]() if recipe.precision.keeps_remainder else None
         means = InProcess(held, unit.cached(self._workspace), unit.check, remainders)
-        return make_plane(recipe, samples, pointings, unit.job, means)
+        record, warnings = make_plane(recipe, samples, pointings, unit.job, means)
+        left_out = [each.left_out_of(plane) for each in unit.cached(self._scratch)]
+        own = dict(zip(recipe.images, left_out, strict=True))
+        images = {k: _counting(v, own.get(k, left_out[0])) for k, v in record.images.items()}
+        return replace(record, images=images), warnings
 
     def _workspace(self, job: Job, store: Store) -> Workspace:
         return Workspace()
@@ -388,6 +406,11 @@ class SmoothPlanes(ChangePlanes):
         return replace(image, beam=self.beam), smoothed(
             pixels, image.beam, self.beam, image.geometry.pixel
         )
+
+
+def _counting(manifest: Manifest, more: Tally) -> Manifest:
+    counted = tuple(each + more for each in manifest.counted)
+    return replace(manifest, accepted=manifest.accepted + more, counted=counted)
 
 
 def _in_few_tiles(held: OverlayStore, image: StoredImage) -> StoredImage:
