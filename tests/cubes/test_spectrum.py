@@ -12,6 +12,9 @@ from playwright.sync_api import expect
 from skyfacet.client import Client
 from skyfacet.data.sky import ImageGeometry
 from skyfacet.errors import BadInputError, NotFoundError
+from skyfacet.state.backends import open_store
+from skyfacet.state.runs import Runs
+from skyfacet.store import read
 from tests.cubes.truth import IMAGE, SKY, blocks_of, push_blocks
 from tests.support.browser import await_sky, browsing
 from tests.support.clusters import wait_for
@@ -41,17 +44,14 @@ def test_a_spectrum_has_the_very_pixels_of_the_planes(client, cube):
 
 def test_a_spectrum_needs_only_one_block_of_each_tile(cluster, client, cube):
     run, pixels, _ = cube
-    sound = pixels[1, 2].tobytes()
-    files = (each for each in cluster.home.glob(f"**/{run}/planes/*/*") if each.is_file())
-    copies = [each for each in files if each.read_bytes() == sound]
-    assert copies
-    for tile in copies:
-        tile.write_bytes(sound[:4096] + bytes(len(sound) - 4096))
+    runs = Runs(cluster.catalog, store := open_store(str(cluster.home / "store")))
+    [tile] = runs.manifest(runs.get(run), "t0001-0002-image").image.tiles
+    sound = bytes(read(store, tile))
+    store.put(tile.key, sound[:4096], bytes(len(sound) - 4096))
     try:
         assert np.array_equal(client.spectrum(run, 5, 3), pixels[..., 3, 5])
     finally:
-        for tile in copies:
-            tile.write_bytes(sound)
+        store.put(tile.key, sound)
 
 
 @pytest.mark.parametrize("count", [2, 5], ids=["steps", "tasks"])
