@@ -131,8 +131,14 @@ def test_what_true_gains_take_from_a_pixel_is_not_counted_as_lost(seed):
 
 @pytest.mark.parametrize(
     ("seed", "most"),
-    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6)],
-    ids=["as deep as its rival", "ghosts of steady errors", "taper and diffuse", "taper and few"],
+    [(800184, 1.2), (700039, 1.4), (700205, 15), (810174, 6), (840263, 2)],
+    ids=[
+        "as deep as its rival",
+        "ghosts of steady errors",
+        "taper and diffuse",
+        "taper and few",
+        "large steady phases",
+    ],
 )
 def test_good_gains_are_not_given_up(seed, most):
     case = Case.random(seed)
@@ -140,7 +146,6 @@ def test_good_gains_are_not_given_up(seed, most):
     assert run.has_gains and case.errors(run).image < most
 
 
-@open_bug("good-gains-thrown-away")
 def test_the_ghosts_of_large_steady_errors_are_not_counted_as_lost_sources():
     case = Case.random(820145)
     assert case.service.selfcal(**case.request).has_gains

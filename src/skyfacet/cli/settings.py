@@ -144,8 +144,8 @@ def _request_options(group: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
                 yield "from", f"{value['run']}:{value['cycle']}"
             case "psf" | "channels_out" | "intervals_out" if group["kind"] == "selfcal":
                 pass
-            case "afresh" | "cautious" | "holds_sky" if not value:  # which only cycles set
-                pass
+            case "afresh" | "cautious" | "holds_sky" | "sky_has_moved" if not value:
+                pass  # only cycles set them
             case "refinements" if value:
                 if any(each != value[0] for each in value) or not value[0]["bandpass"]:
                     raise BadInputError("Only the Python client can ask for this run's passes.")

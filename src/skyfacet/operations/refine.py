@@ -466,6 +466,7 @@ class _FacetSums:
                 settings.step,
                 holds_sky,
                 cautious,
+                settings.sky_has_moved,
             )
 
     def _bandpasses(self, slow: SlowSums) -> list[NDArray[np.complex64]]:

@@ -106,6 +106,7 @@ class Refinement:
     model_moves: bool = False  # a shift of the sky is left to the model, as when the pass images
     step: float = 1.0  # the share of its change that is made
     holds_sky: bool = False  # where the uncalibrated data put it, so the gains keep no small shift
+    sky_has_moved: bool = False  # from there to its true place, so it is not pulled back
 
     def __post_init__(self) -> None:
         if not 0 < self.step <= 1:

@@ -42,7 +42,7 @@ class Evidence:
     as_deep: Figures | None = None  # of the residual with gains after as many rounds, if it went on
     solves: Sequence[Figures] = ()  # all that led to the gains
     anchored: bool = False  # the user's model, and not the data, says where the sky lies
-    centred: bool = False  # the antennas' delays have shown where it lies
+    centred: bool = False  # the antennas' delays, or their turning phases, have shown where it lies
     inherited: bool = False  # the first model was made with gains, so cannot show what they lost
     varies: bool = False  # the sky has a line or a flare that the model lacks
     doubted: bool = False  # the first solves showed no clear errors
@@ -66,8 +66,8 @@ class Evidence:
     def _beyond_moving(self, share: str) -> float:
         """Return a share of the brightness, less what has only moved to where it belongs.
 
-        That is where the user's model has it, or where the delays put it. A shift takes no more of
-        a source from its pixels than the rms phase that it gives the baselines.
+        That is where the user's model has it, or where centring has put it. A shift takes no more
+        of a source from its pixels than the rms phase that it gives the baselines.
         """
         if self.anchored and self.doubt_of_positions:
             return 0.0

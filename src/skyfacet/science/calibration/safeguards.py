@@ -161,7 +161,7 @@ def reason_to_doubt_positions(solve: Figures, centred: bool) -> str | None:
 
     Args:
         solve: The statistics of the gains, and the PSF's highest `sidelobe`.
-        centred: Whether the antennas' delays have shown where the sky lies: see `centring`. The
+        centred: Whether the antennas' delays or turning phases have shown where the sky lies. The
             gains may then undo as much of a shift as errors of their size make by chance.
     """
     variance, shift = math.radians(solve["phase_rms"]) ** 2, solve.get("shift", 0)

@@ -65,7 +65,8 @@ def solver_for(settings: SelfcalSettings, attempt: Attempt, major_cycle: MajorCy
     refinement = replace(
         refinement,
         model_moves=not is_deep,
-        holds_sky=not (settings.anchored or settings.branch or is_centred(settings, attempt)),
+        holds_sky=not (settings.anchored or settings.branch),
+        sky_has_moved=is_centred(settings, attempt),
         directions=refinement.directions * mature,
         regions=refinement.regions if mature else (),
         search=refinement.search and searches and (mature or len(rounds) > 1),
@@ -168,7 +169,7 @@ def has_found_outside_source(attempt: Attempt) -> bool:
 
 
 def is_centred(settings: SelfcalSettings, attempt: Attempt) -> bool:
-    """Return whether the antennas' delays have shown where the sky lies."""
+    """Return whether the antennas' delays, or their phases' turning, have placed the sky."""
     solves = settings.inherited_figures, *(each.statistics for each in attempt.solves)
     return any(each.get("moved_sky") for each in solves)
 

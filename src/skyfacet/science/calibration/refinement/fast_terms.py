@@ -35,6 +35,7 @@ from skyfacet.science.calibration.refinement.sky_shift import (
     mean_square,
     pulled_shift,
     shift_patterns,
+    turning_shift,
 )
 from skyfacet.science.calibration.refinement.statistics import RefinementStatistics
 from skyfacet.science.calibration.refinement.variable_sky import (
@@ -60,6 +61,7 @@ def refine_fast_terms(
     share: float = 1.0,
     holds_sky: bool = False,
     cautious: bool = False,
+    centred: bool = False,
 ) -> tuple[NDArray[np.void], RefinementStatistics]:
     """Improve the fast terms in one block of intervals.
 
@@ -73,9 +75,10 @@ def refine_fast_terms(
         model_moves: Whether the same residuals will be cleaned. A shift of the sky is then left to
             the model, since if both took it the result would swing to and fro.
         holds_sky: Whether the sky is to stay where the uncalibrated data put it, unless the delays
-            show that to be wrong. The block must then hold all the intervals.
+            or the phases' turning show that to be wrong. The block must hold all the intervals.
         cautious: Whether the sky may have a line or a flare. A part of the image that does then has
             no gains of its own, and no say in the common ones.
+        centred: Whether an earlier solve has moved the sky, which then is not pulled back.
 
     Returns:
         The new solutions, as [interval, antenna], and their statistics.
@@ -130,13 +133,19 @@ def refine_fast_terms(
         own = _shrunk(own, precision, None if amplitudes or not in_image else was)
         new.append(was + no_more_than_asked(own * (not varies) - was))
     hidden = np.zeros(estimate.shape)
-    if model_moves and band[1] > _WIDE_BAND * band[0]:
-        hidden = hidden_shift(estimate.imag, combined, shifts)
-        hidden *= mean_square(new[0].imag, good) > DISPLACING_PHASE**2
+    turning = np.zeros(estimate.shape)
+    if mean_square(new[0].imag, good) > DISPLACING_PHASE**2:
+        if model_moves and band[1] > _WIDE_BAND * band[0]:
+            hidden = hidden_shift(estimate.imag, combined, shifts)
+        if holds_sky and turning_shift(estimate.imag - hidden, combined, shifts).any():
+            # The phases rule out the place where the sky is, or to which the delays would move it.
+            hidden, turning = 0 * hidden, turning_shift(estimate.imag, combined, shifts)
+    recentred = hidden.any() or turning.any()
     new[0] = new[0] - 1j * hidden
     held_back = (1 - share) * trusted[..., None] * (np.array([before, *logarithms[1:]]) - new)
     fitted = np.where(good[..., None], new + held_back, np.where(drowned[..., None], new, 0))
-    if holds_sky and not hidden.any():
+    fitted[0] -= 1j * turning * (good | drowned)[..., None]
+    if holds_sky and not (centred or recentred):
         fitted[0] -= 1j * pulled_shift(fitted[0].imag, combined, shifts, good)
     wild = ~is_usable(fitted).all(axis=0)
     fitted[:, wild], flags[wild], good[wild], drowned[wild] = 0, Flag.NOT_CONVERGED, False, False
@@ -181,7 +190,7 @@ def refine_fast_terms(
         log_powers=float(sums[..., columns.LOG_POWER].sum()),
         rows=float(sums[..., columns.ROWS].sum()),
         shift_squares=float(moving @ moving),
-        recentred=float(hidden.any()),
+        recentred=float(recentred),
         delay_products=delay_products(estimate.imag, combined, shifts),
         model_power=float(powers.sum()),
         scaled_power=float(powers @ [step.scale for step in steps]),

@@ -17,9 +17,11 @@ from skyfacet.science.calibration.chain import (
     Floats,
 )
 from skyfacet.science.calibration.refinement.newton import weighted_mean
+from skyfacet.science.calibration.refinement.turning import likeliest_shift
 from skyfacet.science.calibration.shrinkage import times
 
 _SHIFT_CHI_SQUARED = 25.0
+_TURNING_SIGMAS = 2.45  # which chance passes once in 20 times
 _HEAVIEST_INTERVAL = 3.0  # times the median one
 DISPLACING_PHASE = 0.1  # rms radians: less moves the sky by less than delays can be trusted to show
 _HARMLESS_SHIFT = MAX_SHIFT / 3  # a tenth of a beam's mean width, if its axes are as 9 to 1
@@ -60,6 +62,33 @@ def hidden_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats
     is_real = explained > max(MIN_EXPLAINED * excess, _SHIFT_CHI_SQUARED)
     hidden = np.tensordot(shift * is_real, patterns, 1)
     return hidden * (np.std(hidden[..., 0]) < FARTHEST)
+
+
+def turning_shift(phases: Floats, precisions: Floats, patterns: Floats) -> Floats:
+    """Return the part of the phases that turns with the Earth, if that is significant.
+
+    It only follows a model which steady errors have displaced. A shift that is large by the plain
+    fit too is left for `safeguards` to see, since the gains are then of another source.
+
+    Args:
+        phases: [interval, antenna, term], in radians, of the whole track.
+        precisions: [interval, antenna, term, term], which are 0 where a gain is not used.
+        patterns: See `shift_patterns`.
+    """
+    own = precisions[..., 0, 0]
+    used = own > 0
+    phasors = np.exp(1j * np.where(used, phases[..., 0], 0))
+    weights = own / (1 + own * mean_square(phases, used))  # the errors add to the noise
+    steady = np.angle((weights * phasors).sum(axis=0))
+    varying = np.angle(phasors * np.exp(-1j * steady))
+    if not (weights * varying**2).sum() < _UNWRAPPED_PHASE**2 * weights.sum():
+        return np.zeros(phases.shape)
+    patterns = np.array([each - weighted_mean(each, precisions, 1) for each in patterns])
+    offset, sigmas = likeliest_shift(steady + varying, weights, patterns[..., 0])
+    shift, plain = np.tensordot(offset, patterns, 1), fitted_patterns(phases, precisions, patterns)
+    size, plain_size = (math.sqrt(2 * mean_square(each, used)) for each in (shift, plain))
+    is_near = min(size, plain_size) < MAX_SHIFT and size < FARTHEST
+    return shift * (is_near and sigmas > _TURNING_SIGMAS)
 
 
 def pulled_shift(

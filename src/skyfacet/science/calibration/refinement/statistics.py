@@ -38,7 +38,7 @@ class RefinementStatistics(NamedTuple):
     log_powers: float
     rows: float
     shift_squares: float  # of the phases by which the gains move the sky
-    recentred: float  # blocks in which the delays have shown where the sky lies
+    recentred: float  # blocks in which delays or turning phases have shown where the sky lies
     delay_products: Floats  # see `delay_products`
     model_power: float
     scaled_power: float  # each part's, times the data's scale over it

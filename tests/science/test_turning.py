@@ -1,0 +1,87 @@
+"""The fit of a shift of the sky to phases, beside the plain fit, for many kinds of error."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+import scipy
+
+from skyfacet.science.calibration.refinement.sky_shift import turning_shift
+from skyfacet.science.calibration.refinement.turning import likeliest_shift
+from tests.support.random_skies import Case
+
+INTERVALS, ANTENNAS = SHAPE = 60, 20
+GROUND = np.random.default_rng(0).normal(size=(ANTENNAS, 2)) @ [1, 1j]
+GROUND -= GROUND.mean()
+
+
+def places_over(hours: float) -> np.ndarray:
+    turned = np.outer(np.exp(2j * np.pi * np.linspace(0, hours / 24, INTERVALS)), GROUND)
+    return np.array([turned.real, turned.imag])
+
+
+def errors(kind: str, dice: np.random.Generator) -> np.ndarray:
+    white, steady = dice.normal(size=SHAPE), dice.normal(size=ANTENNAS)
+    walk = dice.normal(size=SHAPE).cumsum(axis=0) / INTERVALS**0.5
+    smooth = scipy.ndimage.gaussian_filter1d(dice.normal(size=(180, ANTENNAS)), 10, axis=0)
+    tilts = np.outer(walk[:, 0], GROUND.real) + np.outer(walk[:, 1], GROUND.imag)
+    return {
+        "independent": white,
+        "half steady": white + steady,
+        "steady and drifting": steady + 0.3 * walk,
+        "drifting": walk,
+        "smooth": smooth[60:120],
+        "steady and tilting": steady + 0.3 * tilts + 0.03 * white,
+    }[kind]
+
+
+def scatter_over_plain_fit(kind: str, hours: float, missing: float = 0.0) -> float:
+    dice, places, ours, plain = np.random.default_rng(1), places_over(hours), [], []
+    for _ in range(50):
+        phases, used = errors(kind, dice), dice.random(SHAPE) >= missing
+        ours.append(likeliest_shift(phases, 1.0 * used, places)[0])
+        plain.append(np.linalg.lstsq(places[:, used].T, phases[used])[0])
+    return float(np.linalg.norm(ours) / np.linalg.norm(plain))
+
+
+@pytest.mark.parametrize("missing", [0, 0.3])
+@pytest.mark.parametrize("kind", ["half steady", "steady and drifting"])
+def test_a_long_track_tells_steady_errors_from_a_shift(kind, missing):
+    assert scatter_over_plain_fit(kind, 9, missing) < 0.4
+
+
+@pytest.mark.parametrize("hours", [0, 0.3, 2, 9])
+@pytest.mark.parametrize("kind", ["independent", "drifting", "smooth", "steady and tilting"])
+def test_it_is_about_as_good_as_the_plain_fit_where_turning_cannot_help(kind, hours):
+    assert scatter_over_plain_fit(kind, hours) < 1.2
+
+
+@pytest.mark.parametrize(
+    ("radians", "moved"),
+    [(0.005, False), (0.1, True), (0.5, False)],
+    ids=["insignificant", "real", "of another source"],
+)
+def test_which_shifts_are_taken_out_of_phases_that_wrap(radians, moved):
+    dice, patterns = np.random.default_rng(2), places_over(9)[..., None] * [1, 0, 0]
+    phases = radians * patterns[0]
+    phases[..., 0] += np.pi * (np.arange(ANTENNAS) == 0) + 0.2 * dice.normal(size=SHAPE)
+    precisions = np.tile(1e4 * np.eye(3), (*SHAPE, 1, 1))
+    found = turning_shift(np.angle(np.exp(1j * phases)), precisions, patterns)
+    assert found.any() == moved
+    assert (found - moved * radians * patterns[0])[..., 0].std() < 0.03
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("precision", [0, 1e4])
+@pytest.mark.parametrize("intervals", [1, 2, INTERVALS])
+def test_perfect_or_flagged_gains_move_nothing(intervals, precision):
+    patterns = places_over(9)[:, :intervals, :, None] * [1, 0, 0]
+    precisions = np.tile(precision * np.eye(3), (intervals, ANTENNAS, 1, 1))
+    assert not turning_shift(0 * patterns[0], precisions, patterns).any()
+
+
+def test_steady_errors_in_a_narrow_band_do_not_move_the_sky():
+    case = Case.random(33033)
+    case = replace(case, sources=tuple(each for each in case.sources if each.dump is None))
+    found = case.errors(case.service.selfcal(**case.request))
+    assert found.position < 0.04 and found.image < 8  # the plain fit gives 0.10 and 21.6
