@@ -5,7 +5,7 @@ The repairs were chosen with these seeds in view, so only [the new seeds](#new-s
 
 | seed | error in sigmas: cleaning alone, before, after, true gains | state |
 |---|---|---|
-| 33033 | 82.5, 28.9, 28.6, 22.1 | its flare is mended, and [its shift is not](#seed-33033s-shift) |
+| 33033 | 82.5, 28.9, 28.6, 22.1 | its flare is mended, and [its shift](#seed-33033s-shift) was [later](steady-errors.md) |
 | 60005 | 4.24, 4.49, 4.26, 4.02 | mended, also without a tenth of its rows |
 | 810006 | 19.0, 19.0, 19.0, 19.0 | had already been mended |
 | 800213 | 20.7, 22.0, 22.0, 21.1 | not mended: [the noise scatters the comparison](#seed-800213) |
@@ -145,7 +145,7 @@ Seeds 840000 to 840299 were run once, on the code of `f386d3de`. Three came to a
 | 840084 | 41.9, 57.6, 41.9 | mended, and now 41.9. It came with [sparing the outliers that are sky](sky-among-outliers.md) |
 | 840229 | 2.88, 3.68, 2.88 | **open**, and not traced. It has a line, and 37 Jy on the edge. It keeps gains of 0.04 degrees and 0.3%, where at `7da4e3db` it kept none, and all three had 3.53 |
 | 840098 | 24.4, 25.9, 25.6 | **open**, and as at `7da4e3db`. It has a flare, and is 1% above the true gains |
-| 840263 | 10.5, 10.5, 1.13 | gives up good gains, as at `7da4e3db` |
+| 840263 | 10.5, 10.5, 1.13 | gave up good gains, and [now has 1.29](steady-errors.md) |
 | 840215 | 2.27, 2.26, 1.37 | gives up good gains |
 
 In seed 840084 only the line's own channel was spared, and the final clean rejected 14% of the data. A model with a spectrum spreads a line over its sub-band, so the channels beside it become outliers, and no later round could take that flux back.

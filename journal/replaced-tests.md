@@ -240,5 +240,5 @@ But nearly all of the error is the line's artefacts, since the steady image has 
 | every phase independent, which is what keeping the gains small amounts to | 0.089 | 0.074 |
 | half of each antenna's variance steady, as it truly is | 0.008 | 0.025 |
 
-The first explains the run's 0.11 beams, and the second would all but remove it. It was not tried on solved gains, where the steady share would have to be estimated. The miss stays open.
+The first explains the run's 0.11 beams, and the second would all but remove it. It was not tried on solved gains, where the steady share would have to be estimated. [That has since been built](steady-errors.md).
 Without its flare the case also ends at 21.6 sigmas, where faultless data give 1.1, which the table of positions does not show.

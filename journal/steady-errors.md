@@ -1,0 +1,73 @@
+# Steady errors of phase moved the sky
+
+**The problem.** In any one dump, a shift of the sky is exactly a set of antenna phases. Steady errors hold some shift by chance, so the first model is out of place, and every solve agrees with it.
+Only [the delays of a wide band](centring.md) could show that. [An independent review](replaced-tests.md#seeds-800213-and-33033) pointed out that a long track can too, since the phases of a shift turn with the Earth.
+
+Without its flare, seed 33033 ended at 21.6 sigmas with a residual at the noise. Nine tenths of that was this shift: a source of 5 Jy lay a tenth of a beam out.
+
+## The fit
+
+The review's fit had two variances, steady and independent. Real errors also drift, and on a short track that fit would take a slow drift for a large shift.
+So `refinement/turning.py` splits each antenna's phases into their mean and cosines in time, and weights each mode by the variance that the fit leaves in it. That spectrum is made never to rise, which pools like modes with no setting.
+
+These are its errors over those of the plain fit, on 20 antennas and 60 intervals, from 60 draws of phases. `tests/science/test_turning.py` has such a trial.
+
+| errors | 18 minutes | 2 hours | 9 hours |
+|---|---|---|---|
+| independent | 1.00 | 1.00 | 1.00 |
+| half steady | 1.00 | 0.86 | 0.31 |
+| steady, with 3% of noise | 0.31 | 0.04 | 0.01 |
+| a random walk | 1.00 | 1.01 | 0.85 |
+| smooth | 1.00 | 1.00 | 0.98 |
+| steady, with a random walk | 0.99 | 0.58 | 0.22 |
+| steady, with drifting tilts | 1.01 | 1.06 | 0.64 |
+
+Two guards came from that trial, each measured alone.
+
+| without | error over the plain fit's | with it |
+|---|---|---|
+| a variance of their own for tilts of the whole array | 2.4, for steady errors and drifting tilts on 40 antennas in 2 hours | 1.07 |
+| a floor under the variances after the third mode | 2.3, for smooth errors on 6 antennas in 9 hours | 1.01 |
+
+## When it moves the sky
+
+A refinement moves the sky if the errors are over 6 degrees, and chance would give the fitted shift less than once in 20 times. The run then counts as centred, as it does after delays.
+So its cycle goes on until the model has followed, and the judge allows for the shift. By the same test, the phases can overrule the delays. In any other case the run is as it was.
+
+I wanted one estimator that acts in every solve, and did not get it. These were tried on up to 50 skies from seed 850000, with errors of 15 or 30 degrees on up to 30 antennas.
+
+| design | result |
+|---|---|
+| Every solve takes out the fitted shift, until delays move the sky | The mean position went from 0.042 beams to 0.028, but 10 images were better and 10 worse. Delays that had spoken once, and wrongly, had the last word |
+| One fit to the phases and the delays together | Better in 6 of 10, but seed 730120 swung ever wider, to 8.05 sigmas where cleaning alone has 6.69. Its delays overshoot while the model is following a move |
+| Every solve takes it out, and phases can overrule delays | It broke three tests. In seed 800184 a move that began at 0.8 sigmas took the error from 0.95 to 1.55, above the 1.46 of cleaning alone |
+| The same, but not for shifts under 0.03 beams | 800184 stayed at 1.57, and 820145 gave up its gains |
+| **Only a significant shift is taken out** | below |
+
+A move that is right on average is still wrong nearly half of the time when it is insignificant, and each such time is harm. The limit was chosen with seeds 800184 and 880078 in view.
+
+| seed | error in sigmas: cleaning alone, before, after, true gains | position in beams: before, after, true gains |
+|---|---|---|
+| 33033 | 82.5, 28.2, 22.2, 22.1 | 0.13, 0.06, 0.06 |
+| 33033 without its flare | 78.4, 21.6, 2.13, 1.13 | 0.10, 0.01, 0.00 |
+| 910280 | 9.96, 4.93, 1.02, 0.97 | 0.10, 0.01, 0.00 |
+| 910280 with [a flare and interference](sky-among-outliers.md) | 35.5, 35.5, 27.0, 30.1 | 0.07, 0.04, 0.03 |
+| 840263 | 10.5, 10.5, 1.29, 1.13 | 0.08, 0.02, 0.00 |
+| 820145 | 103, 103, 17.3, 1.40 | 0.04, 0.05, 0.00 |
+
+The last three had given up their gains. In 840263 the judge had refused a shift that lay just over its limit.
+
+## New seeds
+
+59 skies from seed 851000, most with errors of 15 or 30 degrees and the rest with 4, were run once before the change and once after. Four of them had been seen with an earlier design.
+
+| | position in beams: mean, rms, worst | harm beyond the true gains' | over 1.5 times the true gains' error | mean reads |
+|---|---|---|---|---|
+| before | 0.035, 0.053, 0.22 | 1 | 12 | 15.6 |
+| after | 0.024, 0.034, 0.10 | 0 | 9 | 15.2 |
+
+Nine images became over 5% better, and four worse. The worst was seed 851069, from 1.18 to 3.92 sigmas, where cleaning alone has 46. Seed 851032 went from 1.52 to 2.07, and 851122 from 1.61 to 2.19.
+
+## What is left
+
+A table of over 16,384 gains is fitted in blocks of time, none of which sees the whole track, so there only delays move the sky. It would need the antennas' modes summed across the blocks, and the shift applied as the gains are read.
