@@ -182,7 +182,7 @@ class Case:
         pairs = np.tile(np.transpose(np.triu_indices(self.antennas, 1)), (self.dumps, 1))
         dumps = np.arange(self.dumps).repeat(len(pairs) // self.dumps)
         places = self._places(dice)
-        uvw = _uvw(places[pairs[:, 1]] - places[pairs[:, 0]], seconds[dumps], declination)
+        uvw = tracked_uvw(places[pairs[:, 1]] - places[pairs[:, 0]], seconds[dumps], declination)
         uvw *= 0.25 / PIXEL * SPEED_OF_LIGHT / self.band[1] / np.hypot(*uvw.T[:2]).max()
         data = sum(self._visibilities(each, uvw, frequencies, dumps) for each in self.sources)
         gains = self._gains(dice)
@@ -268,7 +268,7 @@ class Case:
         return pixels
 
 
-def _uvw(baselines: np.ndarray, seconds: np.ndarray, declination: float) -> np.ndarray:
+def tracked_uvw(baselines: np.ndarray, seconds: np.ndarray, declination: float) -> np.ndarray:
     x, y = -baselines.imag * math.sin(_LATITUDE), baselines.real
     z, angles = baselines.imag * math.cos(_LATITUDE), seconds * math.tau / 86164
     along = x * np.cos(angles) - y * np.sin(angles)
