@@ -78,6 +78,7 @@ def samples_of(recording, stokes):
 def check_the_same_samples(path, *choices):
     old, new = (open_chunked_file(path.with_suffix(kind), *choices) for kind in (".ms", ".ps.zarr"))
     assert (new.pointing, new.contents) == (old.pointing, old.contents)
+    assert new.contents.site == old.contents.site
     assert new.has_corrected_data == old.has_corrected_data
     for stokes in old.stokes:
         assert samples_of(new, stokes) == samples_of(old, stokes)

@@ -59,6 +59,7 @@ def test_every_sample_of_a_file_written_by_hand_is_read(tmp_path):
     cells, uvw, pairs, days = write_by_hand(tmp_path / "a.uvfits")
     source = open_chunked_file(tmp_path / "a.uvfits")
     assert source.contents.field == "patch" and source.visibilities == 18 * 10
+    assert source.contents.site == (-1601185, -5041978, 3554876)
     assert source.pointing.direction == pytest.approx(np.radians([80, 30]))
     for chunk in all_chunks(source):
         where = chunk.sampling

@@ -9,6 +9,7 @@ from skyfacet.cli.runs import Json
 from skyfacet.cli.service import connect
 from skyfacet.client import display, wording
 from skyfacet.data.contents import Contents
+from skyfacet.data.planes import SpectralFrame
 
 Names = Annotated[
     list[str],
@@ -22,6 +23,10 @@ IntervalsOut = Annotated[int, typer.Option(min=1, help="Image this many interval
 RestFrequency = Annotated[
     str | None,
     typer.Option(metavar="FREQUENCY", help="For --cube's header. Default: the middle of the band."),
+]
+Frame = Annotated[
+    SpectralFrame | None,
+    typer.Option(case_sensitive=False, help="Align the sub-bands in it. Default: the data's own."),
 ]
 CommonBeam = Annotated[
     bool, typer.Option("--common-beam", help="Smooth every plane's image to one beam.")

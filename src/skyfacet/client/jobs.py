@@ -26,6 +26,7 @@ from skyfacet.api.schemas import (
 )
 from skyfacet.client.api import Api, new_id
 from skyfacet.data.contents import band_centre_and_width
+from skyfacet.data.planes import SpectralFrame
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import (
     Direction,
@@ -123,6 +124,7 @@ class Jobs(Api):
         intervals_out: int = 1,
         cube: bool = False,
         rest_frequency: float | None = None,
+        spectral_frame: SpectralFrame | None = None,
         common_beam: bool = False,
         fit_order: int | None = None,
         stokes: str | None = None,
@@ -147,7 +149,8 @@ class Jobs(Api):
         took. `pointing` is where the antennas pointed, in J2000 radians, if not where the data say.
         With `cube` the planes suit `export_cube`, whose file has the `rest_frequency` in Hz, and
         with `common_beam` their images are smoothed to one beam. `fit_order` is that of a
-        polynomial to take out of each pixel's spectrum.
+        polynomial to take out of each pixel's spectrum. A `spectral_frame`, "barycentric" or
+        "lsrk", aligns the sub-bands of all times in that frame.
         """
         options = options or RunOptions()
         name, *combined = (each.name for each in self.find(names, stokes))
@@ -178,6 +181,7 @@ class Jobs(Api):
                 intervals_out=intervals_out,
                 cube=cube,
                 rest_frequency=rest_frequency,
+                spectral_frame=spectral_frame,
                 common_beam=common_beam,
                 fit_order=fit_order,
                 stokes=list(stokes_in(stokes)) if stokes is not None else [],

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from skyfacet.data.noise import NoiseBounds
+from skyfacet.data.sky import Site
 from skyfacet.errors import BadInputError
 
 MAX_ANTENNAS = 2**16
@@ -61,6 +62,8 @@ class Contents:
     """The middle of each dump, ascending, if a dump's rows may differ in time: see `data.dumps`."""
     noise: NoiseBounds | None = dataclasses.field(default=None, repr=False, compare=False)
     """Bounds on the variance of a sample's real part times its weight, if they were measured."""
+    site: Site | None = dataclasses.field(default=None, repr=False, compare=False)
+    """The middle of the array, in metres from the Earth's centre, if it lies in one known place."""
 
     def __post_init__(self) -> None:
         if not 0 < len({window.number for window in self.windows}) == len(self.windows):
@@ -79,11 +82,17 @@ class Contents:
             raise BadInputError("Give two finite bounds on the noise, the lesser first, or none.")
         if not 0 <= self.dish < math.inf:
             raise BadInputError("Give the dishes' diameter in metres, or 0.")
+        if self.site and not is_on_earth(self.site):
+            raise BadInputError("Give the telescope's site in metres from the Earth's centre.")
         if not 0 <= self.interval < math.inf:
             raise BadInputError("Give the length of a dump in seconds, or 0.")
 
     def window(self, number: int) -> Window | None:
         return next((window for window in self.windows if window.number == number), None)
+
+
+def is_on_earth(site: Iterable[float]) -> bool:
+    return 6.3e6 < math.hypot(*site) < 6.4e6
 
 
 def dishes_differ(diameters: Iterable[float]) -> bool:

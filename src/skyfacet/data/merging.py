@@ -69,6 +69,7 @@ class FileSetDescription:
             dumps=tuple(dumps) if len(dumps) <= MAX_DUMPS else (),
             middles=tuple(middles) if len(middles) <= MAX_DUMPS else (),
             noise=widest([ours.noise, theirs.noise]),
+            site=ours.site or theirs.site,
             dish=min(filter(None, (ours.dish, theirs.dish)), default=0.0),
             interval=min(filter(None, (ours.interval, theirs.interval)), default=0.0),
         )

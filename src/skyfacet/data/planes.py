@@ -1,19 +1,26 @@
 """The planes of a cube: which samples each one holds, and what its images are called."""
 
+import math
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
-from typing import NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
 from skyfacet.data.contents import Contents, band_centre_and_width
 from skyfacet.data.dumps import dumps_of
 from skyfacet.data.selection import Selection
-from skyfacet.data.sky import Pointing
+from skyfacet.data.sky import Direction, Pointing, Site
 from skyfacet.errors import BadInputError
 
 MAX_PLANES = 16_384
 
+SpectralFrame = Literal["barycentric", "lsrk"]
+
+SPECTRAL_FRAMES: dict[SpectralFrame, str] = {"barycentric": "BARYCENT", "lsrk": "LSRK"}
+"""The frames in which a cube can be made, and their names in FITS."""
+
+_SAME_SITE = 20e3  # metres, over which the Earth's turning differs by 1.5 m/s
 _NAME = re.compile(r"(?:t(\d{4,5})-)?(?:(\d{4,5}|MFS)-)?(.+)", re.ASCII)
 
 
@@ -74,15 +81,41 @@ class AxisCell(NamedTuple):
 
 
 @dataclass(frozen=True)
+class Track:
+    """The times of one observation, in seconds since MJD 0, and the frame of its frequencies."""
+
+    first: float
+    last: float
+    frame: str  # as FITS names it
+    site: Site | None = None  # if that is the telescope's own
+
+    def moves_with(self, other: "Track") -> bool:
+        apart = math.dist(self.site, other.site) if self.site and other.site else 0
+        return self.frame == other.frame and apart < _SAME_SITE
+
+
+@dataclass(frozen=True)
+class Alignment:
+    """The frame of a cube's sub-bands, and what `data.doppler` needs to shift the data to it."""
+
+    frame: str  # as FITS names it
+    direction: Direction  # in which the shift is right
+    tracks: tuple[Track, ...]
+    spacing: float  # of the channels, in Hz as they are stored
+    factor: float  # by which the sub-bands themselves were shifted
+
+
+@dataclass(frozen=True)
 class PlaneAxes:
     """A cube's sub-bands and intervals, both ascending.
 
     A sample belongs to the last of each that begins at or before it. An axis that is not divided
-    has no cells.
+    has no cells. With an `alignment`, it is shared among the sub-bands that its channel overlaps.
     """
 
     bands: tuple[AxisCell, ...] = ()
     intervals: tuple[AxisCell, ...] = ()
+    alignment: Alignment | None = None  # if the sub-bands are not in the data's own frame
 
     @classmethod
     def cut(
@@ -127,6 +160,8 @@ class PlaneAxes:
     def pointing_of(self, plane: int, whole: Pointing, is_mean: bool = False) -> Pointing:
         """Narrow the band and the start of all the data to those of one plane, or of one mean."""
         interval, band = (plane, None) if is_mean else divmod(plane, self.band_count)
+        if self.alignment:
+            whole = replace(whole, spectral_frame=self.alignment.frame)
         if self.bands and band is not None:
             own = self.bands[band]
             whole = replace(whole, frequency=own.middle, bandwidth=own.width)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import Stokes
+from skyfacet.data.sky import Site, Stokes
 from skyfacet.errors import BadInputError, ConflictError
 from skyfacet.formats.correlations import Samples, SpectralSetup
 
@@ -36,6 +36,7 @@ class Field(NamedTuple):
     diameters: tuple[float, ...]  # in metres, of each antenna or of none
     aims: tuple[Aim, ...] = ()
     interval: float = 0.0  # the usual length of a dump in seconds, or 0 if it is not given
+    site: Site | None = None
 
 
 class ScatteredReads(NamedTuple):

@@ -7,12 +7,15 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from skyfacet.data.sky import SAME_POINTING, Direction, separation
+from skyfacet.data.contents import is_on_earth
+from skyfacet.data.sky import SAME_POINTING, Direction, Site, separation
 from skyfacet.formats import frames
 from skyfacet.formats.archive import Aim
 
 USED_DIRECTIONS = 64
 _ERRORS = math.radians(0.1)  # of refraction and pointing, in the directions that were measured
+_ONE_PLACE = 100e3  # metres, over which the Earth's turning differs by 7 m/s
+_EARTH_RADIUS = 6.37e6
 _NEAR_ZENITH = math.radians(10)
 
 
@@ -54,15 +57,23 @@ def is_zenith(places: Iterable[Direction]) -> bool:
     return all(north > math.pi / 2 - 1e-6 for _, north in places)
 
 
+def site_of(positions: NDArray, within: float = _ONE_PLACE) -> Site | None:
+    """Return the middle of an array, if it is on the Earth and most of it is `within` metres."""
+    middle = np.median(positions, axis=0)
+    if is_on_earth(middle) and np.median(np.linalg.norm(positions - middle, axis=1)) < within:
+        x, y, z = np.round(middle).tolist()
+        return x, y, z
+    return None
+
+
 def _sites(positions: NDArray) -> list[tuple[float, float]]:
     """Return the longitude and latitude of an array, if it lies in one place.
 
     The latitude is geodetic and then geocentric, since programs differ in which they mean by AZEL.
     """
-    x, y, z = middle = np.median(positions, axis=0)
-    radius, spread = np.linalg.norm(middle), np.median(np.linalg.norm(positions - middle, axis=1))
-    if not (6.3e6 < radius < 6.4e6 and spread < radius * _ERRORS / 2):
+    if not (site := site_of(positions, _EARTH_RADIUS * _ERRORS / 2)):
         return []
+    x, y, z = site
     return [(math.atan2(y, x), math.atan2(z, math.hypot(x, y) * k)) for k in (1 - 6.694e-3, 1)]
 
 

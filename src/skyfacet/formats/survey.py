@@ -103,6 +103,7 @@ class FileSurvey:
             interval=_dump_length(field.interval, np.array(middles or dumps)),
             middles=middles,
             noise=self._noise.bounds(),
+            site=field.site,
         )
         spectrum = band_centre_and_width(
             channel for window in contents.windows for channel in window.channels

@@ -15,11 +15,12 @@ from astropy.utils.exceptions import AstropyWarning
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
-from skyfacet.data.sky import SPEED_OF_LIGHT, Stokes
+from skyfacet.data.sky import SPEED_OF_LIGHT, Site, Stokes
 from skyfacet.errors import BadInputError
 from skyfacet.formats import frames
 from skyfacet.formats.archive import LABEL, Field, Rows, VisibilityReader, choose_field, split
 from skyfacet.formats.correlations import Samples, SpectralSetup, empty_samples
+from skyfacet.formats.pointings import site_of
 
 _CORRELATIONS = dict(zip(range(1, 5), "IQUV", strict=True)) | dict(
     zip(range(-1, -9, -1), ["RR", "LL", "RL", "LR", "XX", "YY", "XY", "YX"], strict=True)
@@ -197,7 +198,7 @@ class UvFits(VisibilityReader):
         is_timed = "INTTIM" in self._parameters
         interval = float(np.median(self._parameter("INTTIM", first))) if is_timed else 0.0
         self._field = Field(
-            names[self._source], direction, frame, telescope, *antennas, aims, interval
+            names[self._source], direction, frame, telescope, *antennas, aims, interval, _site(hdus)
         )
 
         ids = sorted(id for number, id in found if number == self._source)
@@ -307,6 +308,16 @@ class UvFits(VisibilityReader):
     def _file_stamp(path: Path) -> tuple[int, int]:
         status = path.stat()
         return status.st_size, status.st_mtime_ns
+
+
+def _site(hdus: fits.HDUList) -> Site | None:
+    """Return the array's centre. If that is 0, the antennas' positions are from the Earth's."""
+    table = hdus["AIPS AN"]
+    centre = [table.header.get(f"ARRAY{axis}") for axis in "XYZ"]
+    if all(isinstance(each, int | float) for each in centre) and any(centre):
+        return site_of(np.array([centre], float))
+    positions = table.data["STABXYZ"] if "STABXYZ" in table.columns.names else np.empty(0)
+    return site_of(positions) if positions.size and positions.shape[1:] == (3,) else None
 
 
 def _frame_name(equinox: object) -> str:

@@ -38,6 +38,7 @@ from skyfacet.state.runs import folder, write_document
 from skyfacet.state.scratch import ROW_BYTES, Page, Scratch, ScratchTable
 from skyfacet.store import Ref, Store, read
 from skyfacet.transform import Subgrid
+from skyfacet.transform.rows import channels_on_grid
 
 _SECONDS_PER_VISIBILITY = 2e-8
 _BEYOND_ROUNDING = 1 + 1e-9
@@ -78,6 +79,8 @@ class ScatterPlanes(Reduce):
         chunks = unit.with_model() if subtracts else ((each, None) for each in unit.chunks)
         for (stored, model), is_wanted in zip(chunks, wanted, strict=True):
             tally += stored.tally
+            if axes.alignment:  # whose planes share samples, and so would count them twice
+                tally += Tally(off_grid=self._off_grid(stored.sampling, shift))
             if is_wanted:
                 chunk = subtraction.residuals(stored, model).chunk.with_gain_factors_applied()
                 writer.add(shift.chunk(chunk) if shift else chunk)
@@ -105,6 +108,11 @@ class ScatterPlanes(Reduce):
         u, v, _ = np.abs(shift.uvw(sampling.uvw) if shift else sampling.uvw).T
         shortest = np.maximum(u, v).min() * sampling.frequencies.min() / SPEED_OF_LIGHT
         return bool(shortest * self.pixel < 0.5 * _BEYOND_ROUNDING)
+
+    def _off_grid(self, sampling: Sampling, shift: PhaseShift | None) -> int:
+        uvw = shift.uvw(sampling.uvw) if shift else sampling.uvw
+        waves = np.sort(sampling.frequencies) / SPEED_OF_LIGHT
+        return int(np.sum(len(waves) - channels_on_grid(uvw, waves, self.pixel)))
 
     def _subtraction(self, job: Job, store: Store) -> Subtraction:
         return Subtraction(job.layout.image, gain_table(self.gains, job, store))

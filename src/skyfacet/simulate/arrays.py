@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from scipy.spatial import ConvexHull
 
 from skyfacet.data.chunks import polar_coordinates
-from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry
+from skyfacet.data.sky import SPEED_OF_LIGHT, ImageGeometry, Site
 from skyfacet.simulate.presets import Preset
 
 LATITUDE, LONGITUDE = math.radians(-30.7), math.radians(21.4)
@@ -141,8 +141,8 @@ class Tracks:
 
     def itrf(self) -> NDArray[np.float64]:
         """Return the antennas' ITRF positions, as [antenna, (x, y, z)] in metres."""
-        east, north, up = _local_axes(np.array(LONGITUDE), LATITUDE)
-        return EARTH_RADIUS * up + self.antennas @ np.stack([east, north])
+        east, north, _ = _local_axes(np.array(LONGITUDE), LATITUDE)
+        return np.array(site()) + self.antennas @ np.stack([east, north])
 
     @cached_property
     def _all_ground(self) -> NDArray[np.float64]:
@@ -254,6 +254,12 @@ def _ground_to_uvw_matrices(preset: Preset, seconds: NDArray[np.float64]) -> NDA
     sky = _local_axes(-EARTH_ROTATION * seconds, math.radians(preset.declination))
     # Rounded, as the antennas' positions are, so that all processors agree.
     return np.ascontiguousarray(np.einsum("gx,kxd->dgk", ground, sky).round(9))
+
+
+def site() -> Site:
+    """Return the middle of every simulated array."""
+    x, y, z = (EARTH_RADIUS * _local_axes(np.array(LONGITUDE), LATITUDE)[2]).tolist()
+    return x, y, z
 
 
 def _local_axes(longitude: NDArray[np.float64], latitude: float) -> NDArray[np.float64]:

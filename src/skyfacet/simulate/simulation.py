@@ -122,6 +122,7 @@ class Simulation:
             antennas=tuple(f"A{number:04}" for number in range(self.preset.antennas)),
             field="simulated",
             dish=self.preset.dish,
+            site=arrays.site(),
         )
 
     @property

@@ -20,6 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.data.chunks import Chunk, Sampling
+from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE, ChannelShares
 from skyfacet.data.parts import mirror_to_positive_v
 from skyfacet.data.planes import AxisCell, PlaneAxes
 from skyfacet.state.scratch import (
@@ -52,7 +53,8 @@ PIECE = np.dtype(
 _ENTRY = np.dtype([("piece", PIECE), ("checksum", "V16")])
 _READS_AT_ONCE = 1024
 _PYTHON_BYTES = 4096  # of the objects around a piece that is being read
-_Channels = tuple[bytes, int]  # their frequencies, and how many weights a row has
+_Channels = tuple[bytes, int, int]  # their frequencies, how many weights a row has, and any shift
+_Times = NDArray[np.float64]
 
 
 class PieceWriter:
@@ -69,24 +71,32 @@ class PieceWriter:
         self._waiting = defaultdict[_Channels, list[Chunk]](list)
         self._sizes, self._most_waiting = Counter[_Channels](), most_waiting
         self._written = ScratchTable.empty(axes.count)
+        self._shares = ChannelShares(axes) if axes.alignment else None
 
     def add(self, chunk: Chunk) -> None:
         """Take a chunk, whose arrays must stay as they are until `finish` has returned."""
         if not (weighted := chunk.weighted_rows).any():
             return
         chunk = chunk if weighted.all() else chunk.take(np.flatnonzero(weighted))
-        channels = chunk.sampling.frequencies.tobytes(), chunk.weights.shape[1]
-        self._waiting[channels].append(chunk)
-        self._sizes[channels] += 12 * chunk.visibilities.size + 48 * len(chunk.visibilities)
+        sample_bytes = 12 * (MOST_PLANES_OF_A_SAMPLE if self._shares else 1)
+        for shift, own in self._by_shift(chunk):
+            channels = own.sampling.frequencies.tobytes(), own.weights.shape[1], shift
+            self._waiting[channels].append(own)
+            self._sizes[channels] += sample_bytes * own.visibilities.size + 48 * len(own.weights)
         while self._sizes.total() >= self._most_waiting:
             self._write_largest()
 
     def count_off_grid(self, chunk: Chunk) -> None:
         """Only count a chunk, since all its baselines are too long for the planes' pixels."""
         bands = self._band_edges.searchsorted(chunk.sampling.frequencies, side="right")
-        for interval, block in self._by_interval([chunk]):
-            planes = interval * self._band_count + bands
-            self._written.count_off_grid(planes, len(block.weights), block.channel_weights())
+        for interval, block, times in self._by_interval([chunk]):
+            first, rows = interval * self._band_count, len(block.weights)
+            if not self._shares:
+                self._written.count_off_grid(first + bands, rows, block.channel_weights())
+                continue
+            for band, (*_, weights) in self._by_band(block, times):
+                sums = np.sum(weights, axis=1, dtype=float)
+                self._written.count_off_grid(np.full(len(sums), first + band), rows, sums)
 
     def finish(self) -> ScratchTable:
         while self._waiting:
@@ -97,9 +107,12 @@ class PieceWriter:
         [(channels, _)] = self._sizes.most_common(1)
         del self._sizes[channels]
         blocks = [
-            (interval, block.sampling.uvw, dict(self._by_band(block)))
-            for interval, block in self._by_interval(self._waiting.pop(channels))
+            (interval, block.sampling.uvw, cut)
+            for interval, block, times in self._by_interval(self._waiting.pop(channels))
+            if (cut := dict(self._by_band(block, times)))
         ]
+        if not blocks:  # they were shifted beyond every sub-band
+            return
         bands = [band for *_, own in blocks for band in own]
         place = ScratchObject.new((blocks[0][0], blocks[-1][0]), (min(bands), max(bands)))
         entries, parts = np.zeros(place.entry_count, _ENTRY), list[Bytes]()
@@ -127,19 +140,34 @@ class PieceWriter:
         self._store.put(self._folder + place.name, entries.tobytes(), *parts)
         self._written.list_object(place)
 
-    def _by_interval(self, chunks: list[Chunk]) -> Iterator[tuple[int, Chunk]]:
+    def _by_shift(self, chunk: Chunk) -> list[tuple[int, Chunk]]:
+        if not self._shares:
+            return [(0, chunk)]
+        shifts = self._shares.shifts(np.asarray(chunk.sampling.times))
+        return [(shift, chunk.take(rows)) for shift, rows in _groups(shifts)]
+
+    def _by_interval(self, chunks: list[Chunk]) -> Iterator[tuple[int, Chunk, _Times]]:
+        """Yield each interval's rows, with their times if anything depends on those."""
         whole = joined(chunks) if chunks[1:] else chunks[0]
-        if not len(self._time_edges):
-            yield 0, whole
+        if not (len(self._time_edges) or self._shares):
+            yield 0, whole, np.zeros(0)
             return
         times = np.concatenate([np.asarray(each.sampling.times) for each in chunks])
         chunks.clear()
         for interval, rows in _groups(self._time_edges.searchsorted(times, side="right")):
-            yield interval, whole.take(rows)
+            yield interval, whole.take(rows), times[rows]
 
-    def _by_band(self, block: Chunk) -> Iterator[tuple[int, tuple[NDArray[np.generic], ...]]]:
+    def _by_band(
+        self, block: Chunk, times: _Times
+    ) -> Iterator[tuple[int, tuple[NDArray[np.generic], ...]]]:
         frequencies, values = block.sampling.frequencies, _transposed(block.visibilities)
         weights = _transposed(block.weights)
+        if self._shares:
+            weights = np.broadcast_to(weights, values.shape)
+            for band, reached, shares in self._shares.by_band(frequencies, times):
+                shared = np.multiply(weights[reached], shares, dtype=np.float32)
+                yield band, (frequencies[reached], values[reached], shared)
+            return
         for band, own in _groups(self._band_edges.searchsorted(frequencies, side="right")):
             yield (
                 band,

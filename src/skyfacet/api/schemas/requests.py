@@ -7,7 +7,7 @@ from pydantic import Field, model_validator
 from skyfacet import errors
 from skyfacet.api.schemas.bodies import Identifier, Owner, RequestBody
 from skyfacet.data.options import Option
-from skyfacet.data.planes import MAX_PLANES
+from skyfacet.data.planes import MAX_PLANES, SpectralFrame
 from skyfacet.data.quantities import duration
 from skyfacet.data.selection import EVERYTHING, Selection
 from skyfacet.data.sky import Direction, ImageGeometry, Stokes, check_direction
@@ -109,6 +109,12 @@ class NewInvert(PlanRequest):
         default=False, description="Make the planes fit for one FITS file, each with its beam."
     )
     rest_frequency: float | None = Field(default=None, gt=0, description="Hz, for that file.")
+    # Keeps a line in the same planes on every night, where the Earth's orbit moves it by up to
+    # 60 km/s. It is off because a plane of one channel then has two or three times the samples, and
+    # shares noise with its neighbours. Turn it on to join nights. See journal/spectral-frames.md.
+    spectral_frame: SpectralFrame | None = Field(
+        default=None, description="Align the sub-bands in this frame. Default: the data's own."
+    )
     # Lets spectra be compared and summed in Jy/beam. It is off because it blurs every plane to the
     # worst one's beam. Turn it on for moment maps. It has no gain to measure. See journal/cubes.md.
     common_beam: bool = Field(default=False, description="Smooth every plane's image to one beam.")
@@ -132,6 +138,8 @@ class NewInvert(PlanRequest):
             raise errors.BadInputError(
                 "--cube and --common-beam are for planes: give --channels-out or --intervals-out."
             )
+        if self.spectral_frame and self.channels_out == 1:
+            raise errors.BadInputError("--spectral-frame aligns sub-bands: give --channels-out.")
         if self.rest_frequency and not self.cube:
             raise errors.BadInputError("A rest frequency is for one file: give --cube too.")
         if self.cleaning and len(self.stokes) > 1:

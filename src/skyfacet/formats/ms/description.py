@@ -13,8 +13,9 @@ from skyfacet.formats.archive import Field
 from skyfacet.formats.correlations import SpectralSetup
 from skyfacet.formats.frames import J2000, spectral_frame, to_j2000, uvw_axes
 from skyfacet.formats.ms.feeds import askap_centre, beam_offset
-from skyfacet.formats.ms.pointings import UNKNOWN_AIMS, recorded_aims
+from skyfacet.formats.ms.pointings import UNKNOWN_AIMS, antenna_positions, recorded_aims
 from skyfacet.formats.ms.tables import Table, open_subtable, read_column, segments, select
+from skyfacet.formats.pointings import site_of
 
 CORRELATIONS = dict(
     enumerate(["I", "Q", "U", "V", "RR", "RL", "LR", "LL", "XX", "XY", "YX", "YY"], start=1)
@@ -76,7 +77,8 @@ def read_field(main: Table, number: int) -> Field:
         direction, aims = askap_centre(main, direction, offset), ()
     elif offset:  # which others give in the frame of the mount, and do not phase to
         aims = UNKNOWN_AIMS
-    return Field(name, direction, frame, telescope, *antennas, aims, _interval(main, number))
+    site = site_of(antenna_positions(main))
+    return Field(name, direction, frame, telescope, *antennas, aims, _interval(main, number), site)
 
 
 def uvw_frame(main: Table, number: int) -> J2000:

@@ -28,7 +28,7 @@ def recorded_aims(main: Table, field: int, centre: Direction) -> tuple[Aim, ...]
         times, aims = _samples(main, field)
     except RuntimeError:  # the table is large, and is often deleted or cut short
         times, aims = np.empty(0), ()
-    found = aims_away_from(centre, times, aims, _positions(main)) if aims else None
+    found = aims_away_from(centre, times, aims, antenna_positions(main)) if aims else None
     if found is None:
         return UNKNOWN_AIMS if _was_shifted(main) else ()
     return found
@@ -68,7 +68,7 @@ def _dumps(main: Table, field: int) -> tuple[NDArray[np.float64], float]:
     return dumps, length
 
 
-def _positions(main: Table) -> NDArray[np.float64]:
+def antenna_positions(main: Table) -> NDArray[np.float64]:
     if "ANTENNA" in main.keywordnames():
         with open_subtable(main, "ANTENNA") as antennas:
             if antennas.nrows() and "POSITION" in antennas.colnames():

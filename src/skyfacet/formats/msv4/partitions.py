@@ -18,10 +18,17 @@ import zarr
 from numpy.typing import NDArray
 
 from skyfacet.data.contents import Window
+from skyfacet.data.sky import Site
 from skyfacet.errors import BadInputError, SkyfacetError
 from skyfacet.formats.archive import Aim
 from skyfacet.formats.frames import to_j2000
-from skyfacet.formats.pointings import USED_DIRECTIONS, aims_away_from, is_zenith, usable_direction
+from skyfacet.formats.pointings import (
+    USED_DIRECTIONS,
+    aims_away_from,
+    is_zenith,
+    site_of,
+    usable_direction,
+)
 
 LARGEST_ZARR_CHUNK = 2**31
 """The most bytes in a Zarr chunk. Each is decompressed whole, so this bounds a reader's memory."""
@@ -122,6 +129,10 @@ class Partition:
             return {}
         antennas = self.values("antenna_xds/antenna_name").tolist()
         return dict(zip(antennas, self.values(name).tolist(), strict=True))
+
+    def site(self) -> Site | None:
+        name = "antenna_xds/ANTENNA_POSITION"
+        return site_of(self.values(name)) if (self.path / name).exists() else None
 
     def interval(self) -> float:
         return float(self.attributes("time").get("integration_time", {}).get("data", 0))

@@ -121,15 +121,14 @@ class ProcessingSet(VisibilityReader):
             if set(aims) == centres:
                 aims = partitions[0].recorded_aims(self._field) or aims
             interval = min(each.interval() for each in partitions)
+            site = partitions[0].site()
         if len(centres) > 1:
             raise BadInputError(
                 f"Field {self._field} has several phase centres in {self.path}: "
                 "ingest its partitions one by one."
             )
-        diameters = tuple(sizes.get(name, 0.0) for name in self._antennas)
-        return Field(
-            self._field_name, *centres.pop(), telescope, self._antennas, diameters, aims, interval
-        )
+        antennas = self._antennas, tuple(sizes.get(name, 0.0) for name in self._antennas)
+        return Field(self._field_name, *centres.pop(), telescope, *antennas, aims, interval, site)
 
     def segments(self, setup: int) -> list[range]:
         first, dumps, baselines = self._grids[setup]

@@ -1,7 +1,6 @@
 """From a request for many planes to its workflow, and the choice of how they are best made."""
 
 import math
-from bisect import bisect
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, replace
@@ -10,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skyfacet.api.schemas import MAX_PORTIONS, NewInvert
+from skyfacet.data.doppler import MOST_PLANES_OF_A_SAMPLE
 from skyfacet.data.ordering import MAX_CHUNK_ROWS, channel_blocks
 from skyfacet.data.planes import PlaneAxes, PlaneNames
 from skyfacet.data.sky import Direction, ImageGeometry, Stokes, same_centre
@@ -25,6 +25,7 @@ from skyfacet.planning.request import TooLittleMemoryError
 from skyfacet.planning.sub_bands import between_blocks
 from skyfacet.science.continuum import MAX_BINS
 from skyfacet.service.inputs import ImageData, InvertInputs
+from skyfacet.service.workflows.alignment import aligned, planes_with_lines
 from skyfacet.service.workflows.builder import WorkflowBuilder, term_count
 from skyfacet.state.artifacts import StoredImage
 from skyfacet.state.records import encode
@@ -85,13 +86,14 @@ def cube_workflow(
     could_pass = not (
         is_unlike or new.intervals_out > 1 or (new.cleaning and (stored or count > 1))
     )
-    is_for_lines = new.cube or new.common_beam or new.fit_order is not None
+    is_for_lines = new.cube or new.common_beam or new.spectral_frame or new.fit_order is not None
     could_pass &= not is_for_lines
     could_pass &= len(new.observations) * count <= MAX_PORTIONS
     if could_pass and count <= FEW_SUB_BANDS:
         return None
     contents = builder.contents() if count > 1 else []
     axes = PlaneAxes.cut(contents, new.selection, new.channels_out, new.intervals_out)
+    axes = aligned(builder, new, axes)
     if new.cube:
         axes.require_one_file()
     scatter = plan_scatter(builder, new, inputs, duties, gains)
@@ -113,6 +115,7 @@ def cube_workflow(
     smoothing = _TASK_SECONDS + _SMOOTHING_SECONDS * new.image.size**2
     operation, data = scatter.register(builder, axes, new.image.pixel)
     spilled = recipe.spilled_bytes * min(count, resources.gridders)
+    copies = MOST_PLANES_OF_A_SAMPLE if axes.alignment else 1
     return Cube(
         names=names,
         axes=operation.axes,
@@ -125,7 +128,7 @@ def cube_workflow(
         if new.common_beam
         else None,
         fit=None if new.fit_order is None else _fit(builder, new, inputs.whole, axes, recipe),
-        scratch_bytes=scratch_bytes(inputs.whole, new.image.pixel) + spilled,
+        scratch_bytes=copies * scratch_bytes(inputs.whole, new.image.pixel) + spilled,
     )
 
 
@@ -324,16 +327,7 @@ def _fit(
 ) -> ContinuumFit:
     """Choose the bins of planes that have no line channel, and the strips that are fitted."""
     assert new.fit_order is not None
-    selection, starts, lined = new.selection, [each.first for each in axes.bands], set[int]()
-    for window in (window for each in builder.contents() for window in each.windows):
-        channels = window.number, 0, window.frequencies
-        kinds = zip(
-            window.frequencies,
-            selection.wanted(*channels),
-            selection.continuum(*channels),
-            strict=True,
-        )
-        lined |= {bisect(starts, hertz) - 1 for hertz, wanted, free in kinds if wanted and not free}
+    lined = planes_with_lines(builder, new, axes)
     free = [plane for plane in range(axes.count) if plane not in lined]
     if len(free) <= new.fit_order:
         raise BadInputError(too_few_planes(new.fit_order))

@@ -200,7 +200,8 @@ class FromPieces(_PlaneTasks):
         earlier = self._earlier_records(gathered.job, store) if self.earlier else None
         off_grid = gathered.counted[0].off_grid
         off_grid += self.earlier.read(store).counted[0].off_grid if self.earlier else 0
-        counted = sum((each.counted[0] for each in manifests), Tally(off_grid=off_grid))
+        counted = sum((each.counted[0] for each in manifests), Tally())
+        counted = replace(counted, off_grid=counted.off_grid or off_grid)
         return self._result(gathered, counted, earlier, tuple(e.scattered[0] for e in manifests))
 
     def _require_all_samples(self, unit: RewriteUnit, found: list[SampleSums]) -> None:

@@ -1,0 +1,118 @@
+"""How far the Earth's motion shifts each row's channels, and which planes they then fall in.
+
+A frame that moves at v through the barycentre sees, from the direction n, a frequency in proportion
+to 1 + v.n / c. As in casacore, the slowing of the Earth's clocks, a steady 4.6 m/s, is left out.
+The velocities are those of ERFA, on which astropy's rest. Astropy's own classes would fetch tables
+of the Earth's rotation, which matter here by 0.03 m/s.
+"""
+
+import math
+from collections.abc import Iterator
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skyfacet.data.planes import PlaneAxes, Track
+from skyfacet.data.sky import SPEED_OF_LIGHT, TOPOCENTRIC, Direction, Site
+
+Floats = NDArray[np.float64]
+
+KNOWN_FRAMES = TOPOCENTRIC, "GEOCENTR", "BARYCENT", "LSRK"
+
+MOST_PLANES_OF_A_SAMPLE = 3
+"""Its weight goes to two, and rows that are shifted almost alike may take it into a third."""
+
+_SOLAR_APEX = math.radians(270.959542), math.radians(30.004667)  # 18h, +30 degrees of 1900
+_SOLAR_SPEED = 20e3  # m/s, which with that defines LSRK
+_STEP = 300.0  # seconds. A straight line between velocities so far apart errs by 0.03 m/s
+_MJD_ZERO = 2400000.5
+_ROUNDING = 1e-7  # a share of a channel, below which it is none
+
+
+def factors(track: Track, frame: str, direction: Direction, times: Floats) -> Floats:
+    """Return the frequency in `frame` over the stored one, at times in seconds since MJD 0, UTC."""
+    steps = np.unique(times // _STEP)
+    knots = _STEP * np.union1d(steps, steps + 1)
+    wanted, own = (
+        np.array([_seen_in(each, track.site, direction, time) for time in knots.tolist()])
+        for each in (frame, track.frame)
+    )
+    return np.interp(times, knots, wanted / own)
+
+
+class ChannelShares:
+    """The share of each sample's weight that each sub-band of an aligned cube gets.
+
+    It is the part of the sample's channel that lies in the sub-band, once it has been shifted.
+    """
+
+    def __init__(self, axes: PlaneAxes) -> None:
+        assert axes.alignment
+        self._alignment, self._spacing = axes.alignment, axes.alignment.spacing
+        _, middles, widths = np.transpose(axes.bands)
+        self._lows, self._highs = middles - widths / 2, middles + widths / 2
+
+    def shifts(self, times: Floats) -> NDArray[np.intp]:
+        """Number the rows, so that those with one number are shifted alike to within a channel."""
+        channels = (self._factors(times) - self._alignment.factor) * (
+            self._highs[-1] / self._spacing
+        )
+        return np.floor(channels).astype(np.intp)
+
+    def by_band(
+        self, frequencies: Floats, times: Floats
+    ) -> Iterator[tuple[int, NDArray[np.intp], Floats]]:
+        """Yield each sub-band that rows reach, its channels and their [channel, row] shares."""
+        order, half = frequencies.argsort(kind="stable"), self._spacing / 2
+        distinct, rows = np.unique(self._factors(times), return_inverse=True)
+        starts = frequencies[order].searchsorted(self._lows / distinct[-1] - half)
+        stops = frequencies[order].searchsorted(self._highs / distinct[0] + half)
+        for band in np.flatnonzero(starts < stops).tolist():
+            channels = order[starts[band] : stops[band]]
+            below, within = (
+                np.clip(edges[band] / distinct - frequencies[channels, None], -half, half)
+                for edges in (self._lows, self._highs)
+            )
+            shares = (within - below) / self._spacing
+            shares[shares < _ROUNDING] = 0
+            if (reached := shares.any(axis=1)).any():
+                yield band, channels[reached], shares[reached][:, rows]
+
+    def _factors(self, times: Floats) -> Floats:
+        """Return each row's `factors`. Its time tells which observation it is of."""
+        frame, direction = self._alignment.frame, self._alignment.direction
+        out = np.full(len(times), np.nan)
+        for track in self._alignment.tracks:
+            if (own := (track.first <= times) & (times <= track.last)).any():
+                out[own] = factors(track, frame, direction, times[own])
+        assert not np.isnan(out).any(), "ingest checks every row's time against the contents"
+        return out
+
+
+@lru_cache(2**14)
+def _seen_in(frame: str, site: Site | None, direction: Direction, time: float) -> float:
+    """Return the frequency in this frame of a wave whose barycentric frequency is 1."""
+    return 1 + float(_velocity(frame, site, time) @ _towards(direction))
+
+
+def _velocity(frame: str, site: Site | None, time: float) -> Floats:
+    """Return a frame's velocity through the barycentre, over that of light, on the ICRS axes."""
+    if frame == "BARYCENT":
+        return np.zeros(3)
+    if frame == "LSRK":
+        return -_SOLAR_SPEED / SPEED_OF_LIGHT * _towards(_SOLAR_APEX)
+    from erfa import WGS84, ufunc  # which does not warn of years whose leap seconds are unknown
+
+    date = _MJD_ZERO, time / 86400
+    if frame == "GEOCENTR":  # this takes UTC for TDB, and so errs by 0.4 m/s
+        return ufunc.apcg13(*date)["v"]
+    *place, _ = ufunc.gc2gd(WGS84, site)
+    return ufunc.apco13(*date, 0, *place, *[0] * 6)[0]["v"]
+
+
+def _towards(direction: Direction) -> Floats:
+    east, north = direction
+    return np.array(
+        [math.cos(north) * math.cos(east), math.cos(north) * math.sin(east), math.sin(north)]
+    )
